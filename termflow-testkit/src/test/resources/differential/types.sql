@@ -100,6 +100,19 @@ SELECT t.s, max(e.ts - '2027-01-01Z'), min(e.ts - '2027-01-01Z') FROM e JOIN t U
 SELECT id, lag(ts) OVER (PARTITION BY id ORDER BY ts), sum(id) OVER (ORDER BY ts), rank() OVER (ORDER BY ts DESC) FROM e
 -- bytea
 SELECT length(b), octet_length(b), b || '\x01', substring(b FROM 2 FOR 1), substr(b, 0), get_byte(b || 'x', 0), md5(b), sha256(b), encode(b, 'hex'), encode(sha512(b), 'base64'), decode(encode(b, 'base64'), 'base64'), decode('0a FF', 'hex'), convert_from(convert_to(s, 'UTF8'), 'utf8'), b < 'b', encode(repeat('x', 57)::bytea, 'base64') FROM t
+-- Types of defaults, array elements and chains of set operations
+SELECT id, lag(n, 1, '0.125') OVER w, lead(s::varchar(1), 1, 'long') OVER w, lag(d, 1, TIMESTAMP '2020-01-01 10:00') OVER w, lag(n, 1, 0.125) OVER w, lag(n::real, 1, 0.1) OVER w, lead(NULL, 1, id) OVER w FROM t WINDOW w AS (ORDER BY id)
+SELECT id, (n / 10)::real = ANY (ARRAY[0.15, 0.2, 0]), (g + 16777215)::real <> ALL (ARRAY[16777217, 5]), s::char(3) = ANY (ARRAY['a ', 'b']), s::char(3) = ANY (ARRAY['a ', 'b']::varchar[]) FROM t
+SELECT n / 10 FROM t EXCEPT SELECT (n / 10)::real FROM t EXCEPT SELECT 5::float8
+SELECT n / 10 FROM t UNION ALL SELECT 0.1::real UNION ALL SELECT 0.1::float8 UNION ALL SELECT NULL
+SELECT 16777216 + id FROM t INTERSECT SELECT 16777217 INTERSECT SELECT 16777216::real
+SELECT id, to_char((id * 1234.567)::real, 'FM99990.9999'), nullif(d, ts), nullif(d::timestamp, ts) FROM t
+-- Statistics of doubles
+SELECT var_samp(x), stddev_pop(y), regr_slope(x, x), round(corr(x, x)::numeric, 9) FROM (SELECT 1700000000000000::float8 + id AS x, id * 1e-170::float8 AS y FROM t WHERE id <= 3) AS s
+SELECT x, y, var_samp(x), variance(x), stddev(x), var_pop(x), covar_samp(y, x), covar_pop(y, x), regr_sxx(y, x), regr_syy(y, x), regr_slope(y, x), regr_intercept(y, x), regr_r2(y, x), corr(y, x) FROM unnest('{1,NaN,Infinity}'::float8[]) AS x, unnest('{2,-Infinity}'::float8[]) AS y, t WHERE id = 1 GROUP BY x, y
+SELECT regr_r2(2, x), regr_r2(x, 2), regr_slope(x, 2), regr_slope(2, x), corr(x, 2), corr(x, x), covar_samp(x, 2), var_samp(x) FROM unnest('{1,NaN,3}'::float8[]) AS x, t WHERE id = 1
+-- Patterns
+SELECT x, x SIMILAR TO '[^]_%]+', x SIMILAR TO '[]_]%', x SIMILAR TO '[[:alpha:]_]_%', x SIMILAR TO '[^^]_', initcap(x), regexp_replace(x, '(.*?)(\w+)', '<\1|\2>', 'g'), regexp_split_to_array(x, '\y') FROM unnest(ARRAY['a_b', '5%', ']x', 'Köln €5', 'किa']) AS x
 
 -- [errors]
 SELECT '{1,}'::int[]

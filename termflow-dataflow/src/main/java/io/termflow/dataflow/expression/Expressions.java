@@ -118,6 +118,9 @@ public final class Expressions {
   /** The shortest numeric that converts back to a given double; 0 unless that is finite. */
   public static final String SHORTEST_DECIMAL = "shortest_decimal";
 
+  /** Like a cast of a numeric to double precision, but an underflow yields 0. */
+  public static final String NEAREST_DOUBLE = "nearest_double";
+
   public static final Literal TRUE = new Literal(Value.of(true), DataType.BOOLEAN);
   public static final Literal FALSE = new Literal(Value.of(false), DataType.BOOLEAN);
 

@@ -47,6 +47,15 @@ final class ComparisonResolver {
       return new Call(
           Expressions.NULLIF, resolver.coerceAll(arguments, DataType.NUMERIC), DataType.NUMERIC);
     }
+    if (type.kind() == TIMESTAMPTZ
+        && original.kind() != TIMESTAMPTZ
+        && original.kind() != UNKNOWN) {
+      // A local time that the zone skips does not convert back to itself.
+      return Expressions.createIf(
+          new Call(Expressions.EQUAL, aligned, DataType.BOOLEAN),
+          Expressions.createNull(original),
+          arguments.getFirst());
+    }
     Call call =
         new Call(Expressions.NULLIF, aligned, type.kind() == VARCHAR ? DataType.TEXT : type);
     return TypeRules.getPreferredKind(original.kind()) == TIMESTAMPTZ

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Types calls and casts by PostgreSQL's rules. A literal or parameter of type UNKNOWN comes back as
@@ -51,7 +52,7 @@ public final class FunctionResolver {
       Set.of("~~", "~~*", "!~~", "!~~*", "~", "~*", "!~", "!~*", "octet_length");
 
   private final ZoneId literalZone;
-  private final ZoneId zone;
+  private final @Nullable ZoneId zone;
   private final ComparisonResolver comparisons = new ComparisonResolver(this);
 
   /** Creates a resolver that reads timestamptz literals in {@code zone}. */
@@ -61,9 +62,9 @@ public final class FunctionResolver {
 
   /**
    * Reads timestamptz literals in {@code literalZone}, and evaluates other constant casts in {@code
-   * zone}.
+   * zone}. Without {@code zone}, the casts that depend on one remain calls.
    */
-  public FunctionResolver(ZoneId literalZone, ZoneId zone) {
+  public FunctionResolver(ZoneId literalZone, @Nullable ZoneId zone) {
     this.literalZone = literalZone;
     this.zone = zone;
   }
@@ -161,14 +162,30 @@ public final class FunctionResolver {
                 && type.precision() >= 0
                 && context != CastContext.EXPLICIT
             ? Expressions.createCall(
-                CoreFunctions.ASSIGN_VARCHAR, type, coerceTo(operand, DataType.TEXT, context))
+                CoreFunctions.ASSIGN_VARCHAR, type, convertToText(operand, type, context))
             : Expressions.createCast(operand, type);
     if (!(operand instanceof Literal)) {
       return cast;
     }
-    return source.kind() == UNKNOWN
-        ? new Literal(ExpressionCompiler.evaluateConstant(cast, literalZone, 0), type)
-        : Expressions.foldConstants(cast, zone);
+    if (source.kind() == UNKNOWN) {
+      return new Literal(ExpressionCompiler.evaluateConstant(cast, literalZone, 0), type);
+    } else if (zone != null) {
+      return Expressions.foldConstants(cast, zone);
+    }
+    return source.getElementType().kind() == TypeKind.TIMESTAMPTZ
+            || type.getElementType().kind() == TypeKind.TIMESTAMPTZ
+        ? cast
+        : Expressions.foldConstants(cast, literalZone);
+  }
+
+  /** An element's cast to text can differ from its form in an array's text, as true does from t. */
+  private Expression convertToText(Expression operand, DataType target, CastContext context) {
+    return coerceTo(
+        target.kind().isArray()
+            ? coerceTo(operand, DataType.TEXT.getArrayType(), context)
+            : operand,
+        DataType.TEXT,
+        context);
   }
 
   /** Gives an operand of type UNKNOWN the type text, as a select list does. */

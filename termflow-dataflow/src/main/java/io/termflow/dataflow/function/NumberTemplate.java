@@ -41,14 +41,14 @@ final class NumberTemplate {
   }
 
   /** Shows at most 15 digits. */
-  String formatDouble(double value) {
+  String formatDouble(double value, int maxDigitCount) {
     if (!Double.isFinite(value)) {
       throw TermflowException.createUnsupported("to_char of " + value);
     }
     BigDecimal exact = new BigDecimal(value).abs();
     int scale =
         Math.clamp(
-            15 - exact.setScale(0, RoundingMode.HALF_EVEN).precision(),
+            maxDigitCount - exact.setScale(0, RoundingMode.HALF_EVEN).precision(),
             0,
             fractionPattern.length());
     return formatRounded(

@@ -1,20 +1,12 @@
 package io.termflow.dataflow.function;
 
-import io.termflow.dataflow.regex.RegexPattern.Match;
-import io.termflow.dataflow.regex.RegexPattern;
-import static java.util.Objects.requireNonNull;
-
-import com.google.re2j.Matcher;
-import com.google.re2j.Pattern;
-import com.google.re2j.PatternSyntaxException;
-import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
+import io.termflow.dataflow.regex.RegexPattern;
+import io.termflow.dataflow.regex.RegexPattern.Match;
 import io.termflow.dataflow.value.ArrayValue;
 import io.termflow.dataflow.value.Limits;
-import java.util.Arrays;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

@@ -1,12 +1,12 @@
 package io.termflow.dataflow.function;
 
-import io.termflow.dataflow.regex.CharacterClasses;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.BytesVectorBuilder;
 import io.termflow.core.batch.Value;
 import io.termflow.core.batch.VectorBuilder;
 import io.termflow.core.type.DataType;
+import io.termflow.dataflow.regex.CharacterClasses;
 import io.termflow.dataflow.value.Limits;
 import io.termflow.dataflow.value.Utf8;
 import java.security.MessageDigest;

@@ -98,15 +98,15 @@ final class TimeFunctions {
                     row.getStart(1) == row.getEnd(1)
                         ? null
                         : getTemplate(row).formatInterval(row.getInterval(0)));
-        for (TypeKind kind : List.of(INTEGER, BIGINT, NUMERIC, DOUBLE)) {
+        for (TypeKind kind : List.of(INTEGER, BIGINT, NUMERIC, TypeKind.REAL, DOUBLE)) {
           functions
               .define(TEXT, kind, TEXT)
               .computeObject(
                   row -> {
                     NumberTemplate template =
                         row.parseString(1, NumberTemplate.class, NumberTemplate::new);
-                    return kind == DOUBLE
-                        ? template.formatDouble(row.getDouble(0))
+                    return kind == DOUBLE || kind == TypeKind.REAL
+                        ? template.formatDouble(row.getDouble(0), kind == DOUBLE ? 15 : 6)
                         : template.formatDecimal(row.getDecimal(0));
                   });
         }

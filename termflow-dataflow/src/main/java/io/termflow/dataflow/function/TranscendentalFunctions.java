@@ -50,6 +50,11 @@ final class TranscendentalFunctions {
                             Double.isFinite(row.getDouble(0)) ? row.getDouble(0) : 0);
                     return value.setScale(Math.max(0, value.scale()));
                   });
+      case Expressions.NEAREST_DOUBLE ->
+          functions
+              .define(DOUBLE, NUMERIC)
+              .computeDouble(
+                  row -> DoubleKernels.checkResult(row.getDecimal(0).doubleValue(), false, true));
       case Expressions.VARIANCE_OF_SUMS ->
           functions
               .define(NUMERIC, TypeKind.BIGINT, NUMERIC, NUMERIC, TypeKind.BOOLEAN)

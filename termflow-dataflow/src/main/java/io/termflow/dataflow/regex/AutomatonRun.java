@@ -4,9 +4,9 @@ import io.termflow.dataflow.regex.Automaton.State;
 import java.util.function.IntPredicate;
 
 /**
- * Follows all paths of an {@link Automaton} through a text at once, so each code point costs at most
- * one visit of each state. A path's origin is the index at which it started; of two paths that meet,
- * the one that was added first continues.
+ * Follows all paths of an {@link Automaton} through a text at once, so each code point costs at
+ * most one visit of each state. A path's origin is the index at which it started; of two paths that
+ * meet, the one that was added first continues.
  */
 final class AutomatonRun {
   static final int NO_ORIGIN = -1;
@@ -77,7 +77,8 @@ final class AutomatonRun {
   /** Consumes the next code point in the automaton's direction. */
   void readCodePoint() {
     int codePoint = automaton.isBackward ? text.codePointBefore(index) : text.codePointAt(index);
-    index += automaton.isBackward ? -Character.charCount(codePoint) : Character.charCount(codePoint);
+    index +=
+        automaton.isBackward ? -Character.charCount(codePoint) : Character.charCount(codePoint);
     int count = beginStep();
     for (int path = 0; path < count; path++) {
       State state = automaton.states.get(previousStates[path]);

@@ -64,7 +64,8 @@ final class CodePointSet {
     BitSet ascii = new BitSet(ASCII_COUNT);
     IntStream.range(0, ASCII_COUNT).filter(this::containsCodePoint).forEach(ascii::set);
     return codePoint ->
-        isNegated != (codePoint < ASCII_COUNT ? ascii.get(codePoint) : containsCodePoint(codePoint));
+        isNegated
+            != (codePoint < ASCII_COUNT ? ascii.get(codePoint) : containsCodePoint(codePoint));
   }
 
   private boolean containsCodePoint(int codePoint) {

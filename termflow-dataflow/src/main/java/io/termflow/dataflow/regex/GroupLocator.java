@@ -1,9 +1,9 @@
 package io.termflow.dataflow.regex;
 
+import io.termflow.core.budget.TemporaryMemory;
 import io.termflow.dataflow.regex.RegexNode.Alternation;
 import io.termflow.dataflow.regex.RegexNode.Group;
 import io.termflow.dataflow.regex.RegexNode.Repetition;
-import io.termflow.core.budget.TemporaryMemory;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -11,8 +11,8 @@ import java.util.Deque;
 import java.util.List;
 
 /**
- * Divides one match among its {@link MatchPart}s, to find what each group has matched. Each division
- * first reads backward to find where the later parts can start, so none is ever undone.
+ * Divides one match among its {@link MatchPart}s, to find what each group has matched. Each
+ * division first reads backward to find where the later parts can start, so none is ever undone.
  */
 final class GroupLocator {
   private final RegexPattern pattern;
@@ -131,7 +131,9 @@ final class GroupLocator {
     return chooseEnd(part, start, end, createSet(end), end) == end;
   }
 
-  /** Returns the indexes from {@code start} on from which {@code part} reaches one of {@code ends}. */
+  /**
+   * Returns the indexes from {@code start} on from which {@code part} reaches one of {@code ends}.
+   */
   private BitSet findStarts(MatchPart part, int start, int end, BitSet ends) {
     TemporaryMemory.reserveBytes((end - matchStart) / Byte.SIZE);
     BitSet starts = new BitSet();

@@ -32,7 +32,8 @@ record MatchPart(
         yield new MatchPart(node, body.preference, body.isMixed, true, List.of(body));
       }
       case Alternation(List<RegexNode> branches) ->
-          combineParts(node, Preference.LONGEST, branches.stream().map(MatchPart::fromNode).toList());
+          combineParts(
+              node, Preference.LONGEST, branches.stream().map(MatchPart::fromNode).toList());
       case Sequence(List<RegexNode> items) ->
           combineParts(node, Preference.NONE, divideSequence(items));
       case Repetition repetition -> fromRepetition(repetition);

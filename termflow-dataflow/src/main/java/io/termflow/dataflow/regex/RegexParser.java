@@ -155,7 +155,10 @@ final class RegexParser {
       }
       int first = parseBracketCodePoint();
       if (!source.startsWith("-]", position) && skipText("-")) {
-        int last = source.startsWith("[:", position) || parseClassEscape() != null ? -1 : parseBracketCodePoint();
+        int last =
+            source.startsWith("[:", position) || parseClassEscape() != null
+                ? -1
+                : parseBracketCodePoint();
         if (last < first) {
           throw createSyntaxError("invalid character range");
         }

@@ -33,7 +33,7 @@ final class SettingDefinitions {
   private static final Map<String, Definition> DEFINITIONS =
       Stream.of(
               new Definition("application_name", "", true, ANY),
-              new Definition("bytea_output", "hex", false, ANY),
+              new Definition("bytea_output", "hex", false, requireMatch("hex", "hex")),
               new Definition(
                   "client_encoding",
                   "UTF8",

@@ -31,6 +31,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -288,6 +289,15 @@ final class BindContext {
         false);
   }
 
+  /** Binds an expression that later statements evaluate, each in its own time zone. */
+  Expression bindStoredExpression(Supplier<Expression> binder) {
+    FunctionResolver outerResolver = resolver;
+    resolver = new FunctionResolver(zone, null);
+    Expression expression = binder.get();
+    resolver = outerResolver;
+    return expression;
+  }
+
   Expression resolveCall(String name, List<Expression> arguments) {
     // Release 1c89524 had no type json, and stored views in which such a literal means jsonb.
     if (inputBindings != null
@@ -297,6 +307,7 @@ final class BindContext {
       return resolveCall(
           name, resolveCast(arguments.getFirst(), DataType.JSONB), arguments.getLast());
     }
+    FunctionDefects.findDefect(name, arguments).ifPresent(avoidedDefects::add);
     return parameters.inferParameters(resolver.resolveCall(name, arguments), arguments);
   }
 

@@ -43,6 +43,7 @@ final class CallBinder {
           Expressions.SQRT_AT_SCALE,
           Expressions.VARIANCE_OF_SUMS,
           Expressions.SHORTEST_DECIMAL,
+          Expressions.NEAREST_DOUBLE,
           Expressions.SUM_OF_COPIES,
           Expressions.ADD_SATURATING,
           Expressions.CHECK_SINGLE_ROW);

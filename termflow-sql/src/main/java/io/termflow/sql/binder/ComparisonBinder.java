@@ -15,6 +15,7 @@ import io.termflow.sql.ast.ExpressionNode.Between;
 import io.termflow.sql.ast.ExpressionNode.InList;
 import io.termflow.sql.ast.ExpressionNode.NullTest;
 import io.termflow.sql.ast.ExpressionNode.RowConstructor;
+import io.termflow.sql.optimizer.PlanDefect;
 import io.termflow.sql.parser.SqlLimits;
 import java.util.ArrayList;
 import java.util.List;
@@ -136,7 +137,7 @@ final class ComparisonBinder {
     if (comparison
         .symbol()
         .equals(comparison.isAll() ? Expressions.NOT_EQUAL : Expressions.EQUAL)) {
-      Expression in = resolveIn(left, elements);
+      Expression in = resolveElementList(left, elements);
       return comparison.isAll() ? Expressions.createNot(in) : in;
     }
     List<Expression> conditions = new ArrayList<>();
@@ -148,6 +149,23 @@ final class ComparisonBinder {
   }
 
   /** An untyped array takes the element type that the operator expects. */
+  /** IN would convert the elements to real or char, but the operator = widens such a value. */
+  private Expression resolveElementList(Expression value, List<Expression> elements) {
+    TypeKind kind = value.type().kind();
+    TypeKind elementKind = elements.getFirst().type().kind();
+    boolean isNarrowing =
+        kind == TypeKind.CHAR
+            ? elementKind == TypeKind.TEXT
+            : kind == TypeKind.REAL && elementKind != kind && elementKind != TypeKind.DOUBLE;
+    if (!isNarrowing) {
+      return resolveIn(value, elements);
+    }
+    context.getAvoidedDefects().add(PlanDefect.NARROWED_ELEMENTS);
+    return resolveIn(
+        context.resolveCast(value, kind == TypeKind.CHAR ? DataType.TEXT : DataType.DOUBLE),
+        elements);
+  }
+
   private Expression bindComparedArray(ArrayComparison comparison, DataType leftType) {
     ExpressionNode node = comparison.array();
     if ((node instanceof ExpressionNode.Cast cast ? cast.operand() : node)

@@ -27,6 +27,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -279,12 +280,14 @@ final class DefinitionBinder {
             ? null
             : TargetTable.isRandomUuid(column.defaultValue(), type)
                 ? ColumnDefinition.RANDOM_UUID
-                : TargetTable.coerceToColumn(
-                    ExpressionBinder.createForConstants(context, "DEFAULT expressions")
-                        .bindExpression(column.defaultValue()),
-                    column.name(),
-                    type,
-                    context);
+                : context.bindStoredExpression(
+                    () ->
+                        TargetTable.coerceToColumn(
+                            ExpressionBinder.createForConstants(context, "DEFAULT expressions")
+                                .bindExpression(Objects.requireNonNull(column.defaultValue())),
+                            column.name(),
+                            type,
+                            context));
     return new ColumnDefinition(column.name(), type, isKey || column.isNotNull(), defaultValue);
   }
 

@@ -8,6 +8,7 @@ import static java.util.Objects.requireNonNull;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.type.DataType;
+import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.function.CastContext;
 import io.termflow.dataflow.function.FunctionResolver;
 import io.termflow.dataflow.plan.Expression;
@@ -19,6 +20,7 @@ import io.termflow.sql.ast.QueryNode.SelectItem;
 import io.termflow.sql.ast.QueryNode.SetOperation;
 import io.termflow.sql.ast.QueryNode.Values;
 import io.termflow.sql.logical.LogicalPlan;
+import io.termflow.sql.optimizer.PlanDefect;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -46,6 +48,9 @@ final class QueryBinder {
 
   /** A row of VALUES, and the clause that has its subqueries. */
   record Row(List<Expression> values, Clause clause) {}
+
+  private static final Set<TypeKind> INEXACT_KINDS =
+      Set.of(TypeKind.REAL, TypeKind.DOUBLE, TypeKind.TIMESTAMPTZ);
 
   private QueryBinder() {}
 
@@ -160,13 +165,58 @@ final class QueryBinder {
     BindContext context = environment.context();
     String construct = operation.operator().name();
     List<BoundRelation> inputs = new ArrayList<>();
+    List<DataType> types = List.of();
     for (QueryNode input : operation.inputs()) {
-      inputs.add(bindQuery(input, environment));
-      if (inputs.getLast().names().size() != inputs.getFirst().names().size()) {
+      BoundRelation next = bindQuery(input, environment);
+      if (!inputs.isEmpty() && next.names().size() != inputs.getFirst().names().size()) {
         throw createSyntaxError(
             "each " + construct + " query must have the same number of columns");
       }
+      // PostgreSQL resolves the types pair by pair, so the earlier inputs keep their own.
+      List<DataType> earlierTypes = types;
+      types = mergeTypes(construct, earlierTypes, next);
+      if (inputs.size() > 1 && convertsInexactly(earlierTypes, types)) {
+        context.getAvoidedDefects().add(PlanDefect.UNPAIRED_SET_TYPES);
+        inputs = new ArrayList<>(List.of(combineRelations(operation, inputs, context)));
+      }
+      inputs.add(next);
     }
+    return combineRelations(operation, inputs, context);
+  }
+
+  /**
+   * Returns whether {@code types} converts a column of the earlier inputs to a type in which
+   * distinct values can be equal. {@code earlierTypes} is UNKNOWN for a column that has only
+   * literals so far.
+   */
+  private static boolean convertsInexactly(List<DataType> earlierTypes, List<DataType> types) {
+    return earlierTypes.stream().noneMatch(type -> type.kind() == TypeKind.UNKNOWN)
+        && IntStream.range(0, types.size())
+            .anyMatch(
+                column ->
+                    types.get(column).kind() != earlierTypes.get(column).kind()
+                        && INEXACT_KINDS.contains(types.get(column).getElementType().kind()));
+  }
+
+  /** Returns the types of the columns with the further input {@code next}. */
+  private static List<DataType> mergeTypes(
+      String construct, List<DataType> earlierTypes, BoundRelation next) {
+    List<Expression> values = next.getValues();
+    List<DataType> types = new ArrayList<>();
+    for (int column = 0; column < values.size(); column++) {
+      DataType type = values.get(column).type();
+      DataType earlier = earlierTypes.isEmpty() ? type : earlierTypes.get(column);
+      types.add(
+          earlier.equals(type)
+              ? type
+              : FunctionResolver.findCommonType(construct, List.of(earlier, type)));
+    }
+    return types;
+  }
+
+  private static BoundRelation combineRelations(
+      SetOperation operation, List<BoundRelation> inputs, BindContext context) {
+    String construct = operation.operator().name();
     List<String> names = inputs.getFirst().names();
     List<List<Expression>> values = inputs.stream().map(BoundRelation::getValues).toList();
     List<DataType> types =

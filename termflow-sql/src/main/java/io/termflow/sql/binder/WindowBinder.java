@@ -19,6 +19,7 @@ import io.termflow.sql.logical.AggregateSignatures;
 import io.termflow.sql.logical.LogicalPlan;
 import io.termflow.sql.logical.OrderKey;
 import io.termflow.sql.logical.WindowFunction;
+import io.termflow.sql.optimizer.PlanDefect;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -97,6 +98,11 @@ final class WindowBinder {
     AggregateSignatures.Signature signature =
         AggregateSignatures.resolveWindowFunction(
             name, arguments.stream().map(Expression::type).toList());
+    if (arguments.size() == 3
+        && arguments.getFirst().type().precision() >= 0
+        && BindContext.isUntyped(arguments.getLast())) {
+      context.getAvoidedDefects().add(PlanDefect.NARROWED_DEFAULT);
+    }
     List<OrderKey> order = binder.bindOrder(window.order());
     WindowCall bound =
         new WindowCall(

@@ -4,6 +4,8 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
+import io.termflow.dataflow.function.CastContext;
+import io.termflow.dataflow.function.FunctionResolver;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -150,13 +152,18 @@ public final class AggregateSignatures {
     if (types.size() == 2) {
       return createSignature(value, value, DataType.INTEGER);
     }
-    DataType common = value;
+    DataType first = types.getFirst();
     DataType fallback = types.getLast();
-    if (!isUnknown(fallback) && !fallback.equals(value)) {
-      boolean isWider =
-          isNumber(value) && isNumber(fallback) && fallback.kind().compareTo(value.kind()) > 0;
-      common = DataType.of(isWider ? fallback.kind() : value.kind());
+    if (!isUnknown(first)
+        && !isUnknown(fallback)
+        && !FunctionResolver.canCast(first, fallback, CastContext.IMPLICIT)
+        && !FunctionResolver.canCast(fallback, first, CastContext.IMPLICIT)) {
+      return null;
     }
+    DataType common =
+        isUnknown(fallback)
+            ? DataType.of(value.kind())
+            : FunctionResolver.findCommonType("lag", List.of(first, fallback));
     return createSignature(common, common, DataType.INTEGER, common);
   }
 

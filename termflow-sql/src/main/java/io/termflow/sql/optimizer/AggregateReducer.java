@@ -20,6 +20,8 @@ final class AggregateReducer {
   }
 
   private static final int DOUBLE_DIGITS = 15;
+  private static final Expression NAN = createDouble(Double.NaN);
+  private static final Expression NULL_DOUBLE = Expressions.createNull(DataType.DOUBLE);
 
   private final PlannerContext context;
   private final BitSet notNullIds;
@@ -183,7 +185,11 @@ final class AggregateReducer {
             addProducts(value, value),
             name.endsWith("_pop") ? Expressions.TRUE : Expressions.FALSE);
     if (isFloat) {
-      variance = propagateNonFinite(variance, List.of(argument));
+      variance =
+          propagateNonFinite(
+              variance,
+              List.of(argument),
+              createSampleNaN(addCount(argument), name.endsWith("_samp") || !name.contains("_")));
     }
     return isDeviation
         ? context.createCall(isFloat ? "sqrt" : Expressions.SQRT_AT_SCALE, variance)
@@ -224,11 +230,38 @@ final class AggregateReducer {
                   createQuotient(xx, xx));
           default -> createQuotient(xy, getPairCount(count, name.equals("covar_pop")));
         };
+    // PostgreSQL checks for a constant argument before it uses the other one.
+    Expression nonFiniteResult =
+        switch (name) {
+          case "regr_slope", "regr_intercept" -> replaceIfConstant(x, xx, NULL_DOUBLE, NAN);
+          case "corr" ->
+              replaceIfConstant(x, xx, NULL_DOUBLE, replaceIfConstant(y, yy, NULL_DOUBLE, NAN));
+          case "regr_r2" ->
+              replaceIfConstant(x, xx, NULL_DOUBLE, replaceIfConstant(y, yy, createDouble(1), NAN));
+          default -> createSampleNaN(count, name.equals("covar_samp"));
+        };
     return propagateNonFinite(
         result,
-        name.equals("regr_sxx")
-            ? List.of(x)
-            : name.equals("regr_syy") ? List.of(y) : List.of(x, y));
+        name.equals("regr_sxx") ? List.of(x) : name.equals("regr_syy") ? List.of(y) : List.of(x, y),
+        nonFiniteResult);
+  }
+
+  /** A statistic of a sample is NULL for one row. */
+  private Expression createSampleNaN(Expression count, boolean isSample) {
+    return isSample
+        ? keepIf(context.createCall(">", count, Expressions.createBigint(1)), NAN)
+        : NAN;
+  }
+
+  /** Returns {@code replacement} if all values of {@code argument} are one finite number. */
+  private Expression replaceIfConstant(
+      Expression argument, Expression moment, Expression replacement, Expression otherwise) {
+    Expression isConstant = context.createCall("=", moment, Expressions.createBigint(0));
+    return Expressions.createIf(
+        Expressions.joinConjuncts(
+            List.of(Expressions.createNot(containsNonFinite(List.of(argument))), isConstant)),
+        replacement,
+        otherwise);
   }
 
   /** Returns n * sum(x * y) - sum(x) * sum(y), which numeric arithmetic computes exactly. */
@@ -261,24 +294,40 @@ final class AggregateReducer {
     if (source != null) {
       return source;
     }
-    return value.type().kind() == TypeKind.DOUBLE
-        ? keepIf(isFinite(value), toNumeric(value))
-        : value;
+    if (value.type().kind() != TypeKind.DOUBLE) {
+      return value;
+    }
+    context.avoidedDefects().add(PlanDefect.ROUNDED_STATISTICS);
+    return context.createCall(Expressions.SHORTEST_DECIMAL, value);
   }
 
-  /** Converts {@code result} to double precision; it is NaN if any argument was not finite. */
-  private Expression propagateNonFinite(Expression result, List<Expression> arguments) {
+  /**
+   * Converts {@code result} to double precision, or returns {@code nonFiniteResult} if any argument
+   * was not finite.
+   */
+  private Expression propagateNonFinite(
+      Expression result, List<Expression> arguments, Expression nonFiniteResult) {
     if (arguments.stream().allMatch(argument -> findExactSource(argument) != null)) {
       return Expressions.createCast(result, DataType.DOUBLE);
     }
-    Expression isNonFinite =
-        Expressions.joinDisjuncts(
-            Lists.mapList(arguments, argument -> Expressions.createNot(isFinite(argument))));
     return Expressions.createIf(
-        context.createCall(
-            ">", addCount(keepIf(isNonFinite, Expressions.TRUE)), Expressions.createBigint(0)),
-        createDouble(Double.NaN),
-        Expressions.createCast(result, DataType.DOUBLE));
+        containsNonFinite(arguments),
+        nonFiniteResult,
+        context.createCall(Expressions.NEAREST_DOUBLE, result));
+  }
+
+  private Expression containsNonFinite(List<Expression> arguments) {
+    List<Expression> conditions =
+        arguments.stream()
+            .filter(argument -> findExactSource(argument) == null)
+            .map(argument -> Expressions.createNot(isFinite(argument)))
+            .toList();
+    return conditions.isEmpty()
+        ? Expressions.FALSE
+        : context.createCall(
+            ">",
+            addCount(keepIf(Expressions.joinDisjuncts(conditions), Expressions.TRUE)),
+            Expressions.createBigint(0));
   }
 
   /**

@@ -13,6 +13,16 @@ public enum PlanDefect {
       2,
       "two evaluations of one floating-point sum or string_agg can differ where the query compares them"),
   IGNORED_RETRACTIONS(2, "the first rank of an inequality join can count a row more than once"),
+  TEXT_MATCHING(
+      3, Effect.UNLIKELY, "a regular expression or initcap can have matched other characters"),
+  REAL_DIGITS(3, Effect.UNLIKELY, "to_char can show more than 6 digits of a real"),
+  SHIFTED_NULLIF(3, Effect.UNLIKELY, "nullif moves a local time that the time zone skips"),
+  NARROWED_DEFAULT(3, Effect.UNLIKELY, "lag or lead can round its default to the column's type"),
+  NARROWED_ELEMENTS(3, "ANY or ALL converts the elements of an array to real or char"),
+  UNPAIRED_SET_TYPES(
+      3, Effect.UNLIKELY, "a chain of set operations compares its first inputs in a later type"),
+  ROUNDED_STATISTICS(
+      3, Effect.UNLIKELY, "a variance or regression rounds its arguments to 15 digits"),
   STALE_WINDOW_PREFIX(
       3, Effect.UNLIKELY, "identical rows can have the rank or running total of an expired row"),
   SKIPPED_ROW_RANKED(3, Effect.FAILING_ROWS, "a skipped row can displace other rows from a top-N"),
@@ -71,6 +81,11 @@ public enum PlanDefect {
   /** Returns false if a view with this defect keeps serving reads while it is not replaced. */
   public boolean preventsReads(boolean skipsFailingRows) {
     return effect == Effect.WRONG_ROWS || (effect == Effect.FAILING_ROWS && skipsFailingRows);
+  }
+
+  /** Returns whether a plan without this defect equals one with it, and only its rows differ. */
+  boolean isInEvaluation() {
+    return this == TEXT_MATCHING;
   }
 
   boolean isPresentIn(int plannerVersion) {

@@ -69,7 +69,7 @@ public final class Planner {
     context.avoidedDefects().addAll(orderDefects);
     DataflowPlan current = planView(root, context);
     if (current.root().equals(stored.root()) && current.sources().equals(stored.sources())) {
-      context.avoidedDefects().clear();
+      context.avoidedDefects().removeIf(defect -> !defect.isInEvaluation());
     }
     List<PlanNode> storedNodes = FailureSites.listNodes(stored.root());
     if (storedNodes.stream().anyMatch(NearestJoins::ignoresRetractions)) {

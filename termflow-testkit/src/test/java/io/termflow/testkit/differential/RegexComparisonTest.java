@@ -27,7 +27,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class RegexComparisonTest {
   private static final int PATTERN_COUNT = Integer.getInteger("patternCount", 10_000);
   private static final List<String> ATOMS =
-      List.of("a", "a", "b", "b", "c", ".", "[ab]", "[^a]", "\\w", "\\W", "[\\S]", "ö", "[A-C]", "😀", "\u1C80", "ǅ");
+      List.of(
+          "a", "a", "b", "b", "c", ".", "[ab]", "[^a]", "\\w", "\\W", "[\\S]", "ö", "[A-C]", "😀",
+          "\u1C80", "ǅ");
   private static final List<String> CONSTRAINTS = List.of("^", "$", "\\y", "\\Y", "\\m", "\\M");
   private static final List<String> QUANTIFIERS =
       List.of("*", "*", "+", "?", "{0}", "{1}", "{2}", "{1,1}", "{0,2}", "{1,3}", "{2,}");
@@ -68,14 +70,17 @@ final class RegexComparisonTest {
         RegexPattern pattern = new RegexPattern(source, ignoresCase);
         statement.setString(1, source);
         statement.setString(2, ignoresCase ? "i" : "c");
-        statement.setObject(3, IntStream.range(0, 12).mapToObj(this::createText).toArray(String[]::new));
+        statement.setObject(
+            3, IntStream.range(0, 12).mapToObj(this::createText).toArray(String[]::new));
         try (ResultSet rows = statement.executeQuery()) {
           while (rows.next()) {
             String text = rows.getString(1);
             String expected =
                 rows.getInt(2) == 0
                     ? "none"
-                    : rows.getInt(2) + rows.getString(3) + Arrays.toString((Object[]) rows.getArray(4).getArray());
+                    : rows.getInt(2)
+                        + rows.getString(3)
+                        + Arrays.toString((Object[]) rows.getArray(4).getArray());
             String actual = describeMatch(pattern, text);
             matchCount += rows.getInt(2) == 0 ? 0 : 1;
             if (!expected.equals(actual) || pattern.matchesText(text) == expected.equals("none")) {
@@ -85,13 +90,22 @@ final class RegexComparisonTest {
         }
       }
     }
-    assertEquals(List.of(), differences.stream().sorted(java.util.Comparator.comparingInt(String::length)).limit(20).toList(), differences.size() + " differences");
+    assertEquals(
+        List.of(),
+        differences.stream()
+            .sorted(java.util.Comparator.comparingInt(String::length))
+            .limit(20)
+            .toList(),
+        differences.size() + " differences");
     assertTrue(matchCount > PATTERN_COUNT, matchCount + " matches");
   }
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"alnum", "alpha", "ascii", "blank", "cntrl", "digit", "graph", "lower", "print", "punct", "space", "upper", "word", "xdigit"})
+      strings = {
+        "alnum", "alpha", "ascii", "blank", "cntrl", "digit", "graph", "lower", "print", "punct",
+        "space", "upper", "word", "xdigit"
+      })
   void classHasTheSameMembers(String name) throws SQLException {
     String source = "[[:" + name + ":]]";
     RegexPattern pattern = new RegexPattern(source, false);
