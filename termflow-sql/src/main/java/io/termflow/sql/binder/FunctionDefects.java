@@ -2,8 +2,8 @@ package io.termflow.sql.binder;
 
 import io.termflow.core.batch.Value;
 import io.termflow.core.type.TypeKind;
-import io.termflow.dataflow.expression.Expression;
 import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.plan.Expression;
 import io.termflow.sql.optimizer.PlanDefect;
 import java.util.List;
 import java.util.Optional;

@@ -11,6 +11,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
@@ -36,7 +37,8 @@ final class RegexComparisonTest {
   private static final int[] TEXT_CODE_POINTS = "aaaabbbcA öÖ😀ǅВ".codePoints().toArray();
 
   /** Unicode 15 and 16 changed their properties, and C libraries differ in their version. */
-  private static final String RECLASSIFIED = "^CHANGED";
+  private static final String RECLASSIFIED =
+      "[\u0363-\u036F\u0C04\u0F82\u0F83\u10FC\u1DD3-\u1DE6\uA7F2-\uA7F4\uAB69\uD804\uDC80\uD804\uDC81]";
 
   private static PostgresServer server;
   private static Connection connection;
@@ -92,10 +94,7 @@ final class RegexComparisonTest {
     }
     assertEquals(
         List.of(),
-        differences.stream()
-            .sorted(java.util.Comparator.comparingInt(String::length))
-            .limit(20)
-            .toList(),
+        differences.stream().sorted(Comparator.comparingInt(String::length)).limit(20).toList(),
         differences.size() + " differences");
     assertTrue(matchCount > PATTERN_COUNT, matchCount + " matches");
   }
