@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Compares the matches and groups of regular expressions with PostgreSQL's. */
 @Timeout(600)
 final class RegexComparisonTest {
-  private static final int PATTERN_COUNT = Integer.getInteger("patternCount", 10_000);
+  private static final int PATTERN_COUNT = 10_000;
   private static final List<String> ATOMS =
       List.of(
           "a", "a", "b", "b", "c", ".", "[ab]", "[^a]", "\\w", "\\W", "[\\S]", "ö", "[A-C]", "😀",
