@@ -15,6 +15,10 @@ because a second one's writes would keep failing the first one's conditional wri
 Log positions restart when the source database is replaced, and a stored truncate would then skip all new events. Commit
 times that differ by over a minute therefore take precedence.
 
+The first fix counted an event without a position as after every truncate. An independent tester of that fix showed that
+the rows of an incremental snapshot, whose `lsn` is null, then came back. Such an event is now ordered by its time
+(`debezium_truncate_keeps_snapshot_rows.py`).
+
 Tests: `reproductions/clients/debezium_truncate_keeps_rows.py`, and
 `MissingRecordsTest.truncateDeletesExactlyTheEarlierChangesOfAllPartitions`.
 

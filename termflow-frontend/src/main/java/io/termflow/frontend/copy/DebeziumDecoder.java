@@ -87,9 +87,8 @@ final class DebeziumDecoder {
         logOffset =
             (Long.parseLong(binlog.group(1)) << BINLOG_OFFSET_BITS) + source.path("pos").asLong();
       }
-      return logOffset < 0
-          ? ChangePosition.UNKNOWN
-          : new ChangePosition(logOffset, source.path("ts_ms").asLong());
+      return new ChangePosition(
+          logOffset < 0 ? ChangePosition.NO_OFFSET : logOffset, source.path("ts_ms").asLong());
     }
   }
 

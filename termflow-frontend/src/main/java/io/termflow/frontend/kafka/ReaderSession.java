@@ -343,7 +343,7 @@ final class ReaderSession {
       ConsumerRecord<ByteBuffer, ByteBuffer> record,
       ChangePosition truncate) {
     applyMetadata(connection.describeTopic(admin).join());
-    if (writers.size() > 1 && truncate.equals(ChangePosition.UNKNOWN)) {
+    if (writers.size() > 1 && truncate.logOffset() == ChangePosition.NO_OFFSET) {
       writer.addError(createMalformed(record, UNORDERED_TRUNCATE_MESSAGE));
     } else if (!DebeziumTruncate.isApplied(truncate, writers.values())) {
       writer.addRows(decoder.finishBatch(), record.offset());

@@ -30,11 +30,14 @@ public record KafkaPosition(
   /**
    * Where a change is in the log of its source database.
    *
+   * @param logOffset {@link #NO_OFFSET} if the event has none, as in an incremental snapshot
    * @param timeMillis of its commit, or 0 if unknown
    */
   public record ChangePosition(long logOffset, long timeMillis) {
+    public static final long NO_OFFSET = Long.MAX_VALUE;
+
     /** Counts as after every other position. */
-    public static final ChangePosition UNKNOWN = new ChangePosition(Long.MAX_VALUE, 0);
+    public static final ChangePosition UNKNOWN = new ChangePosition(NO_OFFSET, 0);
 
     private static final long MAX_CLOCK_ERROR_MILLIS = 60_000;
 
@@ -42,14 +45,15 @@ public record KafkaPosition(
     public boolean isAfter(ChangePosition other) {
       return timeMillis != 0
               && other.timeMillis != 0
-              && Math.abs(timeMillis - other.timeMillis) > MAX_CLOCK_ERROR_MILLIS
+              && (logOffset == NO_OFFSET
+                  || Math.abs(timeMillis - other.timeMillis) > MAX_CLOCK_ERROR_MILLIS)
           ? timeMillis > other.timeMillis
           : logOffset > other.logOffset;
     }
 
     /** Returns a position that is after whatever this one or {@code other} is after. */
     public ChangePosition getUpperBound(ChangePosition other) {
-      return equals(UNKNOWN) || other.equals(UNKNOWN)
+      return logOffset == NO_OFFSET || other.logOffset == NO_OFFSET
           ? UNKNOWN
           : new ChangePosition(
               Math.max(logOffset, other.logOffset), Math.max(timeMillis, other.timeMillis));
