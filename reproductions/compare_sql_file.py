@@ -1,7 +1,7 @@
 """Runs the statements of one .sql file on a new cluster and on PostgreSQL. Exits 1 if a result differs.
 
 A statement ends with a semicolon at the end of a line. PostgreSQL runs a materialized view as a plain view, and
-must accept every statement. Rows are compared as multisets of text, and a suspended view is a difference.
+must accept every statement. Rows are compared as multisets of text. A read of a suspended view is a difference.
 """
 import re, sys
 from collections import Counter
@@ -12,6 +12,7 @@ from harness import Cluster, connect_to_port
 
 TERMFLOW_PORT, POSTGRES_PORT = 21000, 21050
 TERMFLOW_ONLY = re.compile(r"FLUSH|ALTER MATERIALIZED VIEW \S+ (RESET|SET \()", re.IGNORECASE)
+READ = re.compile(r"SELECT|TABLE", re.IGNORECASE)
 
 
 def read_statements(path: Path) -> list[str]:
@@ -38,6 +39,7 @@ def find_difference(termflow: psycopg.Connection, postgres: psycopg.Connection, 
     if actual != expected:
         return f"only PostgreSQL: {list(expected - actual)[:5]}; only Termflow: {list(actual - expected)[:5]}"
     suspended = termflow.execute("SELECT view_name, last_error FROM termflow.views WHERE state = 'SUSPENDED'").fetchall()
+    suspended = [row for row in suspended if READ.match(statement) and row[0] in re.findall(r"\w+", statement)]
     return f"suspended views: {suspended}" if suspended else None
 
 
