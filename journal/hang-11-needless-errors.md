@@ -6,11 +6,12 @@ An independent tester of the SQL showed each case on a cluster. On an append-onl
 |---|---|---|
 | Expired, and a second predicate on `now()` fails | Both bounds were one expiry, and a failure without an expiry stays | A filter checks the second bound, and its failure expires with the first |
 | Expired by a join with the clock | The other conjuncts were below the join | Those that can fail are above it; a stream keeps them as a prefilter |
-| Removed by an enclosing `WHERE` or join | A subquery's domain had all outer rows | `SubqueryHoisting` moves the subquery above them |
+| Removed by an enclosing `WHERE`, join or `LIMIT` | A subquery's domain had all outer rows | `SubqueryHoisting` moves the subquery above them |
 | In an untaken branch of `CASE`, `AND`, `OR`, `COALESCE` or `FILTER` | The same | `SubqueryGuards` makes the branch's condition a column, which guards the subquery's calls |
 | Without a match in an outer join | The padded input computed its columns first | The join condition evaluates them, so a skipped row still leaves its match padded |
 | Without a match, below an eager aggregate or top-N | The rule evaluated the input's columns | The operands are aggregated instead, or the rule does not apply |
 | Not the row that `lag` or `first_value` returns | Arguments were computed for all rows | The window moves their operands, and the call is computed above it |
+| In an unused column of an input that a rule copies | All columns broke ties | Only used columns do |
 | A time near the end of the range | The expiry overflowed | Bounds use `add_saturating` |
 
 Deferring an outer join's columns without the condition was tried first. With `on_error = 'skip'` it dropped the preserved row, and the
@@ -26,7 +27,10 @@ In 4,000 random pipelines, 23 had an error only in Termflow. docs/sql.md lists t
 - An uncorrelated subquery is computed even if no row takes its branch. Gating it needs a join of its whole input with the condition.
 - A view of events without a window evaluates a computed column before a join if that is what bounds its state.
 - PostgreSQL stops at the first match of `EXISTS` or at a `LIMIT`, and skips a join input if the other is empty.
-- Overflow in a subquery is not guarded.
+- Overflow in a subquery, or in an argument of `lag` and the like, is not guarded.
+- An aggregate below `LIMIT 0` is computed.
+
+`uncorrelated_subquery_fails_in_untaken_branch.sql` shows the first.
 
 ## Tests and cost
 

@@ -25,6 +25,10 @@ A call with a time window in its `FILTER` is a sliding aggregate of its own. A r
 calls of that window, and counts in the others. Omitting it from all calls only while it is in the window needs a
 join of every row with the clock, which would make bounded state unbounded for every such view, failing or not.
 
+A sum that overflows in a lower level, such as an eager aggregate below a join, omits that partial group instead of the final one.
+The comparison with fewer rules shows it in 3 of 4,000 pipelines, all with doubles near 1e308. A correction must carry the failure through
+every operator between the levels as a value. `skipped_partial_aggregate.py` shows both cases.
+
 ## Tests
 
 The three scripts, and eight more views in `failing.txt`. The random comparison now plans each view again without all or

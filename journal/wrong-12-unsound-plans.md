@@ -25,4 +25,4 @@ The scripts, `PlannerCasesTest`, and the comparison with each optional rule on a
 ## Cost
 
 More floating-point sums add in `numeric`: all that a query compares with another sum of the same column. A `DISTINCT ON`,
-`LIMIT` or window below grouping sets stores all of its columns. Neither was measured.
+`LIMIT` or window below grouping sets sorts by all columns that the query uses. Neither was measured.

@@ -9,7 +9,7 @@ An independent tester of the SQL saw `(SELECT x FROM unnest(a) x LIMIT 1)` retur
 
 ## Fix
 
-`LIMIT`, `OFFSET`, `DISTINCT ON`, ordered aggregates and windows inherit the positions through lateral and cross joins, select lists
+`LIMIT`, `OFFSET`, `DISTINCT ON`, ordered aggregates and windows inherit the positions through joins, select lists
 and `WITH`. Outer rows are ordered by their unique key, or else by the columns that the query uses, so the elements of one row stay
 together. `VALUES` and `UNION ALL` have positions too. Stored plans are replaced, and keep serving if that is not possible.
 

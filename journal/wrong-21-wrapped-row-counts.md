@@ -1,6 +1,7 @@
 # WRONG-21: row counts near 2^63 wrapped
 
-The [journal of the join's limit](retractable-errors.md) named two gaps, which had no test. `JoinOverflowTest` now reproduces both.
+The [journal of the join's limit](retractable-errors.md) named two gaps, which had no test. `JoinOverflowTest` now reproduces both,
+and `series_wraps_row_count.py` the first on a cluster.
 
 | Gap | Fix |
 |---|---|
@@ -8,7 +9,7 @@ The [journal of the join's limit](retractable-errors.md) named two gaps, which h
 | After an increase of the parallelism, one task kept its old share while the others filled theirs | `MultiplicityLimiter` withdraws the excess pairs, which become failing rows. An append-only join cannot retract, and fails the epoch |
 
 The function cannot withhold rows as the join does: it sees only changes of weights, and a row's retraction can reach another task.
-Its error therefore cannot be skipped.
+Its error therefore cannot be skipped, and the view does not resume by itself: it needs a `RESET` after the rows are deleted.
 
 ## Cost
 

@@ -73,3 +73,57 @@ SELECT q FROM (SELECT q, count(*) OVER (ORDER BY id) AS n FROM (SELECT id, 10 / 
 SELECT u.k, sum(q) FROM u JOIN (SELECT k, 10 / (k + 1) AS q FROM events) s USING (k) GROUP BY 1
 SELECT u.k, sum(q) FROM u LEFT JOIN (SELECT k, 10 / (k - 2) AS q FROM events WHERE at > now()) s USING (k) GROUP BY 1
 SELECT q FROM u JOIN (SELECT k, 10 / (k - 2) AS q FROM events WHERE at > now()) s USING (k) ORDER BY q LIMIT 1
+SELECT * FROM (SELECT d, (SELECT sum(k / d) FROM u) FROM t UNION ALL SELECT k, 1 FROM u) s WHERE d > 0
+SELECT * FROM (SELECT d, count(*) OVER (PARTITION BY d), (SELECT sum(k / d) FROM u) FROM t) s WHERE d > 0
+SELECT * FROM (SELECT DISTINCT d, (SELECT sum(k / d) FROM u) FROM t) s WHERE d > 0
+SELECT * FROM (SELECT DISTINCT ON (d) d, (SELECT sum(k / d) FROM u) FROM t) s WHERE d > 0
+SELECT * FROM (SELECT d, unnest(a), (SELECT sum(k / d) FROM u) FROM t) s WHERE d > 0
+WITH c AS (SELECT d, (SELECT sum(k / d) FROM u) AS q FROM t) SELECT sum(q) FROM c WHERE abs(d) > 0
+SELECT CASE WHEN d > 0 THEN q END FROM (SELECT d, (SELECT sum(k / d) FROM u) AS q FROM t) s
+SELECT sum(q) FROM (SELECT id, (SELECT sum(k / d) FROM u) AS q FROM t ORDER BY id LIMIT 2) s
+SELECT (SELECT sum(k / d) FROM u) FROM t WHERE k IN (TABLE u)
+SELECT * FROM (SELECT k, (SELECT sum(k / d) FROM u) FROM t) s WHERE k IN (TABLE u)
+SELECT * FROM (SELECT k, (SELECT sum(k / d) FROM u) FROM t) s WHERE EXISTS (SELECT FROM u WHERE u.k = s.k)
+SELECT id FROM t WHERE EXISTS (SELECT FROM u WHERE k > 1 / d) AND d + 1 > 1
+SELECT CASE WHEN k = 1 THEN (SELECT o.id FROM t o WHERE o.k = t.k + 1 AND o.d > 0) END FROM t
+SELECT CASE WHEN d > 0 THEN ARRAY(SELECT generate_series(1, 3, d)) END FROM t
+SELECT CASE WHEN jsonb_typeof(j) = 'object' THEN (SELECT count(*) FROM jsonb_each(j)) END FROM t
+SELECT CASE WHEN jsonb_typeof(j) = 'array' THEN (SELECT count(*) FROM json_array_elements(j::json)) END FROM t
+SELECT id FROM t WHERE jsonb_typeof(j) = 'array' AND EXISTS (SELECT FROM jsonb_array_elements_text(j) e WHERE e = '1')
+SELECT k, CASE WHEN min(d) > 0 THEN (SELECT sum(u.k / min(t.d)) FROM u) END FROM t GROUP BY k
+SELECT (SELECT CASE WHEN d > 0 THEN (SELECT sum(k / d) FROM u) END) FROM t
+SELECT CASE WHEN id > 9 THEN (SELECT 1 / min(d) FROM t) END FROM t
+SELECT id FROM t WHERE at > now() - INTERVAL '1 month' AND due::timestamptz > now() - INTERVAL '1 month'
+SELECT id FROM t WHERE at > now() - INTERVAL '1 month' AND due::timestamptz > now()
+SELECT sum(id / d) FROM t WHERE at > now() - INTERVAL '1 month'
+SELECT id FROM (SELECT * FROM t WHERE at > now() - INTERVAL '1 hour') s WHERE due::timestamptz <= now()
+SELECT id FROM t WHERE at > now() - INTERVAL '1 hour' AND due::date = current_date
+SELECT t.id FROM t JOIN u ON u.k = t.id + 1 WHERE at > now() - INTERVAL '1 month' AND 10 / d > 1
+SELECT u.k, q FROM u LEFT JOIN (SELECT k, 2147483647 - d + 1 AS q FROM t) s USING (k) WHERE q IS NULL OR q > 0
+SELECT id, last_value(10 / d) OVER (ORDER BY id DESC ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING) FROM t
+
+-- Other forms of the cases above
+SELECT count(*) FROM events WHERE at <= now() - INTERVAL '30 days' OR at > now() + INTERVAL '1 day'
+SELECT count(*) FROM events WHERE now() - at < INTERVAL '30 days' AND k = 0 AND at > '2000-01-01Z'
+SELECT date_trunc('day', at), count(*) FROM events WHERE date_trunc('day', at) > now() - INTERVAL '30 days' GROUP BY 1
+SELECT count(*) FROM events WHERE at >= date_bin('1000 days', now(), '2000-01-01Z') AND at::timestamp > localtimestamp - INTERVAL '1 day'
+SELECT count(*) FROM (SELECT FROM t WHERE k > 9 INTERSECT SELECT FROM u) s
+SELECT count(*) FROM (SELECT FROM t EXCEPT SELECT FROM u WHERE k > 9) s
+SELECT count(*) FROM (SELECT 1 / d FROM t GROUP BY d LIMIT 0) s
+SELECT generate_series(1, 10 / d) FROM t WHERE k IN (TABLE u)
+SELECT id, string_agg(e, '') FROM t, jsonb_array_elements_text(j) e WHERE id = 1 GROUP BY id
+SELECT id, array_agg(e) FROM t CROSS JOIN unnest(a) e LEFT JOIN u ON u.k = e GROUP BY id
+SELECT id, array_agg(e) FROM t JOIN u USING (k), unnest(a) e GROUP BY id
+SELECT id, array_agg(e) FROM t, unnest(a) e, u WHERE u.k = t.k GROUP BY id
+SELECT (SELECT e FROM regexp_split_to_table('c b a', ' ') e LIMIT 1), (SELECT unnest(a) LIMIT 1) FROM t
+SELECT unnest(a) FROM t WHERE id = 2 LIMIT 1
+SELECT id, e FROM t, LATERAL (SELECT e FROM unnest(a) e LIMIT 2) s
+SELECT q FROM t, LATERAL (SELECT CASE WHEN d > 0 THEN (SELECT sum(k / d) FROM u) END AS q) l
+SELECT CASE WHEN e THEN q END, CASE WHEN d = 5 THEN q END FROM (SELECT d, d = 1 AS e, (SELECT sum(k / d) FROM u) AS q FROM t) s
+SELECT u.k, CASE WHEN d IS NULL OR d > 0 THEN q END FROM u FULL JOIN (SELECT k, d, (SELECT sum(k / d) FROM u) AS q FROM t WHERE d > 0) s USING (k)
+SELECT CASE WHEN e THEN q END FROM u LEFT JOIN (SELECT k, true AS e, (SELECT sum(k / d) FROM u) AS q FROM t WHERE d > 0) s USING (k)
+SELECT q FROM (SELECT (SELECT sum(k / d) FROM u) AS q FROM t WHERE d > 0 UNION SELECT 7) s
+SELECT CASE WHEN d > 1 THEN (SELECT q + 1) END, (SELECT q + k FROM u WHERE k = 1) FROM (SELECT d, (SELECT sum(k / d) FROM u) AS q FROM t WHERE d > 0) s
+SELECT (SELECT (SELECT sum(k / d) FROM u)), EXISTS (SELECT FROM u WHERE k < (SELECT sum(k / d) FROM u)), 4 IN (SELECT (SELECT sum(k / d) FROM u)) FROM t WHERE d > 0
+SELECT CASE WHEN e IS NULL THEN q END FROM (SELECT k, (SELECT sum(k / d) FROM u) AS q FROM t WHERE d > 0) s LEFT JOIN (SELECT k, true AS e FROM u) v USING (k)
+SELECT count(*) OVER (PARTITION BY k), max(id) OVER (PARTITION BY d) FROM (SELECT *, 1 / d AS unused FROM t) s

@@ -86,7 +86,9 @@ final class AggregateNormalizer {
             || aggregate.keys().isEmpty()
             || branches.isEmpty();
     LogicalPlan input =
-        branches.isEmpty() ? aggregate.input() : TieBreaking.makeDeterministic(aggregate.input());
+        branches.isEmpty()
+            ? aggregate.input()
+            : TieBreaking.makeDeterministic(aggregate.input(), context::isUsed);
     if (branches.size() + (needsFirstBranch ? 1 : 0) > 1) {
       input =
           Failures.dropFailingRows(input, listOperands(aggregate.functions(), context), context);

@@ -223,7 +223,7 @@ final class Decorrelator {
     if (PlanProperties.isNotNull(condition, notNullIds)) {
       return createMarkJoin(left, right, condition, mark);
     }
-    LogicalPlan rows = TieBreaking.makeDeterministic(right);
+    LogicalPlan rows = TieBreaking.makeDeterministic(right, context::isUsed);
     Column hasMatch = context.createColumn(DataType.BOOLEAN);
     LogicalPlan plan = createMarkJoin(left, rows, condition, hasMatch);
     Expression isUnknown;

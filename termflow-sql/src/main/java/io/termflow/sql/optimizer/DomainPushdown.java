@@ -274,7 +274,7 @@ final class DomainPushdown {
   }
 
   private Bound createDomain() {
-    outerInput = TieBreaking.makeDeterministic(outerInput);
+    outerInput = TieBreaking.makeDeterministic(outerInput, context::isUsed);
     List<Assignment> keys = Lists.mapList(outerColumns, context::createAssignment);
     return new Bound(
         new Aggregate(skipExtensions(outerInput), addRepresentationKeys(keys), List.of()),

@@ -99,7 +99,7 @@ final class GroupingSets {
     if (!(plan instanceof Aggregate set)) {
       return Plans.mapInputs(plan, input -> alignCopy(input, keys, context));
     }
-    LogicalPlan copy = TieBreaking.makeDeterministic(set.input());
+    LogicalPlan copy = TieBreaking.makeDeterministic(set.input(), context::isUsed);
     if (!copy.equals(set.input())) {
       context.avoidedDefects().add(PlanDefect.GROUPING_SET_TIES);
     }

@@ -205,6 +205,14 @@ final class OrderInheritance {
                   join.left(),
                   join.right(),
                   (left, right) -> new Join(join.kind(), left, right, join.condition()));
+          case Join join when !join.kind().isRightPreserved() -> {
+            Ordered left = findOrder(join.left(), true);
+            yield left == null
+                ? null
+                : new Ordered(
+                    new Join(join.kind(), left.plan(), join.right(), join.condition()),
+                    left.order());
+          }
           case Values values when values.rows().size() > 1 -> {
             Column position = allocator.createColumn(DataType.BIGINT);
             List<List<Expression>> rows = new ArrayList<>();

@@ -137,7 +137,7 @@ final class PartitionAggregates {
         window.functions().stream()
             .filter(function -> !functions.contains(toAggregate(function)))
             .toList();
-    LogicalPlan input = TieBreaking.makeDeterministic(window.input());
+    LogicalPlan input = TieBreaking.makeDeterministic(window.input(), context::isUsed);
     LogicalPlan copy = skipWindows(input, Columns.collectIds(Plans.getExpressions(window)));
     // Another function of the window could break ties differently.
     List<WindowFunction> endValues =

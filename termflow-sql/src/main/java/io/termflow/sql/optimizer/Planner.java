@@ -122,7 +122,7 @@ public final class Planner {
   public static LogicalPlan breakTies(
       LogicalPlan plan, ColumnAllocator allocator, Set<PlanDefect> avoidedDefects) {
     return TieBreaking.makeDeterministic(
-        OrderInheritance.inheritOrders(plan, allocator, avoidedDefects));
+        OrderInheritance.inheritOrders(plan, allocator, avoidedDefects), _ -> true);
   }
 
   /** Returns one line per operator. {@code relations} resolves the ids of the sources. */

@@ -113,7 +113,7 @@ final class PredicatePushdown {
   }
 
   /** Omits keys such as 1.0 and 1.00, which a predicate can tell apart within one group. */
-  private static BitSet collectKeyIds(List<? extends Expression> keys) {
+  static BitSet collectKeyIds(List<? extends Expression> keys) {
     return Columns.collectIds(
         keys.stream()
             .filter(key -> key instanceof Column && ValueOrder.isCanonical(key.type()))

@@ -6,17 +6,11 @@ import io.termflow.dataflow.plan.Expression.Call;
 import io.termflow.dataflow.plan.Expression.Column;
 import io.termflow.sql.logical.Assignment;
 import io.termflow.sql.logical.LogicalPlan;
-import io.termflow.sql.logical.LogicalPlan.Aggregate;
 import io.termflow.sql.logical.LogicalPlan.Apply;
 import io.termflow.sql.logical.LogicalPlan.Filter;
 import io.termflow.sql.logical.LogicalPlan.Join;
-import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * Keeps a subquery from failing on the rows that do not use its result, such as those that take
@@ -34,28 +28,33 @@ final class SubqueryGuards {
   }
 
   LogicalPlan rewritePlan() {
-    return Plans.rewriteNodes(
-        root,
-        node ->
-            node instanceof Apply apply
-                    && SubqueryHoisting.isExpression(apply)
-                    && SubqueryHoisting.canFail(apply)
-                ? guardSubquery(apply)
-                : node);
+    return rewriteNode(root, new BitSet());
   }
 
-  private LogicalPlan guardSubquery(Apply apply) {
-    BitSet outerIds = Columns.getOutputIds(apply.left());
-    BitSet resultIds = Columns.getOutputIds(apply);
-    resultIds.andNot(outerIds);
-    Set<Expression> uses = new LinkedHashSet<>();
-    listOperandsOutside(root, apply)
-        .forEach(operand -> collectUses(operand, List.of(), resultIds, outerIds, uses));
-    if (uses.contains(Expressions.TRUE)
-        || root.getColumns().stream().anyMatch(column -> resultIds.get(column.index()))) {
+  /** {@code enclosingIds} are the columns of the enclosing queries. */
+  private LogicalPlan rewriteNode(LogicalPlan node, BitSet enclosingIds) {
+    if (!(node instanceof Apply original)) {
+      return Plans.mapInputs(node, input -> rewriteNode(input, enclosingIds));
+    }
+    BitSet outerIds = Columns.addIds(enclosingIds, original.left().getColumns());
+    Apply apply =
+        new Apply(
+            original.kind(),
+            rewriteNode(original.left(), enclosingIds),
+            rewriteNode(original.right(), outerIds),
+            original.condition(),
+            original.markColumn());
+    return SubqueryHoisting.isExpression(original) && SubqueryHoisting.canFail(original, outerIds)
+        ? guardSubquery(
+            apply, outerIds, new SubqueryUses(context, root, original, outerIds).findCondition())
+        : apply;
+  }
+
+  private LogicalPlan guardSubquery(Apply apply, BitSet outerIds, Expression isUsed) {
+    if (isUsed.equals(Expressions.TRUE)) {
       return apply;
     }
-    Assignment guard = context.createAssignment(Expressions.joinDisjuncts(List.copyOf(uses)));
+    Assignment guard = context.createAssignment(isUsed);
     LogicalPlan right = guardPlan(apply.right(), guard.column(), outerIds);
     Expression condition = guardCalls(apply.condition(), guard.column(), outerIds);
     if (right.equals(apply.right()) && condition.equals(apply.condition())) {
@@ -64,86 +63,6 @@ final class SubqueryGuards {
     context.avoidedDefects().add(PlanDefect.NEEDLESS_EVALUATION);
     return new Apply(
         apply.kind(), addGuard(apply.left(), guard), right, condition, apply.markColumn());
-  }
-
-  /** Omits {@code subquery} itself, whose ORDER BY can name its result. */
-  private Stream<Expression> listOperandsOutside(LogicalPlan node, Apply subquery) {
-    return node instanceof Apply apply
-            && Objects.equals(apply.markColumn(), subquery.markColumn())
-            && apply.right().getColumns().equals(subquery.right().getColumns())
-        ? Stream.empty()
-        : Stream.concat(
-            listOperands(node).stream(),
-            Plans.getInputs(node).stream().flatMap(input -> listOperandsOutside(input, subquery)));
-  }
-
-  /**
-   * The conjuncts of a condition are separate operands, because {@link SubqueryHoisting} orders
-   * them.
-   */
-  private List<Expression> listOperands(LogicalPlan node) {
-    return switch (node) {
-      case Filter filter -> Expressions.splitConjuncts(filter.predicate());
-      case Join join -> Expressions.splitConjuncts(join.condition());
-      case Aggregate aggregate ->
-          Lists.concatenate(
-              Assignment.getExpressions(aggregate.keys()),
-              AggregateNormalizer.listOperands(aggregate.functions(), context));
-      default -> Plans.getExpressions(Plans.removeUnusedOutputs(node, context::isUsed));
-    };
-  }
-
-  /**
-   * Adds to {@code uses} a condition on {@code outerIds} for each reference to {@code resultIds}.
-   * {@code expression} is evaluated only if all of {@code path} are true.
-   */
-  private static void collectUses(
-      Expression expression,
-      List<Expression> path,
-      BitSet resultIds,
-      BitSet outerIds,
-      Set<Expression> uses) {
-    if (!Columns.readsAny(expression, resultIds)) {
-      return;
-    }
-    if (!(expression instanceof Call call)) {
-      // A condition that the outer rows cannot evaluate may guard the later ones.
-      uses.add(
-          Expressions.joinConjuncts(
-              path.stream()
-                  .takeWhile(condition -> Columns.readsOnly(condition, outerIds))
-                  .toList()));
-      return;
-    }
-    List<Expression> arguments = call.arguments();
-    List<Expression> reached = new ArrayList<>(path);
-    for (int index = 0; index < arguments.size(); index++) {
-      Expression argument = arguments.get(index);
-      boolean isBranchResult = call.name().equals(Expressions.CASE) && index % 2 == 1;
-      collectUses(
-          argument,
-          isBranchResult
-              ? Lists.concatenate(reached, List.of(createIsTrue(arguments.get(index - 1))))
-              : reached,
-          resultIds,
-          outerIds,
-          uses);
-      if (isBranchResult) {
-        reached.add(Expressions.createNot(createIsTrue(arguments.get(index - 1))));
-      }
-      switch (call.name()) {
-        case Expressions.AND ->
-            reached.add(Expressions.createNot(createIsTrue(Expressions.createNot(argument))));
-        case Expressions.OR -> reached.add(Expressions.createNot(createIsTrue(argument)));
-        case Expressions.COALESCE -> reached.add(Expressions.createIsNull(argument));
-        default -> {}
-      }
-    }
-  }
-
-  private static Expression createIsTrue(Expression condition) {
-    return Expressions.createCall(
-        Expressions.COALESCE, condition.type(), condition, Expressions.FALSE);
   }
 
   /**

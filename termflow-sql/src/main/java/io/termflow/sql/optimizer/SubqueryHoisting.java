@@ -2,24 +2,31 @@ package io.termflow.sql.optimizer;
 
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
-import io.termflow.dataflow.value.ValueOrder;
+import io.termflow.dataflow.plan.Expression.Column;
 import io.termflow.sql.logical.Assignment;
 import io.termflow.sql.logical.LogicalPlan;
 import io.termflow.sql.logical.LogicalPlan.Aggregate;
 import io.termflow.sql.logical.LogicalPlan.Apply;
+import io.termflow.sql.logical.LogicalPlan.DistinctOn;
 import io.termflow.sql.logical.LogicalPlan.Filter;
 import io.termflow.sql.logical.LogicalPlan.Join;
 import io.termflow.sql.logical.LogicalPlan.Project;
+import io.termflow.sql.logical.LogicalPlan.SetOperation;
 import io.termflow.sql.logical.LogicalPlan.Sort;
 import io.termflow.sql.logical.LogicalPlan.TableFunction;
+import io.termflow.sql.logical.LogicalPlan.Window;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves a subquery that can fail above the filters and joins of a bound plan that do not read its
- * result. As in PostgreSQL, it is then not evaluated for the outer rows that those discard.
+ * Moves a subquery that can fail above the filters, joins and limits of a bound plan that do not
+ * read its result. As in PostgreSQL, it is then not evaluated for the outer rows that those
+ * discard.
  */
 final class SubqueryHoisting {
   private final PlannerContext context;
@@ -35,6 +42,8 @@ final class SubqueryHoisting {
             switch (node) {
               case Filter filter -> rewriteFilter(filter);
               case Join join -> rewriteJoin(join);
+              case Sort sort when sort.limit() != null ->
+                  Objects.requireNonNullElse(hoistSubqueries(sort, /* isLeft= */ true), sort);
               default -> node;
             });
   }
@@ -48,18 +57,24 @@ final class SubqueryHoisting {
 
   /** Returns whether the values of an outer row can make {@code apply} fail. */
   static boolean canFail(Apply apply) {
+    return canFail(apply, Columns.getOutputIds(apply.left()));
+  }
+
+  /** Like {@link #canFail(Apply)}, for the values of {@code outerIds}. */
+  static boolean canFail(Apply apply, BitSet outerIds) {
     // Such a function needs no join, so every filter on the outer rows reaches its input.
     if (apply.kind() == Apply.Kind.INNER && isFunctionCall(apply.right())) {
       return false;
     }
     return Failures.hasPartialFunction(apply.condition())
-        || canFail(apply.right(), Columns.getOutputIds(apply.left()));
+        || hasCorrelatedPartialFunction(apply.right(), outerIds);
   }
 
-  private static boolean canFail(LogicalPlan plan, BitSet outerIds) {
+  private static boolean hasCorrelatedPartialFunction(LogicalPlan plan, BitSet outerIds) {
     return Plans.collectReferences(plan).intersects(outerIds)
         && (Failures.hasPartialFunction(plan)
-            || Plans.getInputs(plan).stream().anyMatch(input -> canFail(input, outerIds)));
+            || Plans.getInputs(plan).stream()
+                .anyMatch(input -> hasCorrelatedPartialFunction(input, outerIds)));
   }
 
   private static boolean isFunctionCall(LogicalPlan plan) {
@@ -70,6 +85,12 @@ final class SubqueryHoisting {
 
   private LogicalPlan rewriteFilter(Filter filter) {
     LogicalPlan input = filter.input();
+    // A filter on IN or EXISTS is a join too.
+    if (input instanceof Apply apply
+        && apply.markColumn() != null
+        && !(apply.left() instanceof Apply)) {
+      input = Objects.requireNonNullElse(hoistSubqueries(apply, /* isLeft= */ true), input);
+    }
     List<Expression> remaining = new ArrayList<>();
     for (Expression conjunct : Expressions.splitConjuncts(filter.predicate())) {
       LogicalPlan filtered = pushConjunct(input, conjunct);
@@ -100,20 +121,27 @@ final class SubqueryHoisting {
           pushToInput(plan, conjunct);
       case Project project ->
           pushToInput(plan, Columns.createInliner(project.assignments()).apply(conjunct));
+      case TableFunction _ -> pushToInput(plan, conjunct);
+      case DistinctOn distinct
+          when Columns.readsOnly(conjunct, PredicatePushdown.collectKeyIds(distinct.keys())) ->
+          pushToInput(plan, conjunct);
+      case Window window
+          when Columns.readsOnly(
+              conjunct, PredicatePushdown.collectKeyIds(window.partitionKeys())) ->
+          pushToInput(plan, conjunct);
+      case SetOperation union when union.isAll() && union.kind() == SetOperation.Kind.UNION ->
+          pushToUnion(union, conjunct);
       case Aggregate aggregate
           when !aggregate.keys().isEmpty()
               && Columns.readsOnly(
                   conjunct,
-                  Columns.collectIds(
-                      Assignment.getColumns(aggregate.keys()).stream()
-                          .filter(key -> ValueOrder.isCanonical(key.type()))
-                          .toList())) ->
+                  PredicatePushdown.collectKeyIds(Assignment.getColumns(aggregate.keys()))) ->
           pushToInput(plan, Columns.createInliner(aggregate.keys()).apply(conjunct));
       case Apply apply when Columns.readsOnly(conjunct, Columns.getOutputIds(apply.left())) -> {
         LogicalPlan left = pushConjunct(apply.left(), conjunct);
         yield left != null
-            ? replaceLeft(apply, left)
-            : canFail(apply) ? replaceLeft(apply, new Filter(apply.left(), conjunct)) : null;
+            ? replaceInput(apply, true, left)
+            : canFail(apply) ? replaceInput(apply, true, new Filter(apply.left(), conjunct)) : null;
       }
       case Join join -> {
         LogicalPlan left =
@@ -123,8 +151,8 @@ final class SubqueryHoisting {
                 ? null
                 : pushConjunct(join.right(), conjunct);
         yield left != null
-            ? replaceInput(join, true, left, join.condition())
-            : right != null ? replaceInput(join, false, right, join.condition()) : null;
+            ? replaceInput(join, true, left)
+            : right != null ? replaceInput(join, false, right) : null;
       }
       default -> null;
     };
@@ -135,62 +163,95 @@ final class SubqueryHoisting {
     return input == null ? null : Plans.mapInputs(plan, _ -> input);
   }
 
+  private static @Nullable LogicalPlan pushToUnion(SetOperation union, Expression conjunct) {
+    List<LogicalPlan> inputs = new ArrayList<>();
+    boolean isPushed = false;
+    for (LogicalPlan input : Plans.getInputs(union)) {
+      Expression translated =
+          Columns.createSubstitution(union.columns(), input.getColumns()).apply(conjunct);
+      LogicalPlan filtered = pushConjunct(input, translated);
+      isPushed |= filtered != null;
+      inputs.add(filtered != null ? filtered : new Filter(input, translated));
+    }
+    return isPushed
+        ? new SetOperation(union.kind(), true, inputs.getFirst(), inputs.getLast(), union.columns())
+        : null;
+  }
+
   private LogicalPlan rewriteJoin(Join join) {
     for (boolean isLeft : List.of(true, false)) {
-      LogicalPlan input = isLeft ? join.left() : join.right();
-      LogicalPlan other = isLeft ? join.right() : join.left();
-      boolean isPadded = isLeft ? join.kind().isRightPreserved() : join.kind().isLeftPreserved();
-      // Above a join with events, the subquery of a keyed table would store every event.
       LogicalPlan hoisted =
-          isPadded || (Streams.readsOnlyKeyedTables(input) && !Streams.readsOnlyKeyedTables(other))
+          (isLeft ? join.kind().isRightPreserved() : join.kind().isLeftPreserved())
               ? null
               : hoistSubqueries(join, isLeft);
       if (hoisted != null) {
-        context.avoidedDefects().add(PlanDefect.NEEDLESS_EVALUATION);
         return hoisted;
       }
     }
     return join;
   }
 
-  /** Returns null unless a subquery that can fail moves from one input to above {@code join}. */
-  private @Nullable LogicalPlan hoistSubqueries(Join join, boolean isLeft) {
-    LogicalPlan input = isLeft ? join.left() : join.right();
+  /**
+   * Returns null unless a subquery that can fail moves from one input to above {@code node}, which
+   * is a join, a limit or another subquery. The result has at least the columns of {@code node}.
+   */
+  private @Nullable LogicalPlan hoistSubqueries(LogicalPlan node, boolean isLeft) {
+    List<LogicalPlan> inputs = Plans.getInputs(node);
+    LogicalPlan input = isLeft ? inputs.getFirst() : inputs.getLast();
+    // Above a join with events, the subquery of a keyed table would store every event.
+    if (node instanceof Join
+        && Streams.readsOnlyKeyedTables(input)
+        && !Streams.readsOnlyKeyedTables(node)) {
+      return null;
+    }
     if (input instanceof Project project
-        && Columns.countNodes(join.condition()) <= Columns.MAX_INLINED_NODE_COUNT) {
-      Expression condition = Columns.createInliner(project.assignments()).apply(join.condition());
-      LogicalPlan hoisted =
-          hoistSubqueries(replaceInput(join, isLeft, project.input(), condition), isLeft);
+        && Plans.getExpressions(node).stream()
+            .allMatch(operand -> Columns.countNodes(operand) <= Columns.MAX_INLINED_NODE_COUNT)) {
+      if (!hasFailingSubquery(project)) {
+        return null;
+      }
+      UnaryOperator<Expression> inliner = Columns.createInliner(project.assignments());
+      LogicalPlan lower =
+          Plans.mapExpressions(replaceInput(node, isLeft, project.input()), inliner);
+      if (lower instanceof Apply apply) {
+        lower = replaceInput(apply, false, Plans.rewriteExpressions(apply.right(), inliner));
+      }
+      LogicalPlan hoisted = hoistSubqueries(lower, isLeft);
+      List<Column> otherColumns = new ArrayList<>(node.getColumns());
+      otherColumns.removeAll(project.getColumns());
       return hoisted == null
           ? null
           : new Project(
               hoisted,
-              Lists.concatenate(
-                  project.assignments(),
-                  Assignment.createIdentities((isLeft ? join.right() : join.left()).getColumns())));
+              Lists.concatenate(project.assignments(), Assignment.createIdentities(otherColumns)));
     }
     if (!(input instanceof Apply apply) || !isExpression(apply)) {
       return null;
     }
     BitSet resultIds = Columns.getOutputIds(apply);
     resultIds.andNot(Columns.getOutputIds(apply.left()));
-    if (Columns.readsAny(join.condition(), resultIds)) {
+    if (Plans.collectReferences(replaceInput(node, isLeft, LogicalPlan.SINGLE_ROW))
+        .intersects(resultIds)) {
       return null;
     }
-    Join lower = replaceInput(join, isLeft, apply.left(), join.condition());
+    LogicalPlan lower = replaceInput(node, isLeft, apply.left());
     LogicalPlan hoisted = hoistSubqueries(lower, isLeft);
-    return hoisted != null
-        ? replaceLeft(apply, hoisted)
-        : canFail(apply) ? replaceLeft(apply, rewriteJoin(lower)) : null;
+    if (hoisted == null && canFail(apply)) {
+      context.avoidedDefects().add(PlanDefect.NEEDLESS_EVALUATION);
+      hoisted = lower instanceof Join join ? rewriteJoin(join) : lower;
+    }
+    return hoisted == null ? null : replaceInput(apply, true, hoisted);
   }
 
-  private static Apply replaceLeft(Apply apply, LogicalPlan left) {
-    return new Apply(apply.kind(), left, apply.right(), apply.condition(), apply.markColumn());
+  private static boolean hasFailingSubquery(LogicalPlan plan) {
+    return plan instanceof Apply apply
+        ? canFail(apply) || hasFailingSubquery(apply.left())
+        : plan instanceof Project project && hasFailingSubquery(project.input());
   }
 
-  private static Join replaceInput(
-      Join join, boolean isLeft, LogicalPlan input, Expression condition) {
-    return new Join(
-        join.kind(), isLeft ? input : join.left(), isLeft ? join.right() : input, condition);
+  /** Replaces the first input of {@code node}, or unless {@code isLeft} its second one. */
+  private static LogicalPlan replaceInput(LogicalPlan node, boolean isLeft, LogicalPlan input) {
+    Iterator<Boolean> isReplaced = List.of(isLeft, !isLeft).iterator();
+    return Plans.mapInputs(node, original -> isReplaced.next() ? input : original);
   }
 }

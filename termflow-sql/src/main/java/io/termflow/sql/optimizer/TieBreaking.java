@@ -10,6 +10,7 @@ import io.termflow.sql.logical.LogicalPlan.Window;
 import io.termflow.sql.logical.OrderKey;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Completes the orders in a plan, so that they leave no choice among rows. */
 final class TieBreaking {
@@ -17,9 +18,10 @@ final class TieBreaking {
 
   /**
    * Breaks every tie of a limit or window explicitly, so that copies of {@code plan} choose the
-   * same rows whichever of their columns are used.
+   * same rows whichever of their columns are used. A column that no copy uses is left out, because
+   * it can fail.
    */
-  static LogicalPlan makeDeterministic(LogicalPlan plan) {
+  static LogicalPlan makeDeterministic(LogicalPlan plan, Predicate<Column> isUsed) {
     return Plans.rewriteNodes(
         plan,
         node ->
@@ -28,14 +30,14 @@ final class TieBreaking {
                   new TopN(
                       topN.input(),
                       topN.keys(),
-                      appendColumns(topN.order(), topN.input()),
+                      appendColumns(topN.order(), topN.input(), isUsed),
                       topN.offset(),
                       topN.limit(),
                       topN.rowNumber());
               case Sort sort when !sort.isWithTies() ->
                   new Sort(
                       sort.input(),
-                      appendColumns(sort.order(), sort.input()),
+                      appendColumns(sort.order(), sort.input(), isUsed),
                       sort.offset(),
                       sort.limit(),
                       false);
@@ -43,22 +45,23 @@ final class TieBreaking {
                   new DistinctOn(
                       distinct.input(),
                       distinct.keys(),
-                      appendColumns(distinct.order(), distinct.input()));
+                      appendColumns(distinct.order(), distinct.input(), isUsed));
               case Window window ->
                   new Window(
                       window.input(),
                       window.partitionKeys(),
                       window.order(),
                       window.functions(),
-                      appendColumns(window.tieBreakers(), window.input()));
+                      appendColumns(window.tieBreakers(), window.input(), isUsed));
               default -> node;
             });
   }
 
-  private static List<OrderKey> appendColumns(List<OrderKey> order, LogicalPlan input) {
+  private static List<OrderKey> appendColumns(
+      List<OrderKey> order, LogicalPlan input, Predicate<Column> isUsed) {
     List<OrderKey> keys = new ArrayList<>(order);
     for (Column column : input.getColumns()) {
-      if (keys.stream().noneMatch(key -> key.expression().equals(column))) {
+      if (isUsed.test(column) && keys.stream().noneMatch(key -> key.expression().equals(column))) {
         keys.add(new OrderKey(column, false, false));
       }
     }

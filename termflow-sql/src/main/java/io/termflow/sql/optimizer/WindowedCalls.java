@@ -46,7 +46,7 @@ final class WindowedCalls {
         callsByWindow.isEmpty()
             ? aggregate.input()
             : Failures.dropFailingRows(
-                TieBreaking.makeDeterministic(aggregate.input()),
+                TieBreaking.makeDeterministic(aggregate.input(), context::isUsed),
                 AggregateNormalizer.listOperands(plainCalls, context),
                 context);
     LogicalPlan plan =

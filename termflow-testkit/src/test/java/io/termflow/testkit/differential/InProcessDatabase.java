@@ -257,7 +257,7 @@ final class InProcessDatabase implements TestedDatabase, Catalog {
         compareWithNewView(rows, failures);
       }
       if (comparesRules && (hasEverFailed || random.nextInt(8) == 0)) {
-        compareWithFewerRules(rows);
+        compareWithFewerRules(rows, failures);
       }
       if (failures.rowCount() == 0) {
         return rows;
@@ -284,7 +284,7 @@ final class InProcessDatabase implements TestedDatabase, Catalog {
     }
 
     /** No optional rule may change the rows of a view, including one that skips failing rows. */
-    private void compareWithFewerRules(Answer rows) {
+    private void compareWithFewerRules(Answer rows, FailureReport failures) {
       boolean disablesAll = random.nextBoolean();
       List<String> disabledRules = new ArrayList<>();
       DataflowPlan plainPlan =
@@ -292,8 +292,13 @@ final class InProcessDatabase implements TestedDatabase, Catalog {
               bindQuery(sql).plan(),
               zone.getId(),
               rule -> (disablesAll || random.nextBoolean()) && disabledRules.add(rule));
-      Answer expectedRows = runEpoch(plainPlan, new InProcessTasks(plainPlan, 1, random), true);
-      if (Outcome.compareAnswers(expectedRows, rows, false).isDefect()) {
+      InProcessTasks plainTasks = new InProcessTasks(plainPlan, 1, random);
+      Answer expectedRows = runEpoch(plainPlan, plainTasks, true);
+      // A rule may spare an evaluation that fails; the complete result is then compared with
+      // PostgreSQL's.
+      boolean isFailureAvoided =
+          failures.rowCount() == 0 && plainTasks.getFailureReport().rowCount() != 0;
+      if (!isFailureAvoided && Outcome.compareAnswers(expectedRows, rows, false).isDefect()) {
         throw new IllegalStateException(
             "a view without "
                 + disabledRules
