@@ -1,4 +1,3 @@
-# Expected failure: LOSS-24
 """Exits 1 if COMMIT or COPY is acknowledged after its table was archived and dropped, so that its row is in no table."""
 import sys
 from harness import *

@@ -58,6 +58,7 @@ final class PendingWrites {
   private final RowBuffer rows = new RowBuffer();
   private final DeferredOutcomes outcomes = new DeferredOutcomes(this);
   private Relation.@Nullable Table table;
+  private String boundName = "";
   private @Nullable WriteId writeId;
 
   /** One for each statement; null unless the table has a primary key. */
@@ -101,6 +102,7 @@ final class PendingWrites {
   void beginStatement(Relation.Table target, @Nullable WriteId statementWriteId) {
     if (table == null) {
       table = target;
+      boundName = target.name();
       writeId = statementWriteId;
       steps = target.primaryKey().isEmpty() ? null : new KeySteps(target, rows, memory);
     } else if (table.id() != target.id()) {
@@ -208,6 +210,7 @@ final class PendingWrites {
 
   /** Throws the error that a commit would report now, without determining any outcome. */
   void checkCommit() {
+    WriteCommitter.checkName(services.catalogCache().getCached(), requireNonNull(table), boundName);
     if (steps != null) {
       try {
         executeDryRun(0, statementCount, StepReport.NONE, false);
@@ -254,7 +257,10 @@ final class PendingWrites {
               recorded,
               reportsCounts ? StepReport.ROW_COUNTS : StepReport.NONE);
     }
-    WriteResult result = services.cluster().write(target, mutation, writeId);
+    WriteResult result =
+        PendingTables.isProvisional(requireNonNull(table))
+            ? services.cluster().write(target, mutation, writeId)
+            : WriteCommitter.commitWrite(services, target, boundName, mutation, writeId);
     Map<Integer, Long> rowCounts = isSingle ? Map.of(0, result.rowCount()) : Map.of();
     if (reportsCounts) {
       List<List<Value>> report = requireNonNull(result.returned()).rows();

@@ -9,6 +9,7 @@ import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.compatibility.ClientQueries;
 import io.termflow.frontend.memory.MemoryPool;
 import io.termflow.frontend.security.Privileges;
+import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.model.Relation;
 import io.termflow.sql.ast.StatementNode;
 import io.termflow.sql.ast.UtilityStatement;
@@ -274,6 +275,7 @@ public final class Session implements AutoCloseable {
   private Result bindAndDispatch(
       PreparedStatement statement, List<RawParameter> parameters, MemoryPool.Reservation memory) {
     StatementNode node = requireNonNull(statement.parsed.node);
+    WriteId writeId = pendingWriteId.peekId();
     while (true) {
       Execution execution =
           memory.runStep(() -> binder.createExecution(statement, parameters, memory));
@@ -293,11 +295,13 @@ public final class Session implements AutoCloseable {
                 || (node instanceof StatementNode.Query
                     && failure.getSqlState() == SqlState.UNDEFINED_TABLE);
         if (!isRepeatable
+            || statement.readsClientData()
             || services.catalogCache().getCurrent(cancellation).getVersion()
                 == execution.plan.catalog().getVersion()) {
           throw failure;
         }
         cancellation.throwIfCanceled();
+        pendingWriteId.restoreId(writeId);
         memory.releaseAll();
       }
     }

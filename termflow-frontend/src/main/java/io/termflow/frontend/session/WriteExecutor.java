@@ -83,6 +83,9 @@ final class WriteExecutor {
       checkNotNull(table, complete);
       addRows(table, complete);
     }
+    if (insert.source() instanceof BoundStatement.QueryRows) {
+      session.services.catalogCache().refreshIfReachable();
+    }
     if (conflict != null && !table.primaryKey().isEmpty()) {
       return executeMutation(
           "INSERT ... ON CONFLICT",
@@ -187,6 +190,8 @@ final class WriteExecutor {
         addRows(table, batch);
       }
     }
+    // The client can have taken any time to send the rows.
+    session.services.catalogCache().refreshIfReachable();
     String warning = decoder.getHeaderWarning();
     if (warning != null) {
       session.client.sendWarning(SqlState.WARNING, warning);
@@ -330,7 +335,8 @@ final class WriteExecutor {
 
   private long writeMutation(Relation.Table table, Mutation mutation) {
     execution.cancellation.throwIfCanceled();
-    WriteResult result = execution.cluster.write(table, mutation, writeId);
+    WriteResult result =
+        WriteCommitter.commitWrite(session.services, table, table.name(), mutation, writeId);
     session.getSettings().setLastWrite(result);
     return result.rowCount();
   }

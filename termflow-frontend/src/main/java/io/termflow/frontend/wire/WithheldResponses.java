@@ -254,7 +254,8 @@ final class WithheldResponses implements StatementBatch, AutoCloseable {
         action.run();
         return;
       } catch (TermflowException failure) {
-        if (failure.getSqlState() != SqlState.WRITE_CONFLICT
+        if ((failure.getSqlState() != SqlState.WRITE_CONFLICT
+                && failure.getSqlState() != SqlState.STALE_CATALOG)
             || current == null
             || !canRepeat
             || attempt == MAX_ATTEMPT_COUNT) {
