@@ -67,6 +67,21 @@ final class PythonClientQueries {
               match ->
                   "SELECT relname, obj_description(pg_class.oid) AS description FROM pg_catalog.pg_class "
                       + match.group(1)),
+          // SQLAlchemy 2.1: table options; index access methods and operator classes.
+          createParameterRule(
+              "SELECT pg_catalog.pg_class.oid, pg_catalog.pg_class.relname, pg_catalog.pg_class.reloptions, .* AS access_method_name, .*"
+                  + RELATION_FILTER,
+              match ->
+                  "SELECT pg_class.oid, relname, NULL::text AS reloptions, NULL::text AS relhasoids, NULL::text AS access_method_name, NULL::text AS tablespace_name, NULL::text AS parent_table_names FROM pg_catalog.pg_class "
+                      + match.group(1)),
+          createRule(
+              "SELECT pg_catalog.pg_am.oid, pg_catalog.pg_am.amname FROM pg_catalog.pg_am(.*)",
+              match ->
+                  "SELECT * FROM (SELECT 403 AS oid, 'btree' AS amname) pg_am"
+                      + match.group(1).replace("pg_catalog.", "")),
+          createRule(
+              "SELECT pg_catalog.pg_opclass.oid, pg_catalog.pg_opclass.opcname FROM pg_catalog.pg_opclass WHERE NOT pg_catalog.pg_opclass.opcdefault",
+              ClientQueries.NO_ROWS),
           // asyncpg: the element types of arrays. It indexes the type "char" as bytes.
           createRule(
               Pattern.quote(ASYNCPG_TYPE_QUERY) + ".* AS range_subtype_name FROM typeinfo_tree .*",
