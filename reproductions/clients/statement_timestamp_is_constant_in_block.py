@@ -1,4 +1,3 @@
-# Expected failure: WRONG-30
 """Exits 1 if statement_timestamp() does not advance between the statements of a transaction block."""
 import sys, time
 from harness import *

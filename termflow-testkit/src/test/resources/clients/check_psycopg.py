@@ -50,6 +50,10 @@ with psycopg.connect() as connection:
     assert fetch_values("SELECT id FROM py_items WHERE id <> ALL(%s)", [1, None]) == []
     assert fetch_values("SELECT * FROM unnest(%s::bigint[]) ORDER BY 1", [5, 4]) == [4, 5]
     assert fetch_values("SELECT * FROM unnest(%s::bigint[])", []) == []
+    large_oid = psycopg.types.numeric.Oid(4_000_000_000)
+    for placeholder in ["%t", "%b"]:
+        assert fetch_values(f"SELECT {placeholder}::bigint", large_oid) == [large_oid]
+        assert fetch_values(f"SELECT unnest({placeholder}::bigint[])", [large_oid]) == [large_oid]
 
     assert connection.execute("DELETE FROM py_items").rowcount == 10
     connection.rollback()

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.core.SqlState;
@@ -34,6 +35,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.sql.Types;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -258,6 +260,51 @@ class JdbcClientTest {
     assertNotEquals("changed", query("SHOW application_name"));
     assertFails("25006", "SET TRANSACTION READ ONLY; INSERT INTO u VALUES (1)");
     execute("INSERT INTO u VALUES (1)");
+  }
+
+  @Test
+  void blockKeepsItsModesWhenSettingsAreReset() throws SQLException {
+    for (String begin :
+        List.of("BEGIN READ ONLY", "SET default_transaction_read_only = on; BEGIN")) {
+      execute(begin + "; RESET ALL");
+      assertFails("25006", "INSERT INTO u VALUES (1)");
+      execute("ROLLBACK; RESET ALL");
+    }
+    execute("BEGIN ISOLATION LEVEL REPEATABLE READ; RESET ALL");
+    assertEquals("repeatable read", query("SHOW transaction_isolation"));
+  }
+
+  @Test
+  void timeoutEndsPlanningAndExpensiveExpressions() throws SQLException {
+    String rollups = "SELECT a, c FROM t";
+    for (int level = 0; level < 40; level++) {
+      rollups = "SELECT a, sum(c) AS c FROM (" + rollups + ") s GROUP BY ROLLUP (a)";
+    }
+    String like = " LIKE '%' || repeat('a', 100000) || 'b'";
+    execute("INSERT INTO u VALUES (1000000); SET statement_timeout = 300");
+    for (String sql :
+        List.of(
+            rollups,
+            "SELECT repeat('a', 1000000)" + like,
+            "SELECT 1 FROM u WHERE repeat('a', a::int)" + like,
+            "SELECT split_part(repeat('a', 4 * a::int), repeat('a', 1000000) || 'b', 1) FROM u",
+            "SELECT strpos(repeat('a', 4 * a::int), repeat('a', 1000000) || 'b') FROM u",
+            "SELECT btrim(repeat('a', 4 * a::int), repeat('b', 1000000) || 'a') FROM u",
+            "INSERT INTO t (a) VALUES (1) RETURNING repeat('a', 1000000 + a)" + like,
+            "SELECT sum(power(i + 0.5, 200.5)) FROM generate_series(1, 8000) i")) {
+      SQLException failure =
+          assertTimeoutPreemptively(
+              Duration.ofSeconds(10),
+              () -> assertThrows(SQLException.class, () -> execute(sql)),
+              sql);
+      assertTrue(List.of("57014", "54001").contains(failure.getSQLState()), failure.getMessage());
+    }
+    execute("RESET statement_timeout");
+    assertEquals(
+        "135|65",
+        query(
+            "SELECT strpos(repeat('a', 234) || 'b', repeat('a', 100) || 'b'), strpos(repeat('a', 164) || 'b', repeat('a', 100) || 'b')"));
+    assertEquals("0", query("SELECT count(*) FROM t"));
   }
 
   @Test

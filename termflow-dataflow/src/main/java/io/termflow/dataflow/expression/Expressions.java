@@ -1,6 +1,7 @@
 package io.termflow.dataflow.expression;
 
 import io.termflow.core.batch.Value;
+import io.termflow.core.budget.CancellationScope;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.function.Functions;
 import io.termflow.dataflow.plan.Expression;
@@ -238,6 +239,7 @@ public final class Expressions {
 
   /** Returns the arguments of a call; none for any other expression. */
   public static List<Expression> getArguments(Expression expression) {
+    CancellationScope.checkCurrent();
     return expression instanceof Call call ? call.arguments() : List.of();
   }
 
@@ -288,6 +290,7 @@ public final class Expressions {
 
   /** Replaces every node by the result of {@code rewriter}, children first. */
   public static Expression rewriteNodes(Expression expression, UnaryOperator<Expression> rewriter) {
+    CancellationScope.checkCurrent();
     if (!(expression instanceof Call call)) {
       return rewriter.apply(expression);
     }

@@ -9,6 +9,7 @@ import io.termflow.core.batch.LongVectorBuilder;
 import io.termflow.core.batch.Value;
 import io.termflow.core.batch.Vector;
 import io.termflow.core.batch.VectorBuilder;
+import io.termflow.core.budget.CancellationScope;
 import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.plan.Expression.Call;
@@ -37,6 +38,7 @@ public final class Arguments {
   private final boolean[] isConstant;
   private final int rowCount;
   private final @Nullable Object[] decodedConstants;
+  private final @Nullable CancellationScope cancellation = CancellationScope.findCurrent();
   private int row = -1;
 
   public Arguments(Call call, ZoneId zone, Vector[] vectors, boolean[] isConstant, int rowCount) {
@@ -83,6 +85,9 @@ public final class Arguments {
 
   /** Moves the cursor, which starts before the first row; returns false after the last. */
   boolean advanceRow() {
+    if (cancellation != null) {
+      cancellation.checkCanceled();
+    }
     return ++row < rowCount;
   }
 

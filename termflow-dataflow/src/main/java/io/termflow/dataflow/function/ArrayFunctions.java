@@ -282,9 +282,9 @@ final class ArrayFunctions {
       text.codePoints().mapToObj(Character::toString).forEach(addField);
     } else if (!text.isEmpty()) {
       int start = 0;
-      for (int end = text.indexOf(delimiter);
+      for (int end = TextOperations.findText(text, delimiter, 0);
           end >= 0 && !delimiter.isEmpty();
-          end = text.indexOf(delimiter, start)) {
+          end = TextOperations.findText(text, delimiter, start)) {
         addField.accept(text.substring(start, end));
         start = end + delimiter.length();
       }

@@ -1,5 +1,6 @@
 package io.termflow.dataflow.function;
 
+import io.termflow.core.budget.CancellationScope;
 import io.termflow.dataflow.value.Numerics;
 import java.math.BigDecimal;
 import java.math.MathContext;
@@ -138,6 +139,7 @@ final class DecimalMath {
     for (int index = 1;
         term.signum() != 0 && getExponent(term) > -context.getPrecision();
         index++) {
+      CancellationScope.checkCurrent();
       term = term.multiply(reduced).divide(BigDecimal.valueOf(index), context);
       sum = sum.add(term, context);
     }

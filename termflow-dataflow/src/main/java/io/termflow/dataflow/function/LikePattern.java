@@ -2,6 +2,7 @@ package io.termflow.dataflow.function;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.core.budget.CancellationScope;
 import io.termflow.dataflow.value.Utf8;
 import java.util.stream.IntStream;
 
@@ -9,6 +10,7 @@ import java.util.stream.IntStream;
 final class LikePattern {
   private static final int ANY_STRING = 256;
   private static final int ANY_CHARACTER = 257;
+  private static final int RETRIES_PER_CHECK = 256;
 
   /** Literal bytes and wildcards. */
   private final int[] tokens;
@@ -35,6 +37,7 @@ final class LikePattern {
   boolean matchesText(byte[] text, int start, int end) {
     int token = 0;
     int position = start;
+    int retryCount = 0;
     int retryToken = -1;
     int retryPosition = start;
     while (position < end) {
@@ -53,6 +56,10 @@ final class LikePattern {
       } else if (retryToken < 0) {
         return false;
       } else {
+        // The work on one value is its length times that of the pattern.
+        if (++retryCount % RETRIES_PER_CHECK == 0) {
+          CancellationScope.checkCurrent();
+        }
         token = retryToken;
         retryPosition = Utf8.skipCodePoints(text, retryPosition, end, 1);
         position = retryPosition;

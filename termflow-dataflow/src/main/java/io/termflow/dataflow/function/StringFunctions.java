@@ -151,7 +151,7 @@ final class StringFunctions {
               .computeLong(
                   row -> {
                     String text = row.getString(0);
-                    int index = text.indexOf(row.getString(1));
+                    int index = TextOperations.findText(text, row.getString(1), 0);
                     return index < 0 ? 0 : text.codePointCount(0, index) + 1;
                   });
       case "starts_with", "^@" ->

@@ -4,11 +4,13 @@ import io.termflow.core.batch.BytesDictionary;
 import io.termflow.core.batch.BytesVector;
 import io.termflow.core.batch.BytesVectorBuilder;
 import io.termflow.core.batch.Vector;
+import io.termflow.core.budget.CancellationScope;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Common text functions on UTF-8 bytes, without a string per row. */
 final class TextKernels {
+
   private TextKernels() {}
 
   /**
@@ -56,6 +58,9 @@ final class TextKernels {
     int delimiterStart = row.getStart(1);
     int length = row.getEnd(1) - delimiterStart;
     for (int position = start; position <= textEnd - length; position++) {
+      if (length > TextOperations.MAX_UNCHECKED_LENGTH) {
+        CancellationScope.checkCurrent();
+      }
       if (text[position] == delimiter[delimiterStart]
           && (length == 1
               || Arrays.equals(

@@ -5,6 +5,7 @@ import io.termflow.core.TermflowException;
 import io.termflow.core.batch.BytesVectorBuilder;
 import io.termflow.core.batch.Value;
 import io.termflow.core.batch.VectorBuilder;
+import io.termflow.core.budget.CancellationScope;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.regex.CharacterClasses;
 import io.termflow.dataflow.value.Limits;
@@ -21,6 +22,9 @@ import java.util.function.IntUnaryOperator;
  * The per-row implementations of {@link StringFunctions}. Positions and lengths count code points.
  */
 final class TextOperations {
+  /** A search for a longer argument checks whether its statement was canceled. */
+  static final int MAX_UNCHECKED_LENGTH = 64;
+
   private TextOperations() {}
 
   /** Maps each code point by itself, as the C.UTF-8 locale does. */
@@ -90,17 +94,45 @@ final class TextOperations {
             findIndex(text, LongKernels.checkWidth(start + 1 + length, DataType.INTEGER) - 1));
   }
 
+  /**
+   * Like {@link String#indexOf(String, int)}, whose time can be the product of the lengths, but
+   * cancelable.
+   */
+  static int findText(String text, String part, int start) {
+    if (part.length() <= MAX_UNCHECKED_LENGTH) {
+      return text.indexOf(part, start);
+    }
+    int index = -1;
+    for (int from = start;
+        index < 0 && from <= text.length() - part.length();
+        from += MAX_UNCHECKED_LENGTH) {
+      CancellationScope.checkCurrent();
+      index =
+          text.indexOf(
+              part, from, Math.min(text.length(), from + MAX_UNCHECKED_LENGTH + part.length()));
+    }
+    return index;
+  }
+
+  /** Callers search {@code characters} once for each code point of a text. */
+  private static int findCodePoint(String characters, int codePoint) {
+    if (characters.length() > MAX_UNCHECKED_LENGTH) {
+      CancellationScope.checkCurrent();
+    }
+    return characters.indexOf(codePoint);
+  }
+
   static String trimText(String name, String text, String characters) {
     int start = 0;
     int end = text.length();
     while (!name.equals("rtrim")
         && start < end
-        && characters.indexOf(text.codePointAt(start)) >= 0) {
+        && findCodePoint(characters, text.codePointAt(start)) >= 0) {
       start = text.offsetByCodePoints(start, 1);
     }
     while (!name.equals("ltrim")
         && start < end
-        && characters.indexOf(text.codePointBefore(end)) >= 0) {
+        && findCodePoint(characters, text.codePointBefore(end)) >= 0) {
       end = text.offsetByCodePoints(end, -1);
     }
     return text.substring(start, end);
@@ -126,9 +158,9 @@ final class TextOperations {
   private static List<String> splitText(String text, String delimiter) {
     List<String> parts = new ArrayList<>();
     int start = 0;
-    for (int end = text.indexOf(delimiter);
+    for (int end = findText(text, delimiter, 0);
         end >= 0 && !delimiter.isEmpty();
-        end = text.indexOf(delimiter, start)) {
+        end = findText(text, delimiter, start)) {
       parts.add(text.substring(start, end));
       start = end + delimiter.length();
     }
@@ -146,7 +178,7 @@ final class TextOperations {
     return mapCodePoints(
         text,
         codePoint -> {
-          int index = from.indexOf(codePoint);
+          int index = findCodePoint(from, codePoint);
           if (index < 0) {
             return codePoint;
           }

@@ -2,11 +2,13 @@ package io.termflow.frontend.cluster;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.core.budget.CancellationScope;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.Lock;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Ends the running statement of one connection, on a cancel request or a timeout. */
@@ -41,6 +43,11 @@ public final class Cancellation {
     if (timeoutMillis > 0 && getRemainingMillis() <= 0) {
       throw createCanceled("statement timeout");
     }
+  }
+
+  /** Runs {@code computation}, in which the planner and the functions notice the cancellation. */
+  public <T extends @Nullable Object> T runComputation(Supplier<T> computation) {
+    return CancellationScope.runComputation(this::throwIfCanceled, computation);
   }
 
   /** Blocks until {@code future} completes or the statement is canceled. */

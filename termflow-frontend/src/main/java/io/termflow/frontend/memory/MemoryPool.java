@@ -4,6 +4,7 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.budget.Budget;
+import io.termflow.core.budget.CancellationScope;
 import io.termflow.core.budget.TemporaryMemory;
 import io.termflow.protocol.read.MemoryAccount;
 import java.util.function.Supplier;
@@ -28,12 +29,17 @@ public final class MemoryPool {
   }
 
   public Reservation createReservation() {
-    return new Reservation(CONSUMER);
+    return createReservation(() -> {});
+  }
+
+  /** {@code cancellationCheck} throws to end a step. */
+  public Reservation createReservation(Runnable cancellationCheck) {
+    return new Reservation(CONSUMER, cancellationCheck);
   }
 
   /** For what a session keeps between statements; {@link #getUsedBytes} excludes it. */
   public Reservation createSessionReservation() {
-    return new Reservation("prepared_statements");
+    return new Reservation("prepared_statements", () -> {});
   }
 
   /** Returns the memory for {@code sqlLength} characters of SQL with their syntax tree and plan. */
@@ -50,7 +56,10 @@ public final class MemoryPool {
   public final class Reservation implements MemoryAccount, AutoCloseable {
     private final io.termflow.core.budget.Reservation share;
 
-    private Reservation(String consumer) {
+    private final Runnable cancellationCheck;
+
+    private Reservation(String consumer, Runnable cancellationCheck) {
+      this.cancellationCheck = cancellationCheck;
       share = budget.createReservation(consumer);
     }
 
@@ -82,9 +91,13 @@ public final class MemoryPool {
       reserveBytes(WRITTEN_ROW_COPY_COUNT * rows.estimateBytes());
     }
 
-    /** Runs {@code step}, and holds the memory of its intermediate values meanwhile. */
+    /**
+     * Runs {@code step}, which a cancellation can end, and holds the memory of its intermediate
+     * values meanwhile.
+     */
     public <T extends @Nullable Object> T runStep(Supplier<T> step) {
-      return TemporaryMemory.runStep(this::reserveBytes, step);
+      return CancellationScope.<T>runComputation(
+          cancellationCheck, () -> TemporaryMemory.runStep(this::reserveBytes, step));
     }
 
     @Override

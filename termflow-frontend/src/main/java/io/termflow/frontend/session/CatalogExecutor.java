@@ -318,7 +318,8 @@ final class CatalogExecutor {
   }
 
   private DataflowPlan planView(BoundStatement.Query query) {
-    return Planner.planView(query.plan(), session.getZone().getId());
+    return execution.cancellation.runComputation(
+        () -> Planner.planView(query.plan(), session.getZone().getId()));
   }
 
   private Relation getRelation(long relationId) {

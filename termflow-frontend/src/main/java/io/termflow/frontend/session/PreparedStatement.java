@@ -2,14 +2,20 @@ package io.termflow.frontend.session;
 
 import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
+import io.termflow.dataflow.value.ValueFormat;
 import io.termflow.frontend.system.PostgresTypes;
 import io.termflow.sql.ast.StatementNode;
 import io.termflow.sql.ast.UtilityStatement;
+import java.nio.charset.StandardCharsets;
+import java.time.ZoneOffset;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A statement of one session, with its latest plan and what its client was told about it. */
 public final class PreparedStatement {
+  private static final Pattern NEGATIVE_INTEGER = Pattern.compile("-\\d+");
+
   final StatementCache.ParsedStatement parsed;
 
   /** UNKNOWN is inferred. Once described, the types are fixed, since the client encodes by them. */
@@ -36,6 +42,25 @@ public final class PreparedStatement {
       return declaredOids.get(index);
     }
     return PostgresTypes.getOid(getParameterTypes().get(index));
+  }
+
+  /** A binary oid is an unsigned 32-bit integer, and is converted to the text of its bigint. */
+  public RawParameter createParameter(int index, byte @Nullable [] bytes, boolean isBinary) {
+    int oid = index < declaredOids.size() ? declaredOids.get(index) : 0;
+    if (bytes == null
+        || !isBinary
+        || (oid != PostgresTypes.OID_OID && oid != PostgresTypes.OID_ARRAY_OID)) {
+      return new RawParameter(bytes, isBinary);
+    }
+    ValueFormat format =
+        ValueFormat.create(
+            oid == PostgresTypes.OID_OID ? DataType.INTEGER : DataType.INTEGER.getArrayType(),
+            ZoneOffset.UTC);
+    String text =
+        NEGATIVE_INTEGER
+            .matcher(format.formatValue(format.parseValue(bytes, true)))
+            .replaceAll(match -> Integer.toUnsignedString(Integer.parseInt(match.group())));
+    return new RawParameter(text.getBytes(StandardCharsets.UTF_8), false);
   }
 
   public List<DataType> getParameterTypes() {

@@ -193,8 +193,12 @@ final class QueryExecutor {
 
   /** Buffers the first rows, so that a failure of a result of ordinary size can be retried. */
   private ResultRows runQuery() {
-    QueryPlan plan = query.prepared().bindParameters(execution.parameters, execution.nowMicros);
-    BatchSource source = runner.runQuery(plan, openSources(plan.plan().sources()));
+    QueryPlan plan =
+        execution.cancellation.runComputation(
+            () -> query.prepared().bindParameters(execution.parameters, execution.nowMicros));
+    List<BatchSource> sources = openSources(plan.plan().sources());
+    BatchSource source =
+        execution.cancellation.runComputation(() -> runner.runQuery(plan, sources));
     List<Batch> batches = new ArrayList<>();
     long maxByteCount = Math.min(MAX_BUFFERED_BYTES, execution.memory.getLimitBytes() / 4);
     for (long byteCount = 0; byteCount < maxByteCount; ) {

@@ -65,7 +65,7 @@ public final class Session implements AutoCloseable {
   }
 
   public MemoryPool.Reservation createReservation() {
-    return services.memoryPool().createReservation();
+    return services.memoryPool().createReservation(cancellation::throwIfCanceled);
   }
 
   public Settings getSettings() {

@@ -30,6 +30,9 @@ final class SessionCatalog implements Catalog {
 
   private final boolean isRestoring;
 
+  /** False for a definition, in which statement_timestamp() is now(). */
+  private boolean hasStatementTime;
+
   SessionCatalog(CatalogVersion catalog, Settings settings) {
     this(catalog, settings, /* isRestoring= */ false);
   }
@@ -52,6 +55,10 @@ final class SessionCatalog implements Catalog {
   static SessionCatalog createForStoredViews(CatalogVersion catalog) {
     return createForRestore(
         catalog, Settings.fromStartup(SqlRole.INITIAL, Map.of("database", DATABASE_NAME)));
+  }
+
+  void enableStatementTime() {
+    hasStatementTime = true;
   }
 
   Map<Long, Expression> getEpochArguments() {
@@ -98,6 +105,11 @@ final class SessionCatalog implements Catalog {
               "PostgreSQL " + settings.getValue("server_version") + " (Termflow)");
       case "current_database/0", "current_catalog/0" ->
           Expressions.createText(Catalog.DATABASE_NAME);
+      case "statement_timestamp/0" ->
+          hasStatementTime
+              ? new Expression.Literal(
+                  Value.of(settings.getStatementStartMicros()), DataType.TIMESTAMPTZ)
+              : null;
       case "current_schema/0" -> Expressions.createText(USER_SCHEMA);
       case "current_user/0", "current_role/0", "session_user/0", "user/0" ->
           Expressions.createText(settings.getLoginRole().name());

@@ -12,6 +12,7 @@ import io.termflow.sql.binder.Catalog;
 import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * that the engine does not implement is refused.
  */
 public final class Settings {
+  private static final List<String> TRANSACTION_MODES =
+      List.of("transaction_isolation", "transaction_read_only");
 
   /** The values that differ from the defaults. These maps are immutable, so a copy is free. */
   private Map<String, String> values = Map.of();
@@ -37,6 +40,7 @@ public final class Settings {
   private @Nullable Map<String, String> reportedValues;
   private ZoneId zone = TimeZones.parseZone("UTC");
   private String lastWrite = "";
+  private long statementStartMicros;
   private Runnable lastWriteListener = () -> {};
 
   private final SqlRole role;
@@ -99,6 +103,14 @@ public final class Settings {
               }
             });
     reportedValues = values;
+  }
+
+  long getStatementStartMicros() {
+    return statementStartMicros;
+  }
+
+  void setStatementStartMicros(long micros) {
+    statementStartMicros = micros;
   }
 
   ZoneId getZone() {
@@ -201,9 +213,14 @@ public final class Settings {
     }
   }
 
+  /** Keeps the modes of the current transaction, as in PostgreSQL. */
   void resetAll() {
     sessionValues = startupValues;
-    installValues(startupValues);
+    Map<String, String> kept = new HashMap<>(startupValues);
+    TRANSACTION_MODES.stream()
+        .filter(values::containsKey)
+        .forEach(mode -> kept.put(mode, values.get(mode)));
+    installValues(kept);
   }
 
   /** The values that ROLLBACK TO restores. */
@@ -216,6 +233,14 @@ public final class Settings {
   void restoreSavepoint(Savepoint savepoint) {
     sessionValues = savepoint.sessionValues();
     installValues(savepoint.values());
+  }
+
+  /** Fixes the modes of a block, so that a change of their defaults affects only later ones. */
+  void beginBlock() {
+    Map<String, String> fixed = new HashMap<>(values);
+    TRANSACTION_MODES.forEach(mode -> fixed.put(mode, getValue(mode)));
+    installValues(fixed);
+    beginTransaction();
   }
 
   void beginTransaction() {

@@ -28,10 +28,9 @@ final class StatementBinder {
 
   Execution createExecution(
       PreparedStatement statement, List<RawParameter> parameters, MemoryPool.Reservation memory) {
-    long nowMicros =
-        session.transaction != null
-            ? session.transaction.startMicros
-            : session.services.cluster().getWallMicros();
+    long startMicros = session.services.cluster().getWallMicros();
+    session.getSettings().setStatementStartMicros(startMicros);
+    long nowMicros = session.transaction != null ? session.transaction.startMicros : startMicros;
     StatementPlan plan = bindWithCachedCatalog(statement);
     Execution execution;
     try {

@@ -86,7 +86,9 @@ final class StatementDispatcher {
           new CatalogExecutor(execution)
               .applyChange("ALTER MATERIALIZED VIEW", new ResetView(reset.view().id()));
       case BoundStatement.CallProcedure call -> new CatalogExecutor(execution).callProcedure(call);
-      case BoundStatement.Explain explain -> new CatalogExecutor(execution).explainQuery(explain);
+      case BoundStatement.Explain explain ->
+          execution.cancellation.runComputation(
+              () -> new CatalogExecutor(execution).explainQuery(explain));
       case BoundStatement.ExplainView explain ->
           explain.isAnalyzed()
               ? new CatalogExecutor(execution).analyzeView(explain.view())

@@ -60,6 +60,13 @@ record StatementPlan(
       CatalogVersion catalog,
       Settings settings) {
     SessionCatalog names = new SessionCatalog(catalog, settings);
+    if (node instanceof StatementNode.Query
+        || node instanceof StatementNode.CopyTo
+        || node instanceof StatementNode.Insert
+        || node instanceof StatementNode.Update
+        || node instanceof StatementNode.Delete) {
+      names.enableStatementTime();
+    }
     ZoneId zone = settings.getZone();
     Binding binding = Binder.bindStatement(node, declaredTypes, inlinedValues, names, zone);
     BoundStatement.Query query =

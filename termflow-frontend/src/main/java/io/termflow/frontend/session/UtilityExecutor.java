@@ -138,7 +138,7 @@ final class UtilityExecutor {
               inherited != null
                   ? inherited
                   : new PendingWrites(session.services, session.createReservation(), false));
-      settings.beginTransaction();
+      settings.beginBlock();
     }
     return setModes(begin.commandTag(), begin.modes(), false);
   }

@@ -8,7 +8,7 @@ import java.util.UUID;
 
 /** How PostgreSQL's protocol and catalog describe types. */
 public final class PostgresTypes {
-  /** The OIDs of the type oid and of its array, whose parameters are read as integers. */
+  /** The OIDs of the type oid and of its array, whose parameters are read as bigint. */
   public static final int OID_OID = 26;
 
   public static final int OID_ARRAY_OID = 1028;
@@ -25,8 +25,8 @@ public final class PostgresTypes {
     }
     return switch (oid) {
       case 0 -> DataType.UNKNOWN;
-      case OID_OID -> DataType.INTEGER;
-      case OID_ARRAY_OID -> DataType.INTEGER.getArrayType();
+      case OID_OID -> DataType.BIGINT;
+      case OID_ARRAY_OID -> DataType.BIGINT.getArrayType();
       case NAME_OID -> DataType.TEXT;
       default ->
           throw TermflowException.createUnsupported("a parameter of the type with OID " + oid);

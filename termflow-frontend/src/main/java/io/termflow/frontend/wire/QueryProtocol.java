@@ -166,7 +166,7 @@ final class QueryProtocol implements AutoCloseable {
     }
     List<RawParameter> parameters = new ArrayList<>(count);
     for (int index = 0; index < count; index++) {
-      parameters.add(new RawParameter(body.readValue(), formats.test(index)));
+      parameters.add(statement.createParameter(index, body.readValue(), formats.test(index)));
     }
     if (!portalName.isEmpty() && portals.containsKey(portalName)) {
       throw new TermflowException(

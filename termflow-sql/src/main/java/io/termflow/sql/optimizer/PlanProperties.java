@@ -2,6 +2,7 @@ package io.termflow.sql.optimizer;
 
 import static java.util.Objects.requireNonNull;
 
+import io.termflow.core.budget.CancellationScope;
 import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
@@ -51,6 +52,7 @@ final class PlanProperties {
 
   /** Returns sets of column ids that no two rows share, with NULL equal to NULL. */
   static List<BitSet> getUniqueKeys(LogicalPlan plan) {
+    CancellationScope.checkCurrent();
     List<BitSet> keys =
         switch (plan) {
           case Scan scan ->
@@ -104,6 +106,7 @@ final class PlanProperties {
 
   /** Returns the ids of the columns that are never NULL. */
   static BitSet getNotNullIds(LogicalPlan plan) {
+    CancellationScope.checkCurrent();
     return switch (plan) {
       case Scan scan ->
           Columns.collectIds(Lists.mapList(scan.notNullColumns(), scan.columns()::get));

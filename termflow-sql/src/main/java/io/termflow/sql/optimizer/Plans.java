@@ -1,5 +1,6 @@
 package io.termflow.sql.optimizer;
 
+import io.termflow.core.budget.CancellationScope;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Column;
@@ -37,6 +38,7 @@ final class Plans {
   private Plans() {}
 
   static List<LogicalPlan> getInputs(LogicalPlan plan) {
+    CancellationScope.checkCurrent();
     List<LogicalPlan> inputs = new ArrayList<>();
     mapInputs(
         plan,
@@ -48,6 +50,7 @@ final class Plans {
   }
 
   static LogicalPlan mapInputs(LogicalPlan plan, UnaryOperator<LogicalPlan> mapper) {
+    CancellationScope.checkCurrent();
     return switch (plan) {
       case Scan _, Values _, Clock _ -> plan;
       case Filter node -> new Filter(mapper.apply(node.input()), node.predicate());
@@ -113,6 +116,7 @@ final class Plans {
 
   /** Returns the expressions of the node itself, without those of its inputs. */
   static List<Expression> getExpressions(LogicalPlan plan) {
+    CancellationScope.checkCurrent();
     List<Expression> expressions = new ArrayList<>();
     mapExpressions(
         plan,
