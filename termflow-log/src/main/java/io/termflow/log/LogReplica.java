@@ -161,6 +161,7 @@ final class LogReplica implements ConsensusGroup.StateMachine {
       gate =
           new AcknowledgementGate(
               loop, group, _ -> new CompletableFuture<>(), witness::tryRecordPosition);
+      startReclaiming(address, List::of);
       return;
     }
     if (LocalJournal.hasJournal(getDisk())) {
@@ -169,11 +170,12 @@ final class LogReplica implements ConsensusGroup.StateMachine {
     }
     isSingle = false;
     ownAddress = address;
-    recovery = new PeerRecovery(loop, stores, this::updatePeers);
+    recovery = new PeerRecovery(loop, stores, diskSpace, this::updatePeers);
     group = consensus.joinGroup(environment, loop, members, this);
     gate = new AcknowledgementGate(loop, group, group::awaitAllMembers, witness::recordPosition);
     repair = new StoreRepair(loop, state, stores, this::updatePeers);
     repair.startWhen(lease::wasGranted);
+    startReclaiming(address, this::updatePeers);
     ConnectionPool connections = new ConnectionPool(loop, Connection.Handler.NONE);
     lease.startRenewing(
         () ->
@@ -182,6 +184,11 @@ final class LogReplica implements ConsensusGroup.StateMachine {
                 : updatePeers().stream()
                     .map(peer -> askProgress(connections.getConnection(peer)))
                     .toList());
+  }
+
+  private void startReclaiming(Address address, Supplier<List<Address>> peers) {
+    var reclaimer = new SpaceReclaimer(loop, stores, state, coordinator, diskSpace, address, peers);
+    loop.scheduleRepeating(limits.retentionIntervalMillis(), reclaimer::reclaimSpace);
   }
 
   /** Makes the state of a server that was the only one the seed of its replicated group. */

@@ -1,5 +1,7 @@
 package io.termflow.log;
 
+import io.termflow.log.client.EncodedBatches;
+import io.termflow.log.leader.DiskSpace;
 import io.termflow.log.state.LogState;
 import io.termflow.log.state.PartitionBounds;
 import io.termflow.log.storage.PartitionId;
@@ -7,6 +9,7 @@ import io.termflow.log.storage.SegmentStore;
 import io.termflow.log.storage.SegmentStores;
 import io.termflow.protocol.message.LogMessage.CopiedBlocks;
 import io.termflow.protocol.message.LogMessage.CopyBlocks;
+import io.termflow.protocol.message.LogMessage.StoredBlock;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Message.Done;
 import io.termflow.protocol.model.Address;
@@ -28,14 +31,21 @@ final class PeerRecovery implements LogState.StoreRecovery {
   private static final long COPY_BYTES = 4 << 20;
   private static final long COPY_TIMEOUT_MILLIS = 5_000;
   private static final long RETRY_MILLIS = 200;
+  private static final long FULL_DISK_RETRY_MILLIS = 1_000;
 
   private final EventLoop loop;
   private final SegmentStores stores;
+  private final DiskSpace diskSpace;
   private final Supplier<List<Address>> currentPeers;
   private final ConnectionPool connections;
   private int peerIndex;
 
-  PeerRecovery(EventLoop loop, SegmentStores stores, Supplier<List<Address>> currentPeers) {
+  PeerRecovery(
+      EventLoop loop,
+      SegmentStores stores,
+      DiskSpace diskSpace,
+      Supplier<List<Address>> currentPeers) {
+    this.diskSpace = diskSpace;
     this.loop = loop;
     this.stores = stores;
     this.currentPeers = currentPeers;
@@ -61,6 +71,21 @@ final class PeerRecovery implements LogState.StoreRecovery {
     CompletableFuture<Done> recovered = new CompletableFuture<>();
     storeBlocks(bounds, new CopiedBlocks(bounds.floorOffset(), List.of()), recovered);
     return recovered;
+  }
+
+  /** A disk that is nearly full takes only the peer's floor, until rows are removed. */
+  private void storeIfSpace(
+      PartitionBounds bounds, CopiedBlocks copied, CompletableFuture<Done> recovered) {
+    long byteCount =
+        EncodedBatches.countBytes(copied.blocks().stream().map(StoredBlock::rows).toList());
+    if (byteCount == 0 || diskSpace.tryConsumeBytes(DiskSpace.Use.REPLICATION, byteCount)) {
+      storeBlocks(bounds, copied, recovered);
+    } else {
+      LOGGER.warn("The log disk is too full to copy the rows of {}", bounds.id());
+      loop.schedule(
+          FULL_DISK_RETRY_MILLIS,
+          () -> storeBlocks(bounds, new CopiedBlocks(copied.floorOffset(), List.of()), recovered));
+    }
   }
 
   private void storeBlocks(
@@ -108,7 +133,7 @@ final class PeerRecovery implements LogState.StoreRecovery {
                   if (failure == null
                       && (!copied.blocks().isEmpty() || copied.floorOffset() > fromOffset)) {
                     peerIndex = index;
-                    storeBlocks(bounds, copied, recovered);
+                    storeIfSpace(bounds, copied, recovered);
                     return;
                   }
                   if (failureCount % 100 == 10) {

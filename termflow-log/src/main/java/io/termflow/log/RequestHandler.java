@@ -17,9 +17,12 @@ import io.termflow.protocol.message.LogMessage.GetLogOffsets;
 import io.termflow.protocol.message.LogMessage.GetLogPositions;
 import io.termflow.protocol.message.LogMessage.GetLogProgress;
 import io.termflow.protocol.message.LogMessage.GetRecoveryTarget;
+import io.termflow.protocol.message.LogMessage.GetRemovedRows;
 import io.termflow.protocol.message.LogMessage.GetSequences;
 import io.termflow.protocol.message.LogMessage.MoveProducer;
 import io.termflow.protocol.message.LogMessage.PartitionRead;
+import io.termflow.protocol.message.LogMessage.PauseWrites;
+import io.termflow.protocol.message.LogMessage.RetainRows;
 import io.termflow.protocol.message.LogMessage.StoreBlock;
 import io.termflow.protocol.message.LogMessage.UploadPiece;
 import io.termflow.protocol.message.LogMessage.WriteResponse;
@@ -112,6 +115,11 @@ final class RequestHandler implements Connection.Handler {
           replica.callLeader(loop, leader -> leader.getSequences(tableId));
       case GetLogProgress _ -> replica.callLeader(loop, LogLeader::getProgress);
       case GetRecoveryTarget _ -> replica.callLeader(loop, LogLeader::getRecoveryTarget);
+      case PauseWrites(long durationMillis) ->
+          replica.callLeader(loop, leader -> leader.pauseWrites(durationMillis));
+      case RetainRows retain -> replica.callLeader(loop, leader -> leader.retainRows(retain));
+      case GetRemovedRows(Address follower) ->
+          replica.callLeader(loop, leader -> leader.getRemovedRows(follower));
       case GetGroupMembers _ -> replica.describeMembers(loop);
       case SetMembership change -> replica.setMembership(loop, change);
       case DescribePartition(PartitionGeneration moved) ->

@@ -10,6 +10,8 @@ import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
+import io.termflow.protocol.message.CatalogMessage.Retention;
+import io.termflow.protocol.message.CatalogMessage.TableRetention;
 import io.termflow.protocol.message.LogMessage.DeleteRows;
 import io.termflow.protocol.message.LogMessage.MergeRows;
 import io.termflow.protocol.message.LogMessage.MutationSequence;
@@ -18,6 +20,7 @@ import io.termflow.protocol.message.LogMessage.StatementOutcome;
 import io.termflow.protocol.message.LogMessage.UpdateRows;
 import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.message.LogMessage.WriteResult;
+import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.runtime.Disk;
 import io.termflow.simulation.SimulatedMachine;
@@ -177,6 +180,57 @@ class KeyedRecoveryTest {
     log.cluster.runFor(2_000);
     damageFiles(log.findLeader(), directory);
     updateRows(1_000, 1);
+    assertContent();
+  }
+
+  @Test
+  void keepsReplacedRowsForAReader() {
+    log = new SimulatedLog(1, 3);
+    log.setRetention(TABLE, Long.MAX_VALUE, Long.MAX_VALUE);
+    storeRows(0, 200, 100);
+    PartitionRange range = log.getRange(TABLE, 0);
+    var read = SimulatedLog.createRead(TABLE, 0, range.startOffset(), range.endOffset());
+    for (int round = 0; round < 20; round++) {
+      log.await(log.client.retainRows(List.of(range)));
+      updateRows(200, round);
+      log.cluster.runFor(500);
+    }
+    assertEquals(200, SimulatedLog.listRows(log.fetchAll(read)).size());
+    log.cluster.runFor(12_000);
+    assertEquals(
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, log.awaitError(log.client.fetch(List.of(read))));
+  }
+
+  /** The follower is stuck at rows that stay, and a later entry removes the others. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void fullFollowerCatchesUpAfterARemoval(boolean isDropped) {
+    log = new SimulatedLog(1, 3);
+    log.insertRows(STREAM, 0, 300_000);
+    SimulatedMachine follower = listFollowers().getFirst();
+    setFreeBytes(follower, 300 << 10);
+    storeRows(0, 400, 1_000);
+    log.cluster.runFor(3_000);
+    assertFalse(log.isServingReads(follower));
+    assertTrue(follower.getDisk().getFreeBytes() > 128 << 10);
+
+    long[] offsets = {Long.MAX_VALUE};
+    var kept = new TableRetention(TABLE, offsets, offsets);
+    var expired = new TableRetention(STREAM.withRetention(1), offsets, offsets);
+    log.retention = new Retention(2, isDropped ? List.of(kept) : List.of(kept, expired), 0, true);
+    log.cluster.runFor(10_000);
+    assertTrue(log.isServingReads(follower));
+  }
+
+  @Test
+  void dropFreesADiskThatIsCompletelyFull() {
+    log = new SimulatedLog(1, 1);
+    log.insertRows(STREAM, 0, 600_000);
+    setFreeBytes(log.servers.getFirst(), 0);
+    log.retention =
+        new Retention(2, List.of(new TableRetention(TABLE, new long[1], new long[1])), 0, true);
+    log.cluster.runFor(5_000);
+    storeRows(0, 1, 1);
     assertContent();
   }
 

@@ -2,7 +2,7 @@ package io.termflow.log;
 
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -38,44 +38,71 @@ final class ProducerMoveTest {
   private static final String PRODUCER = "f";
 
   @Test
-  void producerLeavesASlowGroupAndReturnsAfterItRecovers() {
+  void producerStaysInASlowGroup() {
     SimulatedLog log = new SimulatedLog(1, 9);
     assertEquals(0, log.await(write(log.client, PRODUCER, 1, 1)).partition());
     limitGroup(log, 0, 8_000);
-    long sequence = 1;
-    WriteResult moved;
-    do {
-      assertTrue(++sequence < 8, "the producer did not move");
-      moved = log.await(write(log.client, PRODUCER, sequence, 1_000));
-    } while (moved.partition() == 0);
-    assertNotEquals(0, moved.partition() % 3);
-    limitGroup(log, 0, 0);
+    for (long sequence = 2; sequence < 12; sequence++) {
+      assertEquals(0, log.await(write(log.client, PRODUCER, sequence, 1_000)).partition());
+    }
+  }
+
+  @Test
+  void producerMovesToAnAddedPartitionOnceTheViewsHaveItsWrites() {
+    SimulatedLog log = new SimulatedLog(1, 9);
+    Relation.Table resized = TABLE.withWritablePartitionCount(7);
+    var insert = SimulatedLog.createInsert(TABLE, createRows(PRODUCER, 1, 1));
+    log.await(write(log.client, PRODUCER, 1, 1));
+    log.setRetention(resized, 0, 0);
+    assertEquals(
+        new WriteResult(0, 2, 1),
+        log.await(log.client.write(resized, insert, new WriteId(PRODUCER, 2))));
+
+    log.setRetention(resized, 2, 2);
+    log.cluster.runFor(30_000);
+    long sequence = 3;
+    WriteResult moved =
+        log.await(log.client.write(resized, insert, new WriteId(PRODUCER, sequence)));
+    assertEquals(new WriteResult(4, 1, 1), moved);
     log.restartAfterPowerLoss();
 
-    assertEquals(moved, log.await(write(log.createClient(), PRODUCER, sequence, 1_000)));
+    assertEquals(moved, log.await(write(log.createClient(), PRODUCER, sequence, 1)));
     assertEquals(
         SqlState.INVALID_PARAMETER_VALUE,
-        log.awaitError(write(log.createClient(), PRODUCER, sequence - 1, 1_000)));
+        log.awaitError(write(log.createClient(), PRODUCER, sequence - 1, 1)));
     assertEquals(Map.of(PRODUCER, sequence), log.await(log.client.getSequences(TABLE)));
     assertEquals(
         List.of(sequence),
         log.await(log.client.getPositions(List.of(TABLE))).producers().stream()
             .map(ProducerPosition::sequence)
             .toList());
+  }
 
-    log.servers.subList(0, 3).forEach(SimulatedMachine::losePower);
-    for (int index = 0; index < 40; index++) {
-      log.cluster.runFor(500);
-      assertNotEquals(
-          0, log.cluster.await(write(log.client, PRODUCER, ++sequence, 1), 1_000).partition());
+  /**
+   * One writer alternates between groups, so at any instant their row counts differ by 1 at most.
+   */
+  @Test
+  void snapshotHasOneInstantInAllGroups() {
+    SimulatedLog log = new SimulatedLog(1, 9);
+    LogClient writer = log.createClient();
+    CompletableFuture<?> writes = CompletableFuture.completedFuture(Message.DONE);
+    for (int index = 0; index < 3_000; index++) {
+      String producer = index % 2 == 0 ? "f" : "g";
+      long sequence = index + 1;
+      writes = writes.thenCompose(_ -> write(writer, producer, sequence, 1));
     }
-    log.servers.subList(0, 3).forEach(log::startServer);
-    for (int index = 0;
-        log.await(write(log.client, PRODUCER, ++sequence, 1)).partition() != 0;
-        index++) {
-      assertTrue(index < 20, "the producer did not return");
-      log.cluster.runFor(500);
+    LogClient reader = log.createClient();
+    String readerName = log.cluster.getMachines().getLast().getName();
+    log.await(reader.getOffsets(List.of(TABLE)));
+    log.cluster.getNetwork().setLinkBytesPerSecond(readerName, 20_000);
+    for (int attempt = 0; attempt < 5; attempt++) {
+      log.cluster.runFor(50);
+      assertFalse(writes.isDone());
+      List<PartitionRange> ranges = log.await(reader.takeSnapshot(List.of(TABLE))).ranges();
+      long lead = ranges.get(0).endOffset() - ranges.get(1).endOffset();
+      assertTrue(lead == 0 || lead == 1, "the snapshot has " + ranges);
     }
+    log.await(writes);
   }
 
   @Test

@@ -6,6 +6,7 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.codec.DiskFormat;
 import io.termflow.core.codec.RecordCodec;
+import io.termflow.protocol.read.MemoryAccount;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -74,11 +75,17 @@ public final class BackupFormat {
    * Returns the verified payload of the next frame. Fails with XX001 at the end of {@code input}.
    */
   public static byte[] readPayload(InputStream input) throws IOException {
+    return readPayload(input, MemoryAccount.UNLIMITED);
+  }
+
+  /** Also reserves the payload's size in {@code memory}. */
+  public static byte[] readPayload(InputStream input, MemoryAccount memory) throws IOException {
     ByteBuffer header = ByteBuffer.wrap(readFully(input, HEADER_BYTES));
     int length = header.getInt();
     if (length <= 0 || length > MAX_PAYLOAD_BYTES) {
       throw createCorruption("a frame has the invalid length " + length);
     }
+    memory.reserveBytes(length);
     byte[] payload = readFully(input, length);
     if (computeChecksum(payload) != header.getInt()) {
       throw createCorruption("a frame does not match its checksum");
@@ -91,8 +98,8 @@ public final class BackupFormat {
   }
 
   private static byte[] readFully(InputStream input, int length) throws IOException {
-    byte[] bytes = input.readNBytes(length);
-    if (bytes.length < length) {
+    byte[] bytes = new byte[length];
+    if (input.readNBytes(bytes, 0, length) < length) {
       throw createCorruption("its data is truncated");
     }
     return bytes;

@@ -22,6 +22,10 @@ public sealed interface BackupRecord {
   @StoredName("SavedRows")
   record SavedRows(long tableId, Batch batch) implements BackupRecord {}
 
+  /** Rows of earlier {@link SavedRows} that a table with a primary key no longer has. */
+  @StoredName("SavedDeletions")
+  record SavedDeletions(long tableId, Batch batch) implements BackupRecord {}
+
   /** Rows of {@code termflow.kafka_errors}, which {@link EndOfBackup} does not count. */
   @StoredName("SavedKafkaErrors")
   record SavedKafkaErrors(long tableId, Batch batch) implements BackupRecord {}
@@ -53,7 +57,7 @@ public sealed interface BackupRecord {
   @StoredName("SavedWarning")
   record SavedWarning(String message) implements BackupRecord {}
 
-  /** {@code rowCount} is the total of all {@link SavedRows}. */
+  /** {@code rowCount} is the total of all {@link SavedRows}, less the {@link SavedDeletions}. */
   @StoredName("EndOfBackup")
   record EndOfBackup(long rowCount) implements BackupRecord {}
 }

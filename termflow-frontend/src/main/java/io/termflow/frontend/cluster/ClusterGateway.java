@@ -258,6 +258,16 @@ public final class ClusterGateway {
     return callLog(log -> log.getPositions(tables), cancellation);
   }
 
+  public LogPositions takeSnapshot(List<Relation.Table> tables, Cancellation cancellation) {
+    return callLog(log -> log.takeSnapshot(tables), cancellation);
+  }
+
+  /** {@code ranges} are of tables with a primary key. */
+  public RowRetainer retainRows(List<PartitionRange> ranges) {
+    LogLoop log = logLoops.getFirst();
+    return new RowRetainer(log.loop(), log.client(), ranges);
+  }
+
   public PartitionData fetch(PartitionRead read, Cancellation cancellation) {
     return callLog(log -> log.fetch(List.of(read)), cancellation).getFirst();
   }

@@ -17,6 +17,7 @@ import io.termflow.frontend.memory.MemoryPool;
 import io.termflow.sql.optimizer.QueryPlan;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Computes the rows of one-off queries on the calling thread. */
@@ -38,6 +39,9 @@ public final class QueryRunner {
           throw new IllegalStateException("a program with one task used exchange " + exchangeIndex);
         }
       };
+
+  /** The share of a statement's memory from which retracted rows are freed. */
+  private static final int RETRACTED_MEMORY_DIVISOR = 16;
 
   private final TaskProgram.Factory programs;
   private final MemoryPool.Reservation memory;
@@ -70,7 +74,10 @@ public final class QueryRunner {
         query, () -> memory.<@Nullable Batch>runStep(rows::readBatch), memory, cancellation);
   }
 
-  /** Returns the sum of {@code changes}, whose weights can be negative. */
+  /**
+   * Returns the sum of {@code changes}, whose weights can be negative, but not in the sum of any
+   * prefix. A program frees retracted rows only at the end of an epoch, so there can be several.
+   */
   public BatchSource consolidateChanges(BatchSource changes, List<DataType> types, ScanSpec scan) {
     DataflowPlan plan =
         new DataflowPlan(
@@ -79,7 +86,50 @@ public final class QueryRunner {
             null,
             null,
             scan.timeZone());
-    return runProgram(plan, List.of(changes));
+    TaskProgram program = startProgram(plan);
+    var input = new EpochSplitter(changes, memory.getLimitBytes() / RETRACTED_MEMORY_DIVISOR);
+    long stateBytes = 0;
+    for (long epoch = 1; ; epoch++) {
+      stateBytes = runEpoch(program, epoch, List.of(input), stateBytes);
+      if (input.isExhausted) {
+        return program.getResult().openWholeCursor(epoch)::readBatch;
+      }
+      program.takeDelta();
+      program.getResult().releaseEpochsBefore(epoch);
+    }
+  }
+
+  /** Reports an end each time {@code maxRetractedBytes} have been retracted. */
+  private static final class EpochSplitter implements BatchSource {
+    private final BatchSource changes;
+    private final long maxRetractedBytes;
+    private long retractedBytes;
+    private boolean isExhausted;
+
+    EpochSplitter(BatchSource changes, long maxRetractedBytes) {
+      this.changes = changes;
+      this.maxRetractedBytes = maxRetractedBytes;
+    }
+
+    @Override
+    public @Nullable Batch readBatch() {
+      if (retractedBytes > maxRetractedBytes) {
+        retractedBytes = 0;
+        return null;
+      }
+      Batch batch = changes.readBatch();
+      isExhausted = batch == null;
+      if (batch != null && batch.weights() != null && batch.rowCount() > 0) {
+        long retractedCount =
+            IntStream.range(0, batch.rowCount()).filter(row -> batch.getWeight(row) < 0).count();
+        // The batch stores a value once, also if it has both its insertion and its retraction.
+        retractedBytes +=
+            batch.estimateBytes()
+                * Math.min(2 * retractedCount, batch.rowCount())
+                / batch.rowCount();
+      }
+      return batch;
+    }
   }
 
   private BatchSource projectRows(BatchSource input, List<Expression> projection, ZoneId zone) {
@@ -105,17 +155,31 @@ public final class QueryRunner {
   }
 
   private BatchSource runProgram(DataflowPlan plan, List<BatchSource> sources) {
+    TaskProgram program = startProgram(plan);
+    runEpoch(program, 1, sources, 0);
+    return program.getResult().openWholeCursor(1)::readBatch;
+  }
+
+  private TaskProgram startProgram(DataflowPlan plan) {
     memory.reserveBytes(TaskPrograms.estimateBufferBytes(plan));
     TaskProgram program = programs.createProgram(plan, 0, 1, NO_EXCHANGES);
     while (!program.finishRestore(0, nowMicros)) {
       cancellation.throwIfCanceled();
     }
-    program.beginEpoch(1, nowMicros);
+    return program;
+  }
+
+  /** Returns the reserved size of the state, which was {@code reservedBytes} before. */
+  private long runEpoch(
+      TaskProgram program, long epoch, List<BatchSource> sources, long reservedBytes) {
+    program.beginEpoch(epoch, nowMicros);
     boolean[] isFinished = new boolean[sources.size()];
-    long stateBytes = 0;
+    long stateBytes = reservedBytes;
     while (!program.isEpochComplete()) {
       cancellation.throwIfCanceled();
       boolean hasProgress = memory.runStep(program::runStep);
+      // A query needs no checkpoint, which would be a second copy of its state.
+      program.pollPartialDelta();
       for (int input = 0; input < sources.size(); input++) {
         if (!isFinished[input] && program.canAcceptInput(input)) {
           hasProgress = true;
@@ -133,6 +197,6 @@ public final class QueryRunner {
       stateBytes = program.getStateBytes();
       memory.reserveBytes(stateBytes - previousBytes);
     }
-    return program.getResult().openWholeCursor(1)::readBatch;
+    return stateBytes;
   }
 }

@@ -7,6 +7,7 @@ import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.cluster.ClusterGateway;
+import io.termflow.frontend.cluster.RowRetainer;
 import io.termflow.protocol.message.LogMessage.PartitionData;
 import io.termflow.protocol.message.LogMessage.PartitionRead;
 import io.termflow.protocol.model.PartitionRange;
@@ -60,11 +61,28 @@ public final class TableSource implements BatchSource {
             columns, isFilterDeferred ? null : scan.filter(), List.of(), -1, scan.timeZone());
     BatchSource rows = new TableSource(cluster, cancellation, table, logScan, ranges);
     if (isMutable) {
-      rows =
-          runner.consolidateChanges(
-              rows, columns.stream().map(table.getColumnTypes()::get).toList(), logScan);
+      try (RowRetainer _ = cluster.retainRows(ranges)) {
+        rows =
+            runner.consolidateChanges(
+                rows, columns.stream().map(table.getColumnTypes()::get).toList(), logScan);
+      }
     }
     return isFilterDeferred ? rows.applyScan(scan) : rows;
+  }
+
+  /** Returns all columns of the logged rows in {@code range}, with their weights. */
+  public static BatchSource openLog(
+      ClusterGateway cluster,
+      Cancellation cancellation,
+      Relation.Table table,
+      PartitionRange range) {
+    List<Integer> columns = IntStream.range(0, table.columns().size()).boxed().toList();
+    return new TableSource(
+        cluster,
+        cancellation,
+        table,
+        new ScanSpec(columns, null, List.of(), -1, "Z"),
+        List.of(range));
   }
 
   @Override

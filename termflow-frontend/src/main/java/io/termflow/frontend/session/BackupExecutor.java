@@ -5,16 +5,16 @@ import static java.util.Objects.requireNonNull;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
-import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.frontend.backup.BackupFormat;
 import io.termflow.frontend.backup.BackupFormat.MessageType;
 import io.termflow.frontend.backup.BackupRecord;
+import io.termflow.frontend.backup.ChangeWindow;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.cluster.ClusterGateway;
+import io.termflow.frontend.cluster.RowRetainer;
 import io.termflow.frontend.kafka.KafkaError;
 import io.termflow.frontend.kafka.TopicIdentity;
 import io.termflow.frontend.query.BatchSource;
-import io.termflow.frontend.query.QueryRunner;
 import io.termflow.frontend.query.TableSource;
 import io.termflow.protocol.message.CatalogMessage.Epochs;
 import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
@@ -39,10 +39,11 @@ import java.util.stream.IntStream;
 final class BackupExecutor {
   private static final int MAX_SNAPSHOT_ATTEMPTS = 20;
   private static final int PRODUCERS_PER_RECORD = 1000;
+  private static final long MAX_WINDOW_BYTES = 64 << 20;
 
   /**
-   * {@code ranges} and {@code producers} were read atomically, per log group, while {@code catalog}
-   * was current.
+   * {@code ranges} and {@code producers} were read at one instant, while {@code catalog} was
+   * current.
    */
   private record Snapshot(
       CatalogVersion catalog,
@@ -68,6 +69,17 @@ final class BackupExecutor {
 
   /** Returns the number of saved rows. */
   long streamBackup() {
+    try (RowRetainer retainer =
+        cluster.retainRows(
+            snapshot.ranges().stream()
+                .filter(range -> !getTable(range.relationId()).primaryKey().isEmpty())
+                .filter(range -> !containsErrors(range))
+                .toList())) {
+      return streamRecords(retainer);
+    }
+  }
+
+  private long streamRecords(RowRetainer retainer) {
     List<Relation.Table> tables = listRelations(snapshot.catalog(), Relation.Table.class);
     List<String> warnings = new ArrayList<>();
     tables.stream()
@@ -86,12 +98,15 @@ final class BackupExecutor {
       sendRecord(new BackupRecord.SavedTable(isSkipped(table) ? addTopicId(table) : table));
     }
     long rowCount = 0;
-    // Tables with a primary key go first, because a compaction can remove their pinned offsets.
+    // Tables with a primary key go first, because their replaced rows are kept until they are read.
     for (Relation.Table table :
         tables.stream()
             .filter(table -> !isSkipped(table))
             .sorted(Comparator.comparing(table -> table.primaryKey().isEmpty()))
             .toList()) {
+      if (table.primaryKey().isEmpty()) {
+        retainer.close();
+      }
       long tableRowCount = 0;
       for (PartitionRange range : snapshot.ranges()) {
         if (range.relationId() != table.id()) {
@@ -101,7 +116,9 @@ final class BackupExecutor {
           sendPartition(KafkaError.createLogTable(table, cluster.getLogGroupCount(table)), range);
         } else {
           tableRowCount +=
-              table.primaryKey().isEmpty() ? sendPartition(table, range) : sendRange(table, range);
+              table.primaryKey().isEmpty()
+                  ? sendPartition(table, range)
+                  : sendChanges(table, range);
         }
       }
       sendProgress("Table " + table.name() + ": " + tableRowCount + " rows");
@@ -190,7 +207,7 @@ final class BackupExecutor {
       CatalogVersion catalog =
           execution.session.services.catalogCache().getCurrent(execution.cancellation);
       LogPositions positions =
-          cluster.getPositions(
+          cluster.takeSnapshot(
               listRelations(catalog, Relation.Table.class).stream()
                   .map(
                       table ->
@@ -293,21 +310,10 @@ final class BackupExecutor {
 
   /** Returns the number of rows sent. */
   private long sendRange(Relation.Table table, PartitionRange range) {
-    ScanSpec scan =
-        new ScanSpec(
-            IntStream.range(0, table.columns().size()).boxed().toList(), null, List.of(), -1, "Z");
-    QueryRunner runner =
-        new QueryRunner(
-            execution.session.services.programs(),
-            execution.memory,
-            execution.cancellation,
-            execution.nowMicros);
-    BatchSource source =
-        TableSource.open(cluster, execution.cancellation, runner, table, scan, List.of(range));
+    BatchSource source = TableSource.openLog(cluster, execution.cancellation, table, range);
     long rowCount = 0;
     for (Batch batch = source.readBatch(); batch != null; batch = source.readBatch()) {
-      execution.cancellation.throwIfCanceled();
-      // Rows of a stream, and consolidated rows with a unique key, all have weight 1.
+      // The rows of a stream all have weight 1.
       Batch rows = new Batch(batch.rowCount(), batch.columns(), null);
       sendRecord(
           containsErrors(range)
@@ -315,11 +321,27 @@ final class BackupExecutor {
               : new BackupRecord.SavedRows(table.id(), rows));
       rowCount += batch.rowCount();
     }
+    return rowCount;
+  }
+
+  /** Returns the number of rows of {@code table}, which has a primary key. */
+  private long sendChanges(Relation.Table table, PartitionRange range) {
+    long windowBytes = Math.min(MAX_WINDOW_BYTES, execution.memory.getLimitBytes() / 4);
+    execution.memory.reserveBytes(windowBytes);
+    var window = new ChangeWindow(table, windowBytes, this::sendRecord);
+    BatchSource source = TableSource.openLog(cluster, execution.cancellation, table, range);
+    long rowCount = 0;
+    for (Batch batch = source.readBatch(); batch != null; batch = source.readBatch()) {
+      window.addChanges(batch);
+      rowCount += IntStream.range(0, batch.rowCount()).mapToLong(batch::getWeight).sum();
+    }
+    window.flushChanges();
     execution.memory.releaseAll();
     return rowCount;
   }
 
   private void sendRecord(BackupRecord record) {
+    execution.cancellation.throwIfCanceled();
     sendMessage(MessageType.FRAME, BackupFormat.encodeFrame(record));
   }
 

@@ -10,11 +10,13 @@ import io.termflow.core.codec.RecordCodec;
 import io.termflow.core.type.DataType;
 import io.termflow.frontend.backup.BackupFormat;
 import io.termflow.frontend.backup.BackupRecord;
+import io.termflow.frontend.backup.RowLoader;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.cluster.ClusterGateway;
 import io.termflow.frontend.cluster.ViewWaiter;
 import io.termflow.frontend.kafka.KafkaError;
 import io.termflow.frontend.kafka.KafkaService;
+import io.termflow.frontend.memory.MemoryPool;
 import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.message.CatalogMessage.AttachKafkaSource;
 import io.termflow.protocol.message.CatalogMessage.CreateRelation;
@@ -60,9 +62,8 @@ final class RestoreExecutor {
   private final Map<Long, Long> newViewIds = new HashMap<>();
 
   private final List<SqlRole> roles = new ArrayList<>();
-  private final List<Batch> pendingRows = new ArrayList<>();
-  private long pendingTableId;
-  private long pendingBytes;
+  private final long statementBytes;
+  private final RowLoader loader;
   private long rowCount;
 
   /** By new table id. */
@@ -72,6 +73,14 @@ final class RestoreExecutor {
     this.execution = execution;
     session = execution.session;
     cluster = execution.cluster;
+    statementBytes = Math.min(WRITE_BYTES, execution.memory.getLimitBytes() / 16);
+    loader =
+        new RowLoader(
+            (table, mutation) -> {
+              execution.cancellation.throwIfCanceled();
+              execution.cluster.write(table, mutation, null);
+            },
+            statementBytes);
   }
 
   /** Returns the number of restored rows. A failure drops the relations that were created. */
@@ -112,15 +121,20 @@ final class RestoreExecutor {
   private void applyRecords(InputStream input) throws IOException {
     while (true) {
       execution.cancellation.throwIfCanceled();
-      BackupRecord record = RecordCodec.decode(BackupRecord.class, BackupFormat.readPayload(input));
-      if (!(record instanceof BackupRecord.SavedRows rows
-          && rows.tableId() == pendingTableId
-          && pendingBytes < WRITE_BYTES)) {
-        writePendingRows();
+      execution.memory.releaseAll();
+      execution.memory.reserveBytes(MemoryPool.WRITTEN_ROW_COPY_COUNT * statementBytes);
+      BackupRecord record =
+          RecordCodec.decode(BackupRecord.class, BackupFormat.readPayload(input, execution.memory));
+      if (!(record instanceof BackupRecord.SavedRows
+          || record instanceof BackupRecord.SavedDeletions)) {
+        loader.flushRows();
       }
+
       switch (record) {
         case BackupRecord.SavedTable(Relation.Table table) -> createTable(table);
-        case BackupRecord.SavedRows(long tableId, Batch batch) -> addRows(tableId, batch);
+        case BackupRecord.SavedRows(long tableId, Batch batch) -> addRows(tableId, batch, false);
+        case BackupRecord.SavedDeletions(long tableId, Batch batch) ->
+            addRows(tableId, batch, true);
         case BackupRecord.SavedKafkaErrors(long tableId, Batch batch) ->
             writeKafkaErrors(tableId, batch);
         case BackupRecord.SavedProducers(List<ProducerPosition> producers) ->
@@ -205,27 +219,10 @@ final class RestoreExecutor {
                     saved.kafkaPosition())));
   }
 
-  private void addRows(long tableId, Batch batch) {
+  private void addRows(long tableId, Batch batch, boolean areDeleted) {
     checkRows(getTable(tableId), batch);
-    execution.memory.reserveWrittenRows(batch);
-    pendingTableId = tableId;
-    pendingBytes += batch.estimateBytes();
-    pendingRows.add(batch);
-  }
-
-  private void writePendingRows() {
-    if (!pendingRows.isEmpty()) {
-      rowCount +=
-          cluster
-              .write(
-                  getTable(pendingTableId),
-                  new InsertRows(List.copyOf(pendingRows), null, "Z"),
-                  null)
-              .rowCount();
-      pendingRows.clear();
-      pendingBytes = 0;
-      execution.memory.releaseAll();
-    }
+    loader.addRows(getTable(tableId), batch, areDeleted);
+    rowCount += areDeleted ? -batch.rowCount() : batch.rowCount();
   }
 
   /** A view whose query cannot be bound is omitted, so that it cannot prevent the restore. */

@@ -42,6 +42,20 @@ public interface LogClient {
   CompletableFuture<LogPositions> getPositions(List<Relation.Table> tables);
 
   /**
+   * Like {@link #getPositions}, and at one instant in all log groups, whose writes may wait for it.
+   */
+  default CompletableFuture<LogPositions> takeSnapshot(List<Relation.Table> tables) {
+    return getPositions(tables);
+  }
+
+  /**
+   * Keeps {@code ranges} of tables with a primary key readable for some seconds, despite a base.
+   */
+  default CompletableFuture<?> retainRows(List<PartitionRange> ranges) {
+    return CompletableFuture.completedFuture(ranges);
+  }
+
+  /**
    * Returns the latest sequence of each of the table's named producers, after all writes
    * acknowledged before.
    */

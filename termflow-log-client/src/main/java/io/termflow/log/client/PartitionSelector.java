@@ -8,9 +8,9 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Chooses partitions for writes without an id and for producers that move. They rotate, and skip
- * those of a group that is much slower than the table's fastest. Each group has its own window, so
- * a slow one delays no write to another.
+ * Chooses partitions for writes without an id. They rotate, and skip those of a group that is much
+ * slower than the table's fastest. Each group has its own window, so a slow one delays no write to
+ * another.
  */
 final class PartitionSelector {
   private static final long SLOW_LATENCY_FACTOR = 3;
@@ -25,7 +25,7 @@ final class PartitionSelector {
   }
 
   /** Returns whether a group's latency is much higher than {@code referenceMillis}. */
-  static boolean isSlow(long latencyMillis, long referenceMillis) {
+  private static boolean isSlow(long latencyMillis, long referenceMillis) {
     return latencyMillis > SLOW_LATENCY_FACTOR * referenceMillis + SLOW_LATENCY_MARGIN_MILLIS;
   }
 
@@ -38,7 +38,7 @@ final class PartitionSelector {
   }
 
   /** Returns the next partition that is not slow. {@code latencyMillis} has one value for each. */
-  int selectPartition(Relation.Table table, long[] latencyMillis) {
+  private int selectPartition(Relation.Table table, long[] latencyMillis) {
     long minMillis = Arrays.stream(latencyMillis).min().orElseThrow();
     Integer lastPartition = lastPartitions.get(table.id());
     int partition =

@@ -20,8 +20,10 @@ import io.termflow.protocol.message.LogMessage.Mutation;
 import io.termflow.protocol.message.LogMessage.MutationSequence;
 import io.termflow.protocol.message.LogMessage.PartitionData;
 import io.termflow.protocol.message.LogMessage.PartitionRead;
+import io.termflow.protocol.message.LogMessage.PauseWrites;
 import io.termflow.protocol.message.LogMessage.ProducerHandover;
 import io.termflow.protocol.message.LogMessage.ProducerPosition;
+import io.termflow.protocol.message.LogMessage.RetainRows;
 import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.message.LogMessage.WriteResponse;
 import io.termflow.protocol.message.LogMessage.WriteResult;
@@ -54,6 +56,9 @@ public final class RemoteLogClient implements LogClient {
   /** The limit on the encoded rows of one statement. */
   public static final int MAX_STATEMENT_BYTES = 256 << 20;
 
+  private static final long SNAPSHOT_PAUSE_MILLIS = 1_500;
+  private static final int MAX_SNAPSHOT_QUERY_COUNT = 20;
+
   private record Write(
       LogServers layout, Relation.Table table, Mutation withoutRows, List<EncodedBatch> payload) {}
 
@@ -77,7 +82,7 @@ public final class RemoteLogClient implements LogClient {
     this.loop = loop;
     router = new GroupRouter(loop, serverLookup);
     selector = new PartitionSelector(loop);
-    producers = new ProducerRouter(loop, router, selector);
+    producers = new ProducerRouter(loop, router);
   }
 
   @Override
@@ -114,7 +119,7 @@ public final class RemoteLogClient implements LogClient {
               return writeId == null
                   ? writeWithGeneratedId(write)
                   : producers
-                      .prepareWrite(layout, table, writeId)
+                      .prepareWrite(table, writeId)
                       .thenCompose(_ -> writeAtOwner(write, writeId, null));
             });
   }
@@ -248,6 +253,68 @@ public final class RemoteLogClient implements LogClient {
                 positions.moveCount() == previousMoveCount
                     ? CompletableFuture.completedFuture(positions)
                     : getStablePositions(tables, positions.moveCount()));
+  }
+
+  @Override
+  public CompletableFuture<LogPositions> takeSnapshot(List<Relation.Table> tables) {
+    return queryPositions(tables)
+        .thenCompose(
+            first ->
+                router
+                    .readLayout()
+                    .thenCompose(
+                        layout ->
+                            tables.isEmpty() || layout.groups().size() == 1
+                                ? CompletableFuture.completedFuture(first)
+                                : pauseUntilUnchanged(tables, first, MAX_SNAPSHOT_QUERY_COUNT)
+                                    .whenComplete(
+                                        (_, _) -> {
+                                          var _ = pauseWrites(tables, 0);
+                                        })));
+  }
+
+  /**
+   * Positions only advance, so if two consecutive queries agree, all groups had those positions
+   * between them. The pause only makes that likely under load.
+   */
+  private CompletableFuture<LogPositions> pauseUntilUnchanged(
+      List<Relation.Table> tables, LogPositions previous, int remainingCount) {
+    if (remainingCount == 0) {
+      throw new TermflowException(
+          SqlState.SERIALIZATION_FAILURE,
+          "the log groups answered too slowly to find a common instant; repeat the command");
+    }
+    return pauseWrites(tables, SNAPSHOT_PAUSE_MILLIS)
+        .thenCompose(_ -> queryPositions(tables))
+        .thenCompose(
+            current ->
+                listEndOffsets(current).equals(listEndOffsets(previous))
+                        && current.producers().equals(previous.producers())
+                    ? CompletableFuture.completedFuture(current)
+                    : pauseUntilUnchanged(tables, current, remainingCount - 1));
+  }
+
+  private static List<Long> listEndOffsets(LogPositions positions) {
+    return positions.ranges().stream().map(PartitionRange::endOffset).toList();
+  }
+
+  private CompletableFuture<?> pauseWrites(List<Relation.Table> tables, long durationMillis) {
+    return routeQuery(
+        tables,
+        layout -> router.queryLeaders(new PauseWrites(durationMillis), listGroups(tables, layout)));
+  }
+
+  @Override
+  public CompletableFuture<?> retainRows(List<PartitionRange> ranges) {
+    return router
+        .readLayout()
+        .thenCompose(
+            layout ->
+                router.queryLeaders(
+                    new RetainRows(ranges),
+                    ranges.stream()
+                        .mapToInt(
+                            range -> layout.getGroup(range.relationId(), range.partition()))));
   }
 
   private CompletableFuture<LogPositions> queryPositions(List<Relation.Table> tables) {

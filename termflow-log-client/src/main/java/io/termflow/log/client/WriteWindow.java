@@ -35,7 +35,6 @@ final class WriteWindow {
   private long lastLatencyMillis;
   private long previousLatencyMillis;
   private long lastFinishMillis;
-  private long lastResponseMillis = Long.MIN_VALUE;
 
   WriteWindow(EventLoop loop) {
     this.loop = loop;
@@ -67,7 +66,6 @@ final class WriteWindow {
                         }
                       }),
               response -> {
-                lastResponseMillis = loop.getMonotonicMillis();
                 result.complete(response);
               },
               result::completeExceptionally);
@@ -93,10 +91,6 @@ final class WriteWindow {
   }
 
   /** Returns when a write last succeeded. */
-  long getLastResponseMillis() {
-    return lastResponseMillis;
-  }
-
   private void startWrites() {
     while (!waiting.isEmpty() && writeCount < MAX_WRITE_COUNT && byteCount < MAX_BYTES) {
       waiting.remove().run();

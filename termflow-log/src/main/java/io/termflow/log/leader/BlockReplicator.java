@@ -82,6 +82,10 @@ public final class BlockReplicator {
     peers = newPeers;
   }
 
+  boolean hasPeer(Address address) {
+    return peers.contains(address);
+  }
+
   void setLeading(boolean newIsLeading) {
     leadershipCount++;
     isLeading = newIsLeading;

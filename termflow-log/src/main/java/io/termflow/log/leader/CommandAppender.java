@@ -10,9 +10,12 @@ import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Message.Done;
 import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.EventLoop;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Appends the commands of one term in order. Those submitted in one turn of the loop, or while an
@@ -31,6 +34,8 @@ final class CommandAppender {
   private CompletableFuture<Done> applied = new CompletableFuture<>();
   private int byteCount;
   private int inFlightEntryCount;
+  private final Deque<Runnable> pausedAppends = new ArrayDeque<>();
+  private EventLoop.@Nullable Timer pause;
 
   CommandAppender(EventLoop loop, ConsensusGroup group, long term, RetentionClock retentionClock) {
     this.retentionClock = retentionClock;
@@ -65,6 +70,22 @@ final class CommandAppender {
     return applied;
   }
 
+  /** Holds new entries back, in order, for {@code durationMillis} from now. */
+  void pauseEntries(long durationMillis) {
+    if (pause != null) {
+      pause.cancel();
+    }
+    pause =
+        loop.schedule(
+            durationMillis,
+            () -> {
+              pause = null;
+              while (!pausedAppends.isEmpty()) {
+                pausedAppends.remove().run();
+              }
+            });
+  }
+
   private static int estimateBytes(LogCommand command) {
     if (command instanceof LogCommand.CommitStatement commit
         && commit.blocks().size() + commit.outcomes().size() <= MAX_ESTIMATED_ITEM_COUNT) {
@@ -97,6 +118,14 @@ final class CommandAppender {
     applied = new CompletableFuture<>();
     byteCount = 0;
     inFlightEntryCount++;
+    if (pause == null && pausedAppends.isEmpty()) {
+      sendEntry(entry, result);
+    } else {
+      pausedAppends.add(() -> sendEntry(entry, result));
+    }
+  }
+
+  private void sendEntry(byte[] entry, CompletableFuture<Done> result) {
     var _ =
         group
             .appendEntry(term, entry)

@@ -101,6 +101,14 @@ public final class DiskSpace {
     releaseBytes(byteCount);
   }
 
+  /** Like {@link #consumeBytes}, but returns false instead of failing. */
+  public synchronized boolean tryConsumeBytes(Use use, long byteCount) {
+    nextMeasureMillis = Long.MIN_VALUE;
+    boolean hasSpace = hasSpace(use, byteCount);
+    unmeasuredBytes += hasSpace ? byteCount : 0;
+    return hasSpace;
+  }
+
   private long getFreeBytes() {
     return measuredBytes - unwrittenBytes - unmeasuredBytes;
   }

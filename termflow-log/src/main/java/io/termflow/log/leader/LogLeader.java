@@ -6,6 +6,7 @@ import io.termflow.log.limits.LogLimits;
 import io.termflow.log.state.LogCommand;
 import io.termflow.log.state.LogState;
 import io.termflow.log.state.PartitionBounds;
+import io.termflow.log.state.RowFileTable;
 import io.termflow.log.storage.PartitionId;
 import io.termflow.log.table.PageCache;
 import io.termflow.protocol.client.CoordinatorClient;
@@ -15,6 +16,8 @@ import io.termflow.protocol.message.LogMessage.LogPositions;
 import io.termflow.protocol.message.LogMessage.LogProgress;
 import io.termflow.protocol.message.LogMessage.MoveProducer;
 import io.termflow.protocol.message.LogMessage.ProducerLocation;
+import io.termflow.protocol.message.LogMessage.RemovedRows;
+import io.termflow.protocol.message.LogMessage.RetainRows;
 import io.termflow.protocol.message.LogMessage.Sequences;
 import io.termflow.protocol.message.LogMessage.WriteResponse;
 import io.termflow.protocol.message.Message;
@@ -76,7 +79,7 @@ public final class LogLeader {
         new StatementWriter(
             loop, state, appender, allocator, replicator, diskSpace, pageCache, limits, compactor);
     var idleTables = new IdleTableCheck(loop, state, writer, compactor, diskSpace, limits);
-    producers = new ProducerSequencer(loop, state, appender);
+    producers = new ProducerSequencer(loop, state, appender, new ViewProgress(loop, coordinator));
     retention =
         new RetentionPlanner(
             loop,
@@ -116,6 +119,30 @@ public final class LogLeader {
 
   public CompletableFuture<Done> transferLeadership(Address successor) {
     return group.transferLeadership(term, successor).thenApply(_ -> Message.DONE);
+  }
+
+  public CompletableFuture<Done> pauseWrites(long durationMillis) {
+    appender.pauseEntries(durationMillis);
+    return CompletableFuture.completedFuture(Message.DONE);
+  }
+
+  public CompletableFuture<Done> retainRows(RetainRows request) {
+    retention.retainRows(request.ranges());
+    return CompletableFuture.completedFuture(Message.DONE);
+  }
+
+  /** The response is committed, so it is also true if another server leads by now. */
+  public CompletableFuture<RemovedRows> getRemovedRows(Address follower) {
+    if (!replicator.hasPeer(follower)) {
+      throw new TermflowException(
+          SqlState.CANNOT_CONNECT_NOW, follower + " is not a member of this log group");
+    }
+    return allocator.thenApply(
+        files ->
+            new RemovedRows(
+                state.listFloors(),
+                state.getRowFiles().getFiles().stream().map(RowFileTable.RowFile::fileId).toList(),
+                files.getFirstOpenFileId()));
   }
 
   public CompletableFuture<LogProgress> getProgress() {

@@ -1,5 +1,7 @@
 package io.termflow.log.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.log.state.LogCommand;
@@ -32,9 +34,11 @@ final class ProducerSequencer {
   private final EventLoop loop;
   private final LogState state;
   private final CommandAppender appender;
+  private final ViewProgress views;
   private final Map<ProducerKey, CompletableFuture<Done>> operationsInProgress = new HashMap<>();
 
-  ProducerSequencer(EventLoop loop, LogState state, CommandAppender appender) {
+  ProducerSequencer(EventLoop loop, LogState state, CommandAppender appender, ViewProgress views) {
+    this.views = views;
     this.loop = loop;
     this.state = state;
     this.appender = appender;
@@ -64,7 +68,7 @@ final class ProducerSequencer {
         request.handover(),
         () ->
             commitMove(producer, partition, request.targetPartition())
-                .thenApply(_ -> new ProducerLocation(getHandover(producer))));
+                .thenApply(isDone -> new ProducerLocation(getHandover(producer), !isDone)));
   }
 
   /** Completes when the statements that are in progress now have ended. */
@@ -73,18 +77,28 @@ final class ProducerSequencer {
         operationsInProgress.values().toArray(CompletableFuture<?>[]::new));
   }
 
-  private CompletableFuture<Done> commitMove(
+  /**
+   * Views read partitions independently, so the producer's order holds only if they have committed
+   * its latest write before the next one exists. Completes with false if they have not.
+   */
+  private CompletableFuture<Boolean> commitMove(
       ProducerKey producer, PartitionId partition, int targetPartition) {
     state.getSeals().checkNotSealed(partition);
     ProducerTable.LastWrite last = state.getProducers().getLastWrite(producer);
     ProducerOwner owner = last == null ? null : last.owner();
     if (last == null || (owner != null && owner.partition() != partition.partition())) {
-      return CompletableFuture.completedFuture(Message.DONE);
+      return CompletableFuture.completedFuture(true);
     }
-    return appender.submitCommand(
+    var move =
         new LogCommand.MergeProducer(
-            partition,
-            last.withOwner(new ProducerOwner(targetPartition, last.getMoveCount() + 1))));
+            partition, last.withOwner(new ProducerOwner(targetPartition, last.getMoveCount() + 1)));
+    return views
+        .awaitCommit(partition.tableId(), requireNonNull(last.result()))
+        .thenCompose(
+            isCommitted ->
+                isCommitted
+                    ? appender.submitCommand(move).thenApply(_ -> true)
+                    : CompletableFuture.completedFuture(false));
   }
 
   private @Nullable ProducerHandover getHandover(ProducerKey producer) {

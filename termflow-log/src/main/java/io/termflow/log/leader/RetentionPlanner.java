@@ -7,12 +7,17 @@ import io.termflow.log.state.LogCommand;
 import io.termflow.log.state.LogState;
 import io.termflow.log.state.Partition;
 import io.termflow.log.state.PartitionBounds;
+import io.termflow.log.storage.PartitionId;
 import io.termflow.log.storage.SegmentStore;
 import io.termflow.protocol.client.CoordinatorClient;
 import io.termflow.protocol.message.CatalogMessage.GetRetention;
 import io.termflow.protocol.message.CatalogMessage.TableRetention;
+import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -21,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,11 +40,23 @@ final class RetentionPlanner {
   private static final Logger LOGGER = LoggerFactory.getLogger(RetentionPlanner.class);
   private static final long COORDINATOR_TIMEOUT_MILLIS = 5_000;
 
+  private static final long RETAIN_MILLIS = 10_000;
+
+  /** A reader has this many rounds to request the rows that it has begun to read. */
+  private static final int BASE_DELAY_ROUND_COUNT = 2;
+
+  private record Position(PartitionId partition, long offset) {}
+
   private final EventLoop loop;
   private final LogState state;
   private final CoordinatorClient coordinator;
   private final DiskSpace diskSpace;
   private final RetentionClock clock;
+  private final Map<Position, Long> retainedUntilMillis = new HashMap<>();
+
+  /** The start offsets of the latest rounds, oldest first. */
+  private final Deque<Map<PartitionId, Long>> recentStartOffsets = new ArrayDeque<>();
+
   private final Consumer<List<Relation.Table>> tableListener;
 
   RetentionPlanner(
@@ -56,6 +74,31 @@ final class RetentionPlanner {
     this.diskSpace = diskSpace;
   }
 
+  void retainRows(List<PartitionRange> ranges) {
+    for (PartitionRange range : ranges) {
+      retainedUntilMillis.put(
+          new Position(new PartitionId(range.relationId(), range.partition()), range.startOffset()),
+          loop.getMonotonicMillis() + RETAIN_MILLIS);
+    }
+  }
+
+  /** Returns, by partition, the lowest offset at which a query or backup may have started. */
+  private Map<PartitionId, Long> findReaderOffsets(Collection<PartitionBounds> current) {
+    recentStartOffsets.add(
+        current.stream()
+            .collect(Collectors.toMap(PartitionBounds::id, PartitionBounds::startOffset)));
+    Map<PartitionId, Long> offsets =
+        recentStartOffsets.size() > BASE_DELAY_ROUND_COUNT
+            ? recentStartOffsets.remove()
+            : new HashMap<>();
+    retainedUntilMillis.values().removeIf(untilMillis -> untilMillis < loop.getMonotonicMillis());
+    for (Position retained : retainedUntilMillis.keySet()) {
+      offsets.computeIfPresent(
+          retained.partition(), (_, offset) -> Math.min(offset, retained.offset()));
+    }
+    return offsets;
+  }
+
   CompletableFuture<List<LogCommand>> planRound() {
     Map<Partition, PartitionBounds> boundsBefore = new LinkedHashMap<>();
     state.getPartitions().forEach(partition -> boundsBefore.put(partition, partition.getBounds()));
@@ -66,6 +109,7 @@ final class RetentionPlanner {
               Map<Long, TableRetention> tables = new HashMap<>();
               retention.tables().forEach(table -> tables.put(table.table().id(), table));
               tableListener.accept(retention.tables().stream().map(TableRetention::table).toList());
+              Map<PartitionId, Long> readerOffsets = findReaderOffsets(boundsBefore.values());
               boolean isDiskNearlyFull = diskSpace.isNearlyFull();
               Map<Long, Long> cutoffsMicros = new HashMap<>();
               tables.forEach(
@@ -97,6 +141,7 @@ final class RetentionPlanner {
                                 bounds.id().partition() < consumedOffsets.length
                                     ? consumedOffsets[bounds.id().partition()]
                                     : Long.MAX_VALUE,
+                                readerOffsets.getOrDefault(bounds.id(), 0L),
                                 requireNonNull(cutoffsMicros.get(bounds.id().tableId())),
                                 commands);
                           } else if (bounds.id().tableId() <= retention.lastRelationId()) {
@@ -117,12 +162,13 @@ final class RetentionPlanner {
       PartitionBounds bounds,
       Relation.Table table,
       long consumedOffset,
+      long readerOffset,
       long cutoffMicros,
       Set<LogCommand> commands) {
     long startOffset = bounds.startOffset();
     long floorOffset = Math.min(startOffset, consumedOffset);
     if (!table.primaryKey().isEmpty()) {
-      floorOffset = bounds.findBaseStart(consumedOffset);
+      floorOffset = Math.min(readerOffset, bounds.findBaseStart(consumedOffset));
     } else if (cutoffMicros != Long.MIN_VALUE) {
       try {
         startOffset = store.findExpiredOffset(startOffset, consumedOffset, cutoffMicros);

@@ -13,6 +13,7 @@ import io.termflow.log.storage.PartitionId;
 import io.termflow.log.storage.SegmentStore;
 import io.termflow.log.storage.SegmentStores;
 import io.termflow.protocol.message.LogMessage.EncodedBatch;
+import io.termflow.protocol.message.LogMessage.PartitionFloor;
 import io.termflow.protocol.message.LogMessage.WriteResult;
 import io.termflow.protocol.message.Message;
 import java.nio.ByteBuffer;
@@ -100,6 +101,21 @@ public final class LogState {
   /** Returns the partitions that have been written, in order. */
   public Collection<Partition> getPartitions() {
     return partitions.values();
+  }
+
+  /** Returns the floors of the partitions that have been written. */
+  public List<PartitionFloor> listFloors() {
+    List<PartitionFloor> floors = new ArrayList<>();
+    for (Partition partition : partitions.values()) {
+      PartitionBounds bounds = partition.getBounds();
+      floors.add(
+          new PartitionFloor(
+              bounds.id().tableId(),
+              bounds.id().partition(),
+              bounds.generation(),
+              bounds.floorOffset()));
+    }
+    return floors;
   }
 
   /** May be called from any thread. */

@@ -9,7 +9,9 @@ import io.termflow.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +29,7 @@ public final class DiskQueue {
   private final EventLoop loop;
   private final Consumer<Throwable> failureHandler;
   private final Deque<Operation> waiting = new ArrayDeque<>();
+  private final Queue<Runnable> urgent = new ConcurrentLinkedQueue<>();
   private boolean isRunning;
 
   /** After any other failure, {@code failureHandler} is called and nothing more runs. */
@@ -40,6 +43,12 @@ public final class DiskQueue {
     waiting.add(operation);
     runWaiting();
     return operation.result();
+  }
+
+  /** Runs {@code action} once, before the next attempt of an operation that waits for space. */
+  void submitUrgentOperation(Runnable action) {
+    urgent.add(action);
+    var _ = submitOperation(() -> {});
   }
 
   /**
@@ -74,6 +83,9 @@ public final class DiskQueue {
     var _ =
         loop.runBlocking(
                 () -> {
+                  while (!urgent.isEmpty()) {
+                    urgent.remove().run();
+                  }
                   while (!remaining.isEmpty()) {
                     remaining.getFirst().action().run();
                     remaining.removeFirst();

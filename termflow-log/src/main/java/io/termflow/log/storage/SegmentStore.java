@@ -1,5 +1,7 @@
 package io.termflow.log.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.codec.ByteReader;
@@ -256,6 +258,17 @@ public final class SegmentStore {
         floorOffset = offset;
         deleteSegmentsBelowFloor();
       }
+    }
+  }
+
+  /** Frees space without a write. A restart does not need the segments before the last one. */
+  public synchronized void deleteClosedSegments(long endOffset) {
+    while (segmentStarts.size() > 1
+        && requireNonNull(segmentStarts.higher(segmentStarts.first())) <= endOffset) {
+      long start = segmentStarts.first();
+      disk.deleteFile(files.getPath(start));
+      segmentStarts.remove(start);
+      closedIndexes.remove(start);
     }
   }
 

@@ -3,14 +3,21 @@ package io.termflow.log.storage;
 import io.termflow.protocol.runtime.Disk;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeEnvironment;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** The stores of all partitions on this server, and the queue that orders changes to them. */
 public final class SegmentStores {
   private static final String DIRECTORY = "partitions";
+
+  private static final Pattern STORE_NAME = Pattern.compile("(\\d+)-(\\d+)(?:-(\\d+))?");
 
   private final NodeEnvironment environment;
   private final EventLoop loop;
@@ -63,12 +70,32 @@ public final class SegmentStores {
     loop.observe(submitChange(change), _ -> onDone.run(), environment::halt);
   }
 
+  /** Runs {@code deletion} before the changes that wait for space. It must not need any itself. */
+  public void submitDeletion(Runnable deletion) {
+    queue.submitUrgentOperation(deletion);
+  }
+
+  /** Returns the stores on this disk of the tables that match {@code isIncluded}. It blocks. */
+  public List<SegmentStore> listStores(LongPredicate isIncluded) {
+    List<SegmentStore> found = new ArrayList<>();
+    for (String name : disk.listFiles(DIRECTORY)) {
+      Matcher parts = STORE_NAME.matcher(name);
+      if (parts.matches() && isIncluded.test(Long.parseLong(parts.group(1)))) {
+        found.add(
+            getStore(
+                new PartitionId(Long.parseLong(parts.group(1)), Integer.parseInt(parts.group(2))),
+                parts.group(3) == null ? 0 : Integer.parseInt(parts.group(3))));
+      }
+    }
+    return found;
+  }
+
   /** Removes what is left of tables that a durable snapshot records as dropped. */
   public CompletableFuture<?> deleteTables(Set<Long> tableIds) {
     return submitChange(
         () -> {
           for (String name : disk.listFiles(DIRECTORY)) {
-            if (name.matches("\\d+-\\d+(-\\d+)?")
+            if (STORE_NAME.matcher(name).matches()
                 && tableIds.contains(Long.parseLong(name.substring(0, name.indexOf('-'))))) {
               String directory = DIRECTORY + "/" + name;
               disk.listFiles(directory).forEach(file -> disk.deleteFile(directory + "/" + file));

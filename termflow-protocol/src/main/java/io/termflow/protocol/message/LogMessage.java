@@ -279,8 +279,12 @@ public sealed interface LogMessage extends Message {
       int targetPartition)
       implements LogMessage, Request<ProducerLocation> {}
 
-  /** {@code handover} is null if the producer has never moved. */
-  record ProducerLocation(@Nullable ProducerHandover handover) implements LogMessage {}
+  /**
+   * @param handover null if the producer has never moved
+   * @param isPostponed whether it stays because a view has not committed its latest write
+   */
+  record ProducerLocation(@Nullable ProducerHandover handover, boolean isPostponed)
+      implements LogMessage {}
 
   /**
    * A read of one partition, through each of {@code scans}.
@@ -414,6 +418,21 @@ public sealed interface LogMessage extends Message {
   record GetRecoveryTarget() implements LogMessage, Request<LogProgress> {}
 
   record LogProgress(long appliedEntryCount) implements LogMessage {}
+
+  /** The leader appends no entry for {@code durationMillis}; 0 ends an earlier pause. */
+  record PauseWrites(long durationMillis) implements LogMessage, Request<Done> {}
+
+  /** For some seconds, the leader deletes no row of {@code ranges} that a base has replaced. */
+  record RetainRows(List<PartitionRange> ranges) implements LogMessage, Request<Done> {}
+
+  /** To the leader, from a follower whose disk is too full to apply the entries that free it. */
+  record GetRemovedRows(Address follower) implements LogMessage, Request<RemovedRows> {}
+
+  /** The row files below {@code firstOpenFileId} are deleted, except for {@code usedFileIds}. */
+  record RemovedRows(List<PartitionFloor> floors, List<Long> usedFileIds, long firstOpenFileId)
+      implements LogMessage {}
+
+  record PartitionFloor(long tableId, int partition, int generation, long floorOffset) {}
 
   /** Where every replica stores a block of a large statement. */
   record BlockAddress(long fileId, long position, int length, int rowCount) {}

@@ -262,6 +262,11 @@ public sealed interface Relation {
       return partitionCount - addedPartitionCount;
     }
 
+    /** Returns whether producers can have moved between partitions. */
+    public boolean isResized() {
+      return addedPartitionCount > 0 || closedPartitionCount > 0;
+    }
+
     public int getWritablePartitionCount() {
       return partitionCount - closedPartitionCount;
     }

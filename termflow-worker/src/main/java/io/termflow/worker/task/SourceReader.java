@@ -42,6 +42,7 @@ final class SourceReader {
     final List<Expression.Literal> missingValues;
     final int index;
     final boolean hasPrimaryKey;
+    final boolean isResized;
     final List<Integer> sourceIndexes;
     final List<ScanSpec> scans;
     long startOffset = -1;
@@ -57,6 +58,7 @@ final class SourceReader {
       tableId = table.id();
       missingValues = table.listMissingValues();
       hasPrimaryKey = !table.primaryKey().isEmpty();
+      isResized = table.isResized();
       this.index = index;
       this.sourceIndexes = sourceIndexes;
       this.scans = scans;
@@ -112,6 +114,7 @@ final class SourceReader {
   /** The time limit of an epoch. It starts low, so that readers soon see progress after a reset. */
   private long epochMillis = WorkerTiming.FIRST_EPOCH.getMillis() / 2;
 
+  private int epochCount;
   private boolean isPrefetched;
   private int fetchCount;
   private int finishedSourceCount;
@@ -186,6 +189,7 @@ final class SourceReader {
       return;
     }
     epochMillis = Math.min(WorkerTiming.MAX_EPOCH.getMillis(), 2 * epochMillis);
+    epochCount++;
     finishedSourceCount = 0;
     isEpochFetched = false;
     addPartitions(input.partitionCounts());
@@ -271,8 +275,7 @@ final class SourceReader {
     fetchCount++;
     for (int position = 0; position < partitions.size(); position++) {
       Partition partition = partitions.get(Math.floorMod(position + fetchCount, partitions.size()));
-      if (!partition.hasReachedTarget()
-          && !(isOverdue && partition.isStatementEnd && partition.offset >= partition.minOffset)) {
+      if (!partition.hasReachedTarget() && !(isOverdue && canEndEarly(partition))) {
         unfinished.add(partition);
         reads.add(
             new PartitionRead(
@@ -294,6 +297,16 @@ final class SourceReader {
                   response -> handleResponse(unfinished, response),
                   this::handleFailure));
     }
+  }
+
+  /**
+   * A producer moves to another partition once the existing views have committed its writes. The
+   * first epoch of a later view must contain those too, or it could have the later writes alone.
+   */
+  private boolean canEndEarly(Partition partition) {
+    return partition.isStatementEnd
+        && partition.offset >= partition.minOffset
+        && !(partition.isResized && epochCount == 1 && mode instanceof RestoreMode.NewView);
   }
 
   private void handleResponse(List<Partition> requested, List<PartitionData> response) {

@@ -1,0 +1,84 @@
+package io.termflow.frontend.backup;
+
+import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.Value;
+import io.termflow.protocol.model.Relation;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * Turns the log of a table with a primary key into records, in bounded memory. An insertion and a
+ * retraction of one row cancel if they are close together; otherwise the restore repeats both.
+ */
+public final class ChangeWindow {
+  private static final long MAX_RECORD_BYTES = 2 << 20;
+  private static final long ROW_OVERHEAD_BYTES = 128;
+  private static final long VALUE_OVERHEAD_BYTES = 40;
+
+  private final Relation.Table table;
+  private final long capacityBytes;
+  private final Consumer<BackupRecord> output;
+  private final Map<List<Value>, Long> weights = new LinkedHashMap<>();
+  private long byteCount;
+
+  public ChangeWindow(Relation.Table table, long capacityBytes, Consumer<BackupRecord> output) {
+    this.table = table;
+    this.capacityBytes = capacityBytes;
+    this.output = output;
+  }
+
+  public void addChanges(Batch changes) {
+    for (int index = 0; index < changes.rowCount(); index++) {
+      List<Value> row = changes.getRow(index);
+      boolean isCanceled =
+          weights.merge(
+                  row,
+                  changes.getWeight(index),
+                  (old, added) -> old + added == 0 ? null : old + added)
+              == null;
+      byteCount += isCanceled ? -estimateBytes(row) : estimateBytes(row);
+      if (byteCount > capacityBytes) {
+        flushChanges();
+      }
+    }
+  }
+
+  /** Every prefix of the log has unique keys, so the deletions free those of the insertions. */
+  public void flushChanges() {
+    sendRows(-1, batch -> new BackupRecord.SavedDeletions(table.id(), batch));
+    sendRows(1, batch -> new BackupRecord.SavedRows(table.id(), batch));
+    weights.clear();
+    byteCount = 0;
+  }
+
+  private void sendRows(int sign, Function<Batch, BackupRecord> recordFactory) {
+    List<List<Value>> rows = new ArrayList<>();
+    long recordBytes = 0;
+    for (Map.Entry<List<Value>, Long> change : weights.entrySet()) {
+      if (Long.signum(change.getValue()) == sign) {
+        rows.add(change.getKey());
+        recordBytes += estimateBytes(change.getKey());
+      }
+      if (recordBytes >= MAX_RECORD_BYTES) {
+        output.accept(recordFactory.apply(Batch.fromRows(table.getColumnTypes(), rows)));
+        rows.clear();
+        recordBytes = 0;
+      }
+    }
+    if (!rows.isEmpty()) {
+      output.accept(recordFactory.apply(Batch.fromRows(table.getColumnTypes(), rows)));
+    }
+  }
+
+  private static long estimateBytes(List<Value> row) {
+    long rowBytes = ROW_OVERHEAD_BYTES + VALUE_OVERHEAD_BYTES * row.size();
+    for (Value value : row) {
+      rowBytes += value instanceof Value.BytesValue bytes ? bytes.value().length : 0;
+    }
+    return rowBytes;
+  }
+}

@@ -1,0 +1,61 @@
+package io.termflow.log.leader;
+
+import io.termflow.protocol.client.CoordinatorClient;
+import io.termflow.protocol.message.CatalogMessage.GetRetention;
+import io.termflow.protocol.message.CatalogMessage.Retention;
+import io.termflow.protocol.message.LogMessage.WriteResult;
+import io.termflow.protocol.runtime.EventLoop;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Waits for the views of a table to commit a write. All waiters share their requests. */
+final class ViewProgress {
+  private static final long TIMEOUT_MILLIS = 1_000;
+  private static final long POLL_MILLIS = 20;
+
+  private final EventLoop loop;
+  private final CoordinatorClient coordinator;
+  private @Nullable CompletableFuture<Retention> nextResponse;
+
+  ViewProgress(EventLoop loop, CoordinatorClient coordinator) {
+    this.loop = loop;
+    this.coordinator = coordinator;
+  }
+
+  /** Completes with false if a view still lacks {@code write} after about a second. */
+  CompletableFuture<Boolean> awaitCommit(long tableId, WriteResult write) {
+    return awaitCommit(tableId, write, loop.getMonotonicMillis() + TIMEOUT_MILLIS)
+        .exceptionally(_ -> false);
+  }
+
+  private CompletableFuture<Boolean> awaitCommit(
+      long tableId, WriteResult write, long deadlineMillis) {
+    return queryOffsets()
+        .thenCompose(
+            retention -> {
+              boolean isCommitted =
+                  retention.tables().stream()
+                      .filter(table -> table.table().id() == tableId)
+                      .allMatch(
+                          table ->
+                              table.committedOffsets()[write.partition()] >= write.endOffset());
+              return isCommitted || loop.getMonotonicMillis() >= deadlineMillis
+                  ? CompletableFuture.completedFuture(isCommitted)
+                  : awaitCommit(tableId, write, deadlineMillis);
+            });
+  }
+
+  /** The request is sent after this call, so its response includes every view created before. */
+  private CompletableFuture<Retention> queryOffsets() {
+    if (nextResponse == null) {
+      nextResponse =
+          loop.createDelay(POLL_MILLIS)
+              .thenCompose(
+                  _ -> {
+                    nextResponse = null;
+                    return coordinator.call(new GetRetention(), TIMEOUT_MILLIS);
+                  });
+    }
+    return nextResponse;
+  }
+}
