@@ -1,4 +1,3 @@
-# Expected failure: WRONG-26
 """Exits 1 if an INSERT reports 53200 ("not applied") and is stored, after a failover to a log server with less memory."""
 import threading
 from recovery_support import *

@@ -1,4 +1,3 @@
-# Expected failure: HANG-17
 """Exits 1 if updates of a keyed table with one large row fill the log's disk, and stop the writes to all tables for good."""
 from recovery_support import *
 

@@ -181,7 +181,10 @@ final class RequestHandler implements Connection.Handler {
     UploadBuffer.Upload upload =
         uploads.finishUpload(connection, request.uploadId(), request.lastRows());
     return CompletableFuture.completedFuture(upload)
-        .thenApply(_ -> Statement.validateRequest(request, upload.rows(), upload.memory()))
+        .thenApply(
+            _ ->
+                Statement.validateRequest(
+                    request, upload.rows(), upload.memory(), upload.refusal()))
         .thenCompose(this::submitStatement)
         .whenComplete((_, _) -> upload.memory().close());
   }

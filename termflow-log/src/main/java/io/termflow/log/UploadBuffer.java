@@ -11,10 +11,13 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The pieces of large statements that the connections of one loop have sent so far. */
 final class UploadBuffer {
-  record Upload(List<EncodedBatch> rows, StatementMemory memory) {}
+  /** With a {@code refusal}, the rows can never fit and were discarded. */
+  record Upload(
+      List<EncodedBatch> rows, StatementMemory memory, @Nullable TermflowException refusal) {}
 
   private final Supplier<StatementMemory> memoryFactory;
   private final IdentityHashMap<Connection, Map<Long, Upload>> uploads = new IdentityHashMap<>();
@@ -23,7 +26,7 @@ final class UploadBuffer {
     this.memoryFactory = memoryFactory;
   }
 
-  /** A refusal discards the whole upload. */
+  /** A failure is retryable, and discards the whole upload. */
   void addPiece(Connection connection, long uploadId, EncodedBatch piece) {
     Upload upload = finishUpload(connection, uploadId, List.of(piece));
     uploads.computeIfAbsent(connection, _ -> new HashMap<>()).put(uploadId, upload);
@@ -34,13 +37,19 @@ final class UploadBuffer {
     Map<Long, Upload> connectionUploads = uploads.get(connection);
     Upload upload = connectionUploads == null ? null : connectionUploads.remove(uploadId);
     if (upload == null) {
-      upload = new Upload(new ArrayList<>(), memoryFactory.get());
+      upload = new Upload(new ArrayList<>(), memoryFactory.get(), null);
+    } else if (upload.refusal() != null) {
+      return upload;
     }
     try {
       upload.memory().reserveRows(EncodedBatches.countBytes(lastRows));
     } catch (TermflowException refusal) {
       upload.memory().close();
-      throw refusal;
+      if (refusal.getSqlState().isRetryable()) {
+        throw refusal;
+      }
+      // Another server may have applied the statement, which only its write id can show.
+      return new Upload(List.of(), upload.memory(), refusal);
     }
     upload.rows().addAll(lastRows);
     return upload;

@@ -136,22 +136,31 @@ class KeyedTableTest {
   }
 
   @Test
-  void truncationRecordsItsWriteIdOnlyOnceTheTableIsEmpty() {
+  void truncationOfATableBeyondItsMemoryIsOneStatement() {
     SimulatedLog log = new SimulatedLog(1, 3);
-    log.insertRows(TABLE, 0, 40_000);
-    var writeId = new WriteId("reader", 1, new Continuation(0, 0));
-    long firstRowCount = log.await(log.client.write(TABLE, new TruncateRows(), writeId)).rowCount();
-    assertTrue(firstRowCount > 0 && firstRowCount < 40_000, "deleted " + firstRowCount + " rows");
+    long endOffset = log.insertRows(TABLE, 0, 40_000).endOffset();
+    log.servers.forEach(server -> server.setMemoryBytes(4 << 20));
     log.restartAfterPowerLoss();
-    assertEquals(Map.of("reader", 0L), log.await(log.client.getSequences(TABLE)));
-    assertEquals(
-        40_000 - firstRowCount,
-        log.await(log.client.write(TABLE, new TruncateRows(), writeId)).rowCount());
-    assertEquals(0, log.await(log.client.write(TABLE, new TruncateRows(), writeId)).rowCount());
+    var writeId = new WriteId("reader", 1, new Continuation(0, 0));
+    CompletableFuture<WriteResult> truncation =
+        log.client.write(TABLE, new TruncateRows(), writeId);
+    log.cluster.runUntil(
+        () ->
+            log.servers.stream().anyMatch(server -> server.getDisk().listFiles("rows").size() > 20),
+        10_000);
+    assertEquals(endOffset, log.getRange(TABLE, 0).endOffset());
+    log.restartAfterPowerLoss();
+    WriteResult result = log.await(truncation);
+    assertEquals(40_000, result.rowCount());
     assertEquals(Map.of("reader", 1L), log.await(log.client.getSequences(TABLE)));
+    assertEquals(
+        Map.of(),
+        SimulatedLog.sumWeights(
+            new HashMap<>(),
+            log.fetchAll(SimulatedLog.createRead(TABLE, 0, 0, result.endOffset()))));
 
     log.insertRows(TABLE, 1, 1);
-    assertEquals(0, log.await(log.client.write(TABLE, new TruncateRows(), writeId)).rowCount());
+    assertEquals(result, log.await(log.client.write(TABLE, new TruncateRows(), writeId)));
     assertEquals(
         Map.of(SimulatedLog.createRows(1, 1).getFirst(), 1L),
         SimulatedLog.sumWeights(new HashMap<>(), log.fetchPartition(TABLE, 0)));

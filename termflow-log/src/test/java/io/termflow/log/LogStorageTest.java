@@ -73,6 +73,23 @@ class LogStorageTest {
   }
 
   @Test
+  void repeatsTheResultOfAWriteThatNoLongerFitsInMemory() {
+    byte[] label = new byte[8 << 20];
+    var rows =
+        List.of(
+            List.of(Value.of(1), Value.of(label), Value.NULL),
+            List.of(Value.of(2), Value.of(label), Value.NULL));
+    Mutation insert = SimulatedLog.createInsert(TABLE, rows);
+    WriteResult original = log.await(log.client.write(TABLE, insert, new WriteId("p", 1)));
+    server.setMemoryBytes(8 << 20);
+    log.restartAfterPowerLoss();
+    assertEquals(original, log.await(log.client.write(TABLE, insert, new WriteId("p", 1))));
+    assertEquals(
+        SqlState.OUT_OF_MEMORY,
+        log.awaitError(log.client.write(TABLE, insert, new WriteId("p", 2))));
+  }
+
+  @Test
   void acceptsOneOfTwoContinuationsOfASequence() {
     Mutation insert = SimulatedLog.createInsert(TABLE, SimulatedLog.createRows(0, 3));
     WriteId first = new WriteId("p", 3, new Continuation(0, 0));

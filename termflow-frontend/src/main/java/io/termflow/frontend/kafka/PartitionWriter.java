@@ -192,17 +192,11 @@ final class PartitionWriter {
     position.offset = nextOffset;
   }
 
-  /**
-   * Deletes all rows for the next record. The position passes it only once the table is empty. The
-   * earlier records must be stored.
-   */
+  /** Deletes all rows for the next record. The earlier records must be stored. */
   void truncateTable() {
     position.offset++;
-    WriteId writeId = createRowWriteId();
-    WriteResult result;
-    do {
-      result = cluster.startWrite(table, new TruncateRows(), writeId).join();
-    } while (result.rowCount() > 0);
+    cluster.startWrite(table, new TruncateRows(), createRowWriteId()).join();
+
     storedOffset = position.offset;
   }
 

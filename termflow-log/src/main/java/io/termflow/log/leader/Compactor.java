@@ -107,6 +107,29 @@ final class Compactor {
             });
   }
 
+  /**
+   * Logs the retraction of every row and an empty base as one statement, and returns the
+   * application of its entry. The caller must then discard the index. After a failure nothing has
+   * changed.
+   */
+  CompletableFuture<CompletableFuture<Done>> truncateTable(
+      TableQueue queue, KeyedTable table, Committer committer) {
+    abortCompaction(queue);
+    var truncation =
+        new Compaction(queue, table, table.startTruncation(limits.getCompactionStepBytes()));
+    compactions.put(queue, truncation);
+    return truncation
+        .runSteps(Integer.MAX_VALUE)
+        .thenCompose(_ -> truncation.acknowledged)
+        .thenApply(_ -> truncation.submitCommit(committer, 0))
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                truncation.abortCompaction(TermflowException.from(failure));
+              }
+            });
+  }
+
   /** Does what a table needs if no statement comes. An operation of {@code queue} calls it. */
   CompletableFuture<Done> compactIdleTable(TableQueue queue) {
     KeyedTable table = queue.getTable();
@@ -162,25 +185,26 @@ final class Compactor {
         && compactions.values().stream().filter(other -> !other.copy.isComplete()).count()
             < MAX_CONCURRENT_COUNT
         && diskSpace.hasSpace(DiskSpace.Use.COMPACTION, table.estimateBaseBytes())) {
-      Compaction started = new Compaction(queue, table);
+      Compaction started =
+          new Compaction(queue, table, table.startBase(limits.getCompactionStepBytes()));
       compactions.put(queue, started);
       started.scheduleStep();
     }
     return compactions.get(queue);
   }
 
-  /** Abandons the base of a table that was dropped or sealed. */
-  void removeTable(TableQueue queue) {
+  /** Abandons the base of a table that is dropped, sealed or truncated. */
+  void abortCompaction(TableQueue queue) {
     Compaction compaction = compactions.get(queue);
     if (compaction != null) {
       compaction.abortCompaction(
-          new TermflowException(SqlState.QUERY_CANCELED, "the table has left this server"));
+          new TermflowException(SqlState.CANNOT_CONNECT_NOW, "the compaction was abandoned"));
     }
   }
 
   /** Completes when every base that has counted on a follower's blocks is applied or abandoned. */
   CompletableFuture<?> abortCompactions() {
-    var cause = new TermflowException(SqlState.QUERY_CANCELED, "a follower is recovering");
+    var cause = new TermflowException(SqlState.CANNOT_CONNECT_NOW, "a follower is recovering");
     List.copyOf(compactions.values()).forEach(compaction -> compaction.abortCompaction(cause));
     return lastCommit;
   }
@@ -196,11 +220,11 @@ final class Compactor {
     private int idleRoundCount;
     private boolean hasEnded;
 
-    Compaction(TableQueue queue, KeyedTable table) {
+    Compaction(TableQueue queue, KeyedTable table, BaseCopy copy) {
       this.queue = queue;
       this.table = table;
       definition = table.getDefinition();
-      copy = table.startBase(limits.getCompactionStepBytes());
+      this.copy = copy;
     }
 
     /** Statements run while the followers receive a piece. */
@@ -291,7 +315,7 @@ final class Compactor {
 
     private void checkRunning() {
       if (hasEnded || queue.isRemoved()) {
-        throw new TermflowException(SqlState.QUERY_CANCELED, "the compaction was abandoned");
+        throw new TermflowException(SqlState.CANNOT_CONNECT_NOW, "the compaction was abandoned");
       }
     }
 
@@ -307,7 +331,7 @@ final class Compactor {
         allocator.join().discardBlock(address);
         replicator.discardBlock(address);
       }
-      if (cause.getSqlState() != SqlState.QUERY_CANCELED && !cause.getSqlState().isRetryable()) {
+      if (!cause.getSqlState().isRetryable()) {
         LOGGER.warn("Table {} is not compacted: {}", definition.name(), cause.getMessage());
         delayedQueues.add(queue);
         loop.schedule(

@@ -14,19 +14,28 @@ import io.termflow.protocol.message.LogMessage.RecordWriteId;
 import io.termflow.protocol.message.LogMessage.WriteStatement;
 import io.termflow.protocol.model.Relation;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A write request with all of its rows, checked against the table's definition.
  *
  * @param rowCount the number of rows in {@code input}
+ * @param refusal why {@code input} was discarded; it is the outcome unless the write id has one
  */
 public record Statement(
-    WriteStatement request, List<EncodedBatch> input, long rowCount, StatementMemory memory) {
+    WriteStatement request,
+    List<EncodedBatch> input,
+    long rowCount,
+    StatementMemory memory,
+    @Nullable TermflowException refusal) {
   private static final int MAX_PRODUCER_LENGTH = 256;
 
   /** Refuses anything that could not be applied once it is committed. */
   public static Statement validateRequest(
-      WriteStatement request, List<EncodedBatch> input, StatementMemory memory) {
+      WriteStatement request,
+      List<EncodedBatch> input,
+      StatementMemory memory,
+      @Nullable TermflowException refusal) {
 
     Relation.Table table = request.table();
     int partitionCount = table.primaryKey().isEmpty() ? table.partitionCount() : 1;
@@ -65,7 +74,7 @@ public record Statement(
       }
     }
     return new Statement(
-        request, input, input.stream().mapToLong(EncodedBatch::rowCount).sum(), memory);
+        request, input, input.stream().mapToLong(EncodedBatch::rowCount).sum(), memory, refusal);
   }
 
   private static boolean isAppend(Mutation mutation) {

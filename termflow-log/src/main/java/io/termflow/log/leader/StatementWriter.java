@@ -26,7 +26,6 @@ import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.message.LogMessage.WriteResult;
 import io.termflow.protocol.message.LogMessage.WriteStatement;
 import io.termflow.protocol.message.Message.Done;
-import io.termflow.protocol.model.KafkaPosition;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.runtime.EventLoop;
 import java.util.HashMap;
@@ -114,7 +113,7 @@ final class StatementWriter {
     TableQueue queue = tableQueues.remove(tableId);
     if (queue != null) {
       queue.removeTable();
-      compactor.removeTable(queue);
+      compactor.abortCompaction(queue);
     }
   }
 
@@ -141,6 +140,10 @@ final class StatementWriter {
     if (original != null && !statement.request().mutation().isDryRun()) {
       return CompletableFuture.completedFuture(original);
     }
+    TermflowException refusal = statement.refusal();
+    if (refusal != null) {
+      throw refusal;
+    }
     checkContinuation(statement);
     if (state.getUnwrittenBytes() > MAX_UNWRITTEN_BYTES) {
       throw new TermflowException(
@@ -156,6 +159,8 @@ final class StatementWriter {
               : statement.rowCount();
       diskReservation.accept(EncodedBatches.countBytes(statement.input()));
       submitted = submitRows(statement, new KeyedTable.Outcome(statement.input(), rowCount));
+    } else if (statement.request().mutation() instanceof TruncateRows) {
+      submitted = enqueueTruncation(statement);
     } else {
       submitted = enqueueKeyedStatement(statement, diskReservation);
     }
@@ -164,11 +169,7 @@ final class StatementWriter {
         .thenApply(
             _ -> {
               WriteResult result = findResult(statement);
-              if (result == null && statement.request().mutation() instanceof TruncateRows) {
-                result =
-                    requireNonNull(state.getProducers().getLastWrite(statement.getProducer()))
-                        .result();
-              }
+
               if (result == null) {
                 throw new TermflowException(
                     SqlState.INTERNAL_ERROR,
@@ -305,6 +306,26 @@ final class StatementWriter {
                 .thenCompose(submission -> submission));
   }
 
+  private CompletableFuture<Submission> enqueueTruncation(Statement statement) {
+    TableQueue queue = obtainQueue(statement.getTable().id());
+    return queue.enqueueOperation(
+        () ->
+            queue
+                .loadTable(statement.getTable())
+                .thenCompose(
+                    table -> {
+                      var outcome = new KeyedTable.Outcome(List.of(), table.getRowCount());
+                      return compactor.truncateTable(
+                          queue,
+                          table,
+                          (blocks, baseRowCount) ->
+                              submitCommit(statement, outcome, new byte[0], blocks, baseRowCount)
+                                  .applied());
+                    })
+                .thenCompose(
+                    applied -> queue.discardTable().thenApply(_ -> new Submission(applied))));
+  }
+
   /** A damaged page closes the table, so the statement can succeed after another load. */
   private CompletableFuture<KeyedTable.Outcome> executeKeyedStatement(
       TableQueue queue, Statement statement, LongConsumer diskReservation, boolean canRepeat) {
@@ -406,26 +427,20 @@ final class StatementWriter {
       List<BlockAddress> blocks,
       long baseRowCount) {
     WriteStatement request = statement.request();
-    long sequence = request.writeId().sequence();
-    KafkaPosition position = request.writeId().getPosition();
-    if (request.mutation() instanceof TruncateRows && outcome.tagRowCount() > 0) {
-      ProducerTable.LastWrite last = state.getProducers().getLastWrite(statement.getProducer());
-      sequence = last == null ? 0 : last.sequence();
-      position = last == null ? null : last.kafkaPosition();
-    }
+
     return new Submission(
         appender.submitCommand(
             new LogCommand.CommitStatement(
                 0,
                 statement.getPartition(),
                 statement.getProducer(),
-                sequence,
+                request.writeId().sequence(),
                 outcome.tagRowCount(),
                 baseRowCount,
                 payload,
                 blocks,
                 listOutcomes(request, outcome),
-                position)));
+                request.writeId().getPosition())));
   }
 
   /** The counts of a report are stored for a generated id too, because the response can be lost. */

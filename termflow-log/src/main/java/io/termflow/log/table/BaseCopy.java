@@ -20,6 +20,10 @@ import org.jspecify.annotations.Nullable;
 public final class BaseCopy {
   private final KeyedRows rows;
   private final long stepBytes;
+
+  /** Whether the rows are retracted before an empty base, instead of forming the base. */
+  private final boolean isTruncation;
+
   private final List<Batch> pending = new ArrayList<>();
   private long pendingBytes;
 
@@ -30,13 +34,13 @@ public final class BaseCopy {
   private boolean isComplete;
   private volatile boolean isAborted;
 
-  BaseCopy(KeyedRows rows, long stepBytes) {
+  BaseCopy(KeyedRows rows, long stepBytes, boolean isTruncation) {
     this.rows = rows;
     this.stepBytes = stepBytes;
-    // Any row can fill the offset before the base, because no reader receives it.
-    var filler = new Value[rows.getTable().columns().size()];
-    Arrays.fill(filler, Value.NULL);
-    pending.add(RowBatcher.createBatch(rows.getTable(), List.<Value[]>of(filler)));
+    this.isTruncation = isTruncation;
+    if (!isTruncation) {
+      addFillerRow();
+    }
   }
 
   /** Returns whether every row has been copied. Later pieces have only changes. */
@@ -52,12 +56,12 @@ public final class BaseCopy {
     return !isComplete && (pendingBytes >= stepBytes || leadBytes < 0);
   }
 
-  /** Returns the next piece, which blocks. The first starts with the row before the base. */
+  /** Returns the next piece, which blocks. One piece has the row before the base. */
   public List<EncodedBatch> readPiece() {
     rows.lock.lock();
     try {
       if (isAborted) {
-        throw new TermflowException(SqlState.QUERY_CANCELED, "the table's index was discarded");
+        throw new TermflowException(SqlState.CANNOT_CONNECT_NOW, "the table's index was discarded");
       }
       List<Value[]> copied = isComplete ? List.of() : rows.listRowsAfter(lastRow, stepBytes);
       isComplete = copied.stream().mapToLong(KeyedRows::estimateBytes).sum() < stepBytes;
@@ -66,9 +70,12 @@ public final class BaseCopy {
           rows.getTable(),
           copied::forEach,
           (batch, _) -> {
-            pending.add(batch);
+            pending.add(isTruncation ? batch.negateWeights() : batch);
             leadBytes += batch.estimateBytes();
           });
+      if (isTruncation && isComplete) {
+        addFillerRow();
+      }
       List<EncodedBatch> piece = EncodedBatches.encodeRows(pending);
       pending.clear();
       pendingBytes = 0;
@@ -92,6 +99,13 @@ public final class BaseCopy {
       pendingBytes += changes.estimateBytes();
       leadBytes -= changes.estimateBytes();
     }
+  }
+
+  /** Any row can fill the offset before the base, because no reader receives it. */
+  private void addFillerRow() {
+    var filler = new Value[rows.getTable().columns().size()];
+    Arrays.fill(filler, Value.NULL);
+    pending.add(RowBatcher.createBatch(rows.getTable(), List.<Value[]>of(filler)));
   }
 
   void abortCopy() {

@@ -187,11 +187,6 @@ final class ChangeSet {
     affectedRows.addAll(newValues.isEmpty() ? removed : added);
   }
 
-  void removeFirstRows(long minBytes) {
-    rows.listRowsAfter(null, minBytes).forEach(row -> removed.add(reserveRow(row)));
-    affectedRowCount = removed.size();
-  }
-
   /** Returns the values of a final {@link ReturnRows}, or else what {@link MergeRows} skipped. */
   ReturnedRows getReturnedRows() {
     return returnedRows != null

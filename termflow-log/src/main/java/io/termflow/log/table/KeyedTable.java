@@ -50,7 +50,6 @@ public final class KeyedTable {
 
   private static final int MAX_QUICK_ROW_COUNT = 256;
   private static final long LOAD_STEP_BYTES = 8 << 20;
-  private static final long TRUNCATE_STEP_BYTES = 4 << 20;
 
   /** The rows to log, and the number for the command tag. */
   public record Outcome(
@@ -312,15 +311,24 @@ public final class KeyedTable {
     return usage.hasOversizedDeadRow();
   }
 
+  public long getRowCount() {
+    return rows.getRowCount();
+  }
+
   public long estimateBaseBytes() {
     return usage.estimateBaseBytes();
   }
 
   /** Starts a copy that follows the later statements until it is complete or aborted. */
   public BaseCopy startBase(long stepBytes) {
-    BaseCopy copy = new BaseCopy(rows, stepBytes);
+    BaseCopy copy = new BaseCopy(rows, stepBytes, false);
     base = copy;
     return copy;
+  }
+
+  /** Returns the retractions of all rows and an empty base. No statement may run meanwhile. */
+  public BaseCopy startTruncation(long stepBytes) {
+    return new BaseCopy(rows, stepBytes, true);
   }
 
   /** Records that the complete base is in the log. */
@@ -395,10 +403,10 @@ public final class KeyedTable {
         changes = new ChangeSet(rows, "Z", memory);
         changes.mergeRows(input, inputRowCount, merge);
       }
-      case TruncateRows _ -> {
-        changes = new ChangeSet(rows, "Z", memory);
-        changes.removeFirstRows(TRUNCATE_STEP_BYTES);
-      }
+      case TruncateRows _ ->
+          throw new TermflowException(
+              SqlState.PROTOCOL_VIOLATION, "TruncateRows must be a statement of its own");
+
       case InsertEncodedRows _ ->
           throw new TermflowException(
               SqlState.PROTOCOL_VIOLATION, "InsertEncodedRows must be sent as InsertRows");

@@ -222,11 +222,7 @@ public sealed interface LogMessage extends Message {
     public static final MergeRows DELETE = new MergeRows(true, List.of());
   }
 
-  /**
-   * Deletes as many rows of a table with a primary key as fit in one statement. Its write id needs
-   * a {@link Continuation}, and is recorded only by the repeat that finds the table empty and
-   * reports 0 rows.
-   */
+  /** Deletes all rows of a table with a primary key, whatever its size. */
   record TruncateRows() implements Mutation {}
 
   /**
