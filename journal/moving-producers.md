@@ -1,5 +1,7 @@
 # Moving a named producer between partitions
 
+The moves away from a slow group were removed; see [WRONG-22](wrong-22-producer-order.md).
+
 ## Problem
 
 A producer's name fixed its partition, because only that group knew its latest write id. At 10 million

@@ -22,9 +22,10 @@ the rows of an incremental snapshot, whose `lsn` is null, then came back. Such a
 Tests: `reproductions/clients/debezium_truncate_keeps_rows.py`, and
 `MissingRecordsTest.truncateDeletesExactlyTheEarlierChangesOfAllPartitions`.
 
-## Visible in part: open
+## Visible in part
 
-`TruncateRows` deletes 4 MiB per statement, because a statement's rows must fit in the log server's memory. One statement
-for all rows would stop the reader for good on a large table. It needs a statement whose rows are streamed to the log.
+`TruncateRows` deleted 4 MiB per statement, because a statement's rows had to fit in the log server's memory. It now
+streams the retractions to row files as a compaction does, and one entry commits them with an empty base.
+`KeyedTableTest.truncationOfATableBeyondItsMemoryIsOneStatement` replaces the test of the steps.
 
 Test: `reproductions/clients/debezium_truncate_is_partial.py`.
