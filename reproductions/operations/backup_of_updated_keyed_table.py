@@ -11,7 +11,7 @@ def has_bug():
         with SizedCluster("updated_keyed_source", 21900, MEMORY) as source:
             source.run_sql("CREATE TABLE shipments (id int PRIMARY KEY, version int, note text)")
             insert_series(source, "shipments", "n, 0, repeat(md5(n::text), 32)", ROW_COUNT, STATEMENT_ROW_COUNT)
-            source.run_sql("DELETE FROM shipments WHERE id <= 10")
+            source.run_sql("DELETE FROM shipments WHERE id < 10")
             source.run_sql(VIEW)
             updated_counts, is_done = [0], threading.Event()
 

@@ -26,11 +26,12 @@ import org.slf4j.LoggerFactory;
 /**
  * Checks after each start that this replica has every row of its partitions, and copies the missing
  * ones from its peers. A store's end does not show that, because any of its files can be an older
- * copy. Confined to the main loop.
+ * copy. It checks a partition again when a read has found damage. Confined to the main loop.
  */
 final class StoreRepair {
   private static final Logger LOGGER = LoggerFactory.getLogger(StoreRepair.class);
   private static final long START_POLL_MILLIS = 20;
+  private static final long DAMAGE_POLL_MILLIS = 2_000;
   private static final long COPY_TIMEOUT_MILLIS = 5_000;
   private static final long RETRY_MILLIS = 200;
 
@@ -71,10 +72,18 @@ final class StoreRepair {
     return loop.getMonotonicMillis() < readyMillis;
   }
 
+  private void checkDamagedPartitions() {
+    state.getPartitions().stream()
+        .filter(partition -> partition.getStore().hasDamage())
+        .forEach(unchecked::add);
+    checkNextPartition();
+  }
+
   private void checkNextPartition() {
     Partition partition = unchecked.poll();
     if (partition == null) {
       readyMillis = Long.MIN_VALUE;
+      loop.schedule(DAMAGE_POLL_MILLIS, this::checkDamagedPartitions);
       return;
     }
     PartitionBounds bounds = partition.getBounds();

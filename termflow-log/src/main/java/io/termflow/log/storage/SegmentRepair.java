@@ -27,7 +27,15 @@ public final class SegmentRepair {
   private final NumberedFiles files;
   private final RowFiles rowFiles;
 
-  SegmentRepair(SegmentStore store, NumberedFiles files, RowFiles rowFiles) {
+  /** Where reads have found damage that the headers do not show. */
+  private final NavigableSet<Long> damagedOffsets;
+
+  SegmentRepair(
+      SegmentStore store,
+      NumberedFiles files,
+      RowFiles rowFiles,
+      NavigableSet<Long> damagedOffsets) {
+    this.damagedOffsets = damagedOffsets;
     this.store = store;
     this.files = files;
     this.rowFiles = rowFiles;
@@ -61,14 +69,18 @@ public final class SegmentRepair {
       SegmentIndex index = SegmentIndex.readHeaders(file, start, path);
       for (SegmentIndex.Location location : index.getLocationsFrom(fromOffset)) {
         Frame frame = location.frame();
-        if (frame.isReference() && frame.first() < toOffset) {
+        boolean isDamaged = !damagedOffsets.subSet(frame.first(), frame.getEnd()).isEmpty();
+        if ((frame.isReference() || isDamaged) && frame.first() < toOffset) {
           byte[] bytes = file.read(location.position(), frame.getByteCount());
           if (Frame.parseFrame(bytes, 0, path) == null) {
             return Math.max(fromOffset, frame.first());
           }
-          BlockAddress address = RecordCodec.read(frame.openPayload(bytes, 0), BlockAddress.class);
-          if (!rowFiles.hasBlock(address)) {
-            missing.add(new MissingRows(frame.first(), frame.getEnd(), address));
+          if (frame.isReference()) {
+            BlockAddress address =
+                RecordCodec.read(frame.openPayload(bytes, 0), BlockAddress.class);
+            if (isDamaged || !rowFiles.hasBlock(address)) {
+              missing.add(new MissingRows(frame.first(), frame.getEnd(), address));
+            }
           }
         }
       }

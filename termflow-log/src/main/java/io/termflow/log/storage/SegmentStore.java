@@ -20,6 +20,7 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +53,7 @@ public final class SegmentStore {
   private final RowFiles rowFiles;
   private final Map<Long, SegmentIndex> closedIndexes = new LinkedHashMap<>(16, 0.75f, true);
   private final NavigableMap<Long, Reference> pendingReferences = new ConcurrentSkipListMap<>();
+  private final NavigableSet<Long> damagedOffsets = new ConcurrentSkipListSet<>();
   private NavigableSet<Long> segmentStarts = new TreeSet<>();
   private @Nullable SegmentIndex active;
   private long floorOffset;
@@ -277,12 +279,31 @@ public final class SegmentStore {
    * the segment, at {@code toOffset} or after about {@code maxBytes}.
    */
   public List<StoredBlock> readBlocks(long fromOffset, long toOffset, long maxBytes) {
+    List<StoredBlock> blocks = new ArrayList<>();
+    try {
+      readBlocks(fromOffset, toOffset, maxBytes, blocks);
+    } catch (TermflowException failure) {
+      if (failure.getSqlState() == SqlState.DATA_CORRUPTED) {
+        damagedOffsets.add(blocks.isEmpty() ? fromOffset : blocks.getLast().getEndOffset());
+      }
+      throw failure;
+    }
+    return blocks;
+  }
+
+  /** Returns whether a read has found damage since the last {@link #createRepair}. */
+  public boolean hasDamage() {
+    return !damagedOffsets.isEmpty();
+  }
+
+  private void readBlocks(long fromOffset, long toOffset, long maxBytes, List<StoredBlock> blocks) {
     // A reference is removed after its append, so it is looked up before the end.
     Map.Entry<Long, Reference> pending = pendingReferences.floorEntry(fromOffset);
     if (pending != null
         && fromOffset < pending.getValue().getEndOffset()
         && fromOffset >= getEndOffset()) {
-      return List.of(readPending(pending.getValue()));
+      blocks.add(readPending(pending.getValue()));
+      return;
     }
     String path;
     Disk.File file;
@@ -306,7 +327,6 @@ public final class SegmentStore {
     try (file) {
       bytes = file.read(startPosition, Math.toIntExact(endPosition - startPosition));
     }
-    List<StoredBlock> blocks = new ArrayList<>();
     long byteCount = 0;
     for (int position = 0; position < bytes.length && byteCount <= maxBytes; ) {
       Frame frame = Frame.parseFrame(bytes, position, path);
@@ -323,7 +343,6 @@ public final class SegmentStore {
       blocks.add(new StoredBlock(frame.first(), rows, frame.isStatementEnd(), frame.timeMicros()));
       position += frame.getByteCount();
     }
-    return blocks;
   }
 
   /**
@@ -381,7 +400,9 @@ public final class SegmentStore {
 
   /** Returns the object that finds and restores the missing rows below this store's end. */
   public SegmentRepair createRepair() {
-    return new SegmentRepair(this, files, rowFiles);
+    NavigableSet<Long> offsets = new TreeSet<>(damagedOffsets);
+    damagedOffsets.removeAll(offsets);
+    return new SegmentRepair(this, files, rowFiles, offsets);
   }
 
   synchronized NavigableSet<Long> listSegmentStarts() {
