@@ -306,7 +306,9 @@ final class BackupTest {
     data[data.length / 2] ^= 1;
     Files.write(dataFile, data);
     assertFailure(runRestore(), "does not match its checksum");
-    Files.writeString(manifestFile, manifest.replace("format-version 3", "format-version 99"));
+    Files.writeString(
+        manifestFile,
+        manifest.replace("format-version " + DiskFormat.BACKUP.getVersion(), "format-version 99"));
     assertFailure(runRestore(), "format version 99");
     Files.delete(manifestFile);
     assertFailure(runRestore(), "the backup is incomplete");
