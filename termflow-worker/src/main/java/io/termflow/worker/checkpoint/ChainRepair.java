@@ -10,15 +10,19 @@ import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.WorkerEndpoint;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.timing.WorkerTiming;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Copies older chunks, in the background, to each long-term holder that has not confirmed them. */
 final class ChainRepair {
 
   /**
-   * The loss of a machine starts a repair for many tasks, which together would saturate the others.
+   * A drain starts a repair for many tasks, which together would saturate the workers. Chunks that
+   * lack a copy are never delayed by this pause.
    */
   private static final int PAUSE_PER_COPY_MILLISECOND = 3;
 
@@ -28,6 +32,10 @@ final class ChainRepair {
   private final HolderSet holders;
   private final WorkerEndpoint self;
   private final ChunkFetcher fetcher;
+
+  /** The targets that have failed in the current run, which goes on with the others. */
+  private final Set<WorkerEndpoint> failedTargets = new HashSet<>();
+
   private long confirmationExpiryMillis;
   private boolean isRunning;
   private boolean isCancelled;
@@ -78,7 +86,9 @@ final class ChainRepair {
 
   private @Nullable WorkerEndpoint findIncompleteHolder() {
     for (WorkerEndpoint worker : getTargets()) {
-      if (chain.findUnconfirmedRange(worker) != null) {
+      if (chain.findUnconfirmedRange(worker) != null
+          && !holders.isSlow(worker)
+          && !failedTargets.contains(worker)) {
         return worker;
       }
     }
@@ -87,10 +97,12 @@ final class ChainRepair {
 
   private void copyNextChunks() {
     WorkerEndpoint target = findIncompleteHolder();
-    if (isCancelled || target == null || holders.isSlow(target)) {
+    if (isCancelled || target == null) {
       isRunning = false;
+      failedTargets.clear();
       // With fewer copies than the full three, a holder that is down may still be needed.
-      if (target == null && getTargets().size() >= 3) {
+      if (getTargets().size() >= Checkpoint.COPY_COUNT
+          && getTargets().stream().allMatch(worker -> chain.findUnconfirmedRange(worker) == null)) {
         chain.retainHolders(getTargets());
       }
       return;
@@ -114,7 +126,17 @@ final class ChainRepair {
           chain.confirmChunks(target, range.term(), range.firstSequence(), endSequence);
           copyNextChunks();
         },
-        _ -> isRunning = false);
+        _ -> {
+          failedTargets.add(target);
+          copyNextChunks();
+        });
+  }
+
+  /** Returns whether every chunk has all of its copies on this worker and the live candidates. */
+  private boolean isFullyReplicated() {
+    return chain.hasCopies(
+        Stream.concat(Stream.of(self), holders.getCandidates().stream()).toList(),
+        holders.getRemoteCopyCount() + 1);
   }
 
   private CompletableFuture<Long> copyChunks(
@@ -133,11 +155,13 @@ final class ChainRepair {
                         true)
                     .thenCompose(
                         _ ->
-                            loop.createDelay(
-                                Math.min(
-                                    PAUSE_PER_COPY_MILLISECOND
-                                        * (loop.getMonotonicMillis() - startMillis),
-                                    WorkerTiming.MAX_CHAIN_REPAIR_PAUSE.getMillis())))
+                            isFullyReplicated()
+                                ? loop.createDelay(
+                                    Math.min(
+                                        PAUSE_PER_COPY_MILLISECOND
+                                            * (loop.getMonotonicMillis() - startMillis),
+                                        WorkerTiming.MAX_CHAIN_REPAIR_PAUSE.getMillis()))
+                                : CompletableFuture.completedFuture(null))
                     .thenApply(_ -> fetched.response().nextSequence()));
   }
 }

@@ -71,6 +71,12 @@ final class ChunkChain {
     return null;
   }
 
+  /** Returns whether at least {@code copyCount} of {@code workers} have confirmed each chunk. */
+  boolean hasCopies(List<WorkerEndpoint> workers, int copyCount) {
+    return ranges.stream()
+        .allMatch(range -> workers.stream().filter(range::isHeldBy).count() >= copyCount);
+  }
+
   void confirmChunks(WorkerEndpoint worker, long term, long firstSequence, long endSequence) {
     List<Range> previous = ranges;
     ranges = new ArrayList<>();

@@ -89,6 +89,7 @@ public final class ChunkStore {
       segment.recoverChunks(name.equals(names.getLast())).forEach(index::addLocation);
       nextSegmentNumber = segment.getNumber() + 1;
     }
+    nextSegmentNumber += loop.getRandom().nextLong(1L << Integer.SIZE);
   }
 
   ChunkIndex getIndex() {
@@ -278,11 +279,6 @@ public final class ChunkStore {
                       location.writer(),
                       SegmentFile.getPath(location.segment().getNumber()));
                   index.removeLocation(location);
-                  if (location.segment() == activeSegment) {
-                    // A start truncates the last segment at a corrupt record, and with it a
-                    // replacement.
-                    activeSegment = null;
-                  }
                 }
               }
               return chunks;

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The file starts with a magic number and the format version. Each record has a fixed header
  * (view, term, task, sequence, result flag, length, payload checksum, header checksum) and the
  * payload. Files are reused, since overwriting syncs much faster than extending; the header
- * checksum covers the segment number, so the records of a file's earlier life are invalid.
+ * checksum covers the segment number, so the records of a file's earlier life are invalid. Segment
+ * numbers are unpredictable, so no row in a payload can imitate a header either.
  */
 final class SegmentFile {
   static final String DIRECTORY = "checkpoints";
@@ -28,6 +29,8 @@ final class SegmentFile {
 
   private static final int MAGIC = 0x4B434654;
   private static final int FILE_HEADER_BYTES = 8;
+  private static final int RESULT_FLAG_OFFSET = 28;
+  private static final int SEARCH_BYTES = 64 << 10;
 
   /** A chunk and its name. */
   record NamedChunk(TaskId writer, long sequence, StateDelta.Chunk chunk) {}
@@ -128,11 +131,12 @@ final class SegmentFile {
     return locations;
   }
 
-  /** Returns null if the payload is unreadable or corrupt. */
+  /** Returns null if the record is unreadable, or its header or payload is corrupt. */
   StateDelta.@Nullable Chunk readChunk(Location location) {
     try {
       byte[] payload = file.read(location.position(), location.length());
       return computeChecksum(payload, 0, payload.length) == location.checksum()
+              && location.equals(readHeader(location.position() - RECORD_HEADER_BYTES))
           ? new StateDelta.Chunk(location.isResult(), payload)
           : null;
     } catch (TermflowException unreadable) {
@@ -141,8 +145,8 @@ final class SegmentFile {
   }
 
   /**
-   * Lists the records up to the first invalid header. The last segment may end in unsynced writes,
-   * so its payloads are verified too, and then synced.
+   * Lists the records that have a valid header. The last segment may end in unsynced writes, so its
+   * payloads are verified too, and then synced.
    */
   List<Location> recoverChunks(boolean isLast) {
     List<Location> locations = new ArrayList<>();
@@ -150,35 +154,67 @@ final class SegmentFile {
     if (size >= FILE_HEADER_BYTES) {
       checkFormatVersion();
     }
-    long position = FILE_HEADER_BYTES;
-    while (position + RECORD_HEADER_BYTES <= size) {
-      byte[] bytes = file.read(position, RECORD_HEADER_BYTES);
-      ByteReader header = new ByteReader(bytes);
-      TaskId writer = new TaskId(header.readLong(), header.readLong(), header.readInt());
-      Location location =
-          new Location(
-              writer,
-              header.readLong(),
-              header.readByte() != 0,
-              this,
-              position + RECORD_HEADER_BYTES,
-              header.readInt(),
-              header.readInt());
-      if (header.readInt() != computeHeaderChecksum(bytes, 0)) {
-        break;
-      }
+    for (Location location = findRecord(FILE_HEADER_BYTES, size);
+        location != null;
+        location = findRecord(location.position() + location.length(), size)) {
       if (isLast && readChunk(location) == null) {
-        file.truncate(position);
-        break;
+        // Once this is not the last segment, the record would hide an intact earlier copy.
+        file.write(
+            location.position() - RECORD_HEADER_BYTES,
+            new byte[RECORD_HEADER_BYTES],
+            0,
+            RECORD_HEADER_BYTES);
+      } else {
+        locations.add(location);
+        endPosition = location.position() + location.length();
       }
-      locations.add(location);
-      position = location.position() + location.length();
     }
     if (isLast) {
       file.sync();
     }
-    endPosition = position;
     return locations;
+  }
+
+  /** Returns the first record with a valid header in {@code [position, size)}, or null. */
+  private @Nullable Location findRecord(long position, long size) {
+    int maxLength = RECORD_HEADER_BYTES;
+    for (long start = position; start + RECORD_HEADER_BYTES <= size; maxLength = SEARCH_BYTES) {
+      byte[] bytes = file.read(start, (int) Math.min(maxLength, size - start));
+      for (int offset = 0; offset + RECORD_HEADER_BYTES <= bytes.length; offset++, start++) {
+        if (decodeHeader(bytes, offset, start) instanceof Location location
+            && location.position() + location.length() <= size) {
+          return location;
+        }
+      }
+    }
+    return null;
+  }
+
+  private @Nullable Location readHeader(long position) {
+    return decodeHeader(file.read(position, RECORD_HEADER_BYTES), 0, position);
+  }
+
+  /** Returns null unless {@code bytes} has, at {@code offset}, the header at {@code position}. */
+  private @Nullable Location decodeHeader(byte[] bytes, int offset, long position) {
+    if ((bytes[offset + RESULT_FLAG_OFFSET] & ~1) != 0) {
+      return null;
+    }
+    ByteReader header = new ByteReader(bytes, offset, offset + RECORD_HEADER_BYTES);
+    TaskId writer = new TaskId(header.readLong(), header.readLong(), header.readInt());
+    Location location =
+        new Location(
+            writer,
+            header.readLong(),
+            header.readByte() != 0,
+            this,
+            position + RECORD_HEADER_BYTES,
+            header.readInt(),
+            header.readInt());
+    return writer.term() > 0
+            && location.length() >= 0
+            && header.readInt() == computeHeaderChecksum(bytes, offset)
+        ? location
+        : null;
   }
 
   void delete(Disk disk) {

@@ -26,6 +26,8 @@ import java.util.Random;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ChunkStoreTest {
   private static final TaskId WRITER = new TaskId(1, 2, 0);
@@ -137,7 +139,7 @@ class ChunkStoreTest {
       cluster.await(storeChunk(sequence, 100), 1000);
     }
     assertEquals(2, fetchChunks(0, 3, Selection.RESULT).chunks().size());
-    Disk.File file = machine.getDisk().openFile(SegmentFile.getPath(0));
+    Disk.File file = openFirstSegment();
     file.write(file.getSize() - 1, new byte[] {(byte) ~file.read(file.getSize() - 1, 1)[0]}, 0, 1);
     assertEquals(2, fetchChunks(0, 3, Selection.NONE).nextSequence());
     assertEquals(2, fetchChunks(0, 3, Selection.ALL).nextSequence());
@@ -147,7 +149,7 @@ class ChunkStoreTest {
   void keepsTheReplacementOfACorruptChunkThroughARestart() {
     createMachine(1);
     cluster.await(storeChunk(0, 100), 1000);
-    Disk.File file = machine.getDisk().openFile(SegmentFile.getPath(0));
+    Disk.File file = openFirstSegment();
     file.write(file.getSize() - 1, new byte[] {(byte) ~file.read(file.getSize() - 1, 1)[0]}, 0, 1);
     assertEquals(0, fetchChunks(0, 1, Selection.NONE).nextSequence());
     cluster.await(storeChunk(0, 100), 1000);
@@ -156,12 +158,56 @@ class ChunkStoreTest {
     assertEquals(1, fetchChunks(0, 1, Selection.NONE).nextSequence());
   }
 
+  private Disk.File openFirstSegment() {
+    String name = machine.getDisk().listFiles(SegmentFile.DIRECTORY).getFirst();
+    return machine.getDisk().openFile(SegmentFile.DIRECTORY + "/" + name);
+  }
+
+  /** Inverts {@code byteCount} bytes from {@code offset} on in the record of {@code sequence}. */
+  private void corruptRecord(long sequence, int offset, int byteCount) {
+    long position =
+        store.getIndex().findLocation(WRITER, sequence).position()
+            - SegmentFile.RECORD_HEADER_BYTES
+            + offset;
+    byte[] bytes = openFirstSegment().read(position, byteCount);
+    for (int index = 0; index < byteCount; index++) {
+      bytes[index] ^= -1;
+    }
+    openFirstSegment().write(position, bytes, 0, byteCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1", "30, 1", "40, 1", "41, 1", "0, 512"})
+  void corruptRecordHidesNoLaterChunk(int offset, int byteCount) {
+    createMachine(1);
+    for (long sequence = 0; sequence < 5; sequence++) {
+      cluster.await(storeChunk(sequence, 200_000), 1000);
+    }
+    corruptRecord(1, offset, byteCount);
+    // At the second start the file is no longer the last segment.
+    for (long sequence = 5; sequence < 7; sequence++) {
+      machine.killProcess();
+      startStore();
+      assertEquals(1, fetchChunks(0, sequence, Selection.ALL).nextSequence());
+      assertEquals(sequence, fetchChunks(2, sequence, Selection.ALL).nextSequence());
+      cluster.await(storeChunk(sequence, 100), 1000);
+    }
+  }
+
+  @Test
+  void findsACorruptHeaderWithoutARestart() {
+    createMachine(1);
+    cluster.await(storeChunk(0, 100), 1000);
+    corruptRecord(0, 3, 1);
+    assertEquals(0, fetchChunks(0, 1, Selection.NONE).nextSequence());
+  }
+
   @Test
   void refusesANewerFormat() {
     createMachine(1);
     cluster.await(storeChunk(0, 100), 1000);
     machine.killProcess();
-    machine.getDisk().openFile(SegmentFile.getPath(0)).write(4, new byte[] {99}, 0, 1);
+    openFirstSegment().write(4, new byte[] {99}, 0, 1);
     assertTrue(
         assertThrows(TermflowException.class, this::startStore)
             .getMessage()
