@@ -1,4 +1,3 @@
-# Expected failure: HANG-19
 """Exits 1 if a corrupt spill block that a rollback reads suspends the view for good, instead of resetting it."""
 from operator_support import *
 

@@ -219,12 +219,18 @@ public final class TaskManager {
               this::enforceMemoryLimits,
               this::handleOutOfMemory,
               output -> obtainState(deployment, standby, output));
-    } catch (RuntimeException | StackOverflowError failure) {
+    } catch (RuntimeException | StackOverflowError | OutOfMemoryError failure) {
       LOGGER.error(
           "view {} term {}: cannot create the task", deployment.viewName(), id.term(), failure);
       TermflowException error = TermflowException.from(failure);
+      FailureKind kind =
+          switch (error.getSqlState()) {
+            case OUT_OF_MEMORY, DISK_FULL -> FailureKind.CAPACITY;
+            case IO_ERROR -> FailureKind.WORKER;
+            default -> FailureKind.QUERY;
+          };
       refuseTask(
-          new TaskFailed(id, FailureKind.QUERY, error.getSqlState(), error.getMessage(), null));
+          new TaskFailed(id, kind, error.getSqlState(), error.getMessage(), null, expectedBytes));
       return;
     }
     if (task.getMemory().isNewView()) {

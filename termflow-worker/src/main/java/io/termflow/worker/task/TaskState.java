@@ -27,6 +27,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The state and result of one task index of a view, in this worker's memory. Until a term starts on
@@ -35,6 +37,8 @@ import org.jspecify.annotations.Nullable;
  * the next term.
  */
 final class TaskState {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TaskState.class);
+
   /** Committed epochs that stay in memory for readers; older ones are read from the checkpoint. */
   private static final int RETAINED_EPOCH_COUNT = 4;
 
@@ -80,6 +84,9 @@ final class TaskState {
   private long runningTerm = NO_TERM;
 
   private boolean hasSavepoints;
+
+  /** Whether a failed {@link #takeOver} has left the tables inconsistent. */
+  private boolean isDestroyed;
 
   TaskState(
       WorkerServices services,
@@ -280,11 +287,13 @@ final class TaskState {
 
   /**
    * Gives the state a new program for {@code deployment}, if loading committed chunks or a rollback
-   * takes it to exactly the restored epoch. Otherwise it changes nothing, and returns false.
+   * takes it to exactly the restored epoch. Otherwise it returns false, and the task must load its
+   * checkpoint into another state.
    */
   boolean takeOver(Deploy deployment, TaskProgram.ExchangeOutput output) {
     if (!(RestoreMode.selectForEmptyState(deployment) instanceof RestoreMode.FromState mode)
         || space.hasFailed()
+        || isDestroyed
         || deployment.task().taskIndex() != taskIndex
         || deployment.members().size() != taskCount
         || (rescaledChain == null
@@ -298,7 +307,7 @@ final class TaskState {
         restored.term() == runningTerm || (target != null && target.epoch() == restored.epoch());
     TaskProgram successor =
         (hasTerm() ? isAncestor : canLoad(restored))
-            ? getProgram().createSuccessor(restored.epoch(), output)
+            ? createSuccessor(deployment, restored, output)
             : null;
     if (successor == null) {
       return false;
@@ -322,6 +331,22 @@ final class TaskState {
     return true;
   }
 
+  /** This reads spilled pages, so it can fail although the checkpoint is intact. */
+  private @Nullable TaskProgram createSuccessor(
+      Deploy deployment, CommittedEpoch restored, TaskProgram.ExchangeOutput output) {
+    try {
+      return getProgram().createSuccessor(restored.epoch(), output);
+    } catch (RuntimeException | OutOfMemoryError failure) {
+      LOGGER.warn(
+          "view {} term {}: cannot continue the state in memory, and loads the checkpoint: {}",
+          deployment.viewName(),
+          deployment.task().term(),
+          failure.toString());
+      isDestroyed = true;
+      return null;
+    }
+  }
+
   /** Between epochs, lets a large state return to the last one without loading it. */
   void createSavepoint(long committedEpoch) {
     hasSavepoints =
@@ -338,7 +363,8 @@ final class TaskState {
   /** Returns the rows of a committed epoch, if they are in memory. */
   @Nullable ResultStore findResult(ReadResult read) {
     boolean isPresent =
-        read.taskIndex() == taskIndex
+        !isDestroyed
+            && read.taskIndex() == taskIndex
             && read.epoch() >= firstCommittedEpoch
             && (read.epoch() <= lastCommittedEpoch || read.term() == runningTerm)
             && getProgram().getResult().hasEpoch(read.epoch());
