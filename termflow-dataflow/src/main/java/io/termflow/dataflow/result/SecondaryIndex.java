@@ -112,12 +112,20 @@ final class SecondaryIndex {
     }
   }
 
+  /** Omits the rows that readers do not see, because their columns cannot be computed. */
   private void addEntries(RowStore store, int[] storeRows, int[] rowIds) {
-    if (rowIds.length > 0) {
-      Vector hashes =
-          hashRows(result.reader().readRows(readerColumns, store, storeRows, rowIds.length));
-      Vector ids = new LongVector(Arrays.stream(rowIds).asLongStream().toArray(), null);
-      entries.findOrInsertRows(new Batch(rowIds.length, List.of(hashes, ids), null), entryRows);
+    int[] validRows = storeRows.clone();
+    int count = result.validRows().retainRows(store, validRows, validRows.length);
+    if (count > 0) {
+      long[] ids = new long[count];
+      for (int index = 0, validIndex = 0; validIndex < count; index++) {
+        if (storeRows[index] == validRows[validIndex]) {
+          ids[validIndex++] = rowIds[index];
+        }
+      }
+      Vector hashes = hashRows(result.reader().readRows(readerColumns, store, validRows, count));
+      entries.findOrInsertRows(
+          new Batch(count, List.of(hashes, new LongVector(ids, null)), null), entryRows);
     }
   }
 
