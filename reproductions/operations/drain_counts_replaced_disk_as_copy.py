@@ -1,4 +1,3 @@
-# Expected failure: LOSS-25
 """Exits 1 if replacing workers one at a time, each after a complete drain, destroys a pinned epoch and its dependent."""
 from operator_support import *
 

@@ -1,6 +1,7 @@
 package io.termflow.coordinator;
 
 import io.termflow.coordinator.membership.Membership;
+import io.termflow.coordinator.placement.HolderSelector;
 import io.termflow.coordinator.state.Change;
 import io.termflow.coordinator.state.ClusterState;
 import io.termflow.coordinator.state.LeaderLoggers;
@@ -128,6 +129,9 @@ final class ChunkHandover {
 
   /** The holders of the same task already have most of its chain. */
   private List<String> listTargetIds(long viewId, int writerIndex) {
+    if (state.getCatalog().isReplaced(viewId)) {
+      return requireTargets(listTargetsOfReplacedView(viewId));
+    }
     ViewRecord view = state.findView(viewId);
     CommittedEpoch latest = view == null ? null : view.committed();
     if (latest == null) {
@@ -143,6 +147,15 @@ final class ChunkHandover {
             .limit(Checkpoint.COPY_COUNT)
             .collect(
                 Collectors.collectingAndThen(Collectors.toList(), ChunkHandover::requireTargets));
+  }
+
+  /** A replaced view has no holders any more, but transactions still read its pinned epochs. */
+  private List<String> listTargetsOfReplacedView(long viewId) {
+    HolderSelector selector =
+        new HolderSelector(state.getNodes().listWorkers(), _ -> false, _ -> false);
+    return selector.listAdditionalHolders(viewId, List.of()).stream()
+        .map(NodeRecord::getNodeId)
+        .toList();
   }
 
   private static List<String> requireTargets(List<String> targetIds) {

@@ -25,7 +25,8 @@ final class DrainRequests {
     this.membership = membership;
   }
 
-  CatalogMessage.MoveProgress getProgress(String target) {
+  /** A worker that was undrained or has restarted can have new chunks at its next drain. */
+  void removeEndedHandovers() {
     handovers
         .keySet()
         .removeIf(
@@ -33,6 +34,10 @@ final class DrainRequests {
               NodeRecord worker = state.getNodes().getNode(source.nodeId());
               return !worker.isDraining() || worker.incarnation() != source.incarnation();
             });
+  }
+
+  CatalogMessage.MoveProgress getProgress(String target) {
+    removeEndedHandovers();
     return new DrainTarget(state, target)
         .computeProgress(
             worker ->

@@ -52,7 +52,9 @@ final class DrainTarget {
     for (ViewRecord view : state.getViews()) {
       int viewTaskCount = (int) view.getMemberIds().stream().filter(targetIds::contains).count();
       int viewCheckpointCount =
-          view.committed() == null ? 0 : countCheckpoints(view.committed(), true);
+          view.committed() == null
+              ? 0
+              : countCheckpoints(view.committed(), view.holderIndex(), true);
       taskCount += viewTaskCount;
       checkpointCount += viewCheckpointCount;
       if (viewTaskCount + viewCheckpointCount == 0) {
@@ -82,7 +84,7 @@ final class DrainTarget {
   private int countRetainedCheckpoints(Predicate<NodeRecord> hasHandedOver) {
     return state.getRetainedEpochs().listPins().stream()
             .filter(pin -> !state.getNodes().isLost(pin.epoch(), pin.holderIndex()))
-            .mapToInt(pin -> countCheckpoints(pin.epoch(), false))
+            .mapToInt(pin -> countCheckpoints(pin.epoch(), pin.holderIndex(), false))
             .sum()
         + (int)
             targetIds.stream()
@@ -93,24 +95,28 @@ final class DrainTarget {
   }
 
   /** The owners of a superseded epoch never change, and its readers do not need them. */
-  private int countCheckpoints(CommittedEpoch epoch, boolean isLatest) {
+  private int countCheckpoints(CommittedEpoch epoch, long holderIndex, boolean isLatest) {
     return (int)
         IntStream.range(0, epoch.checkpoints().size())
             .filter(
                 task ->
                     (isLatest && targetIds.contains(epoch.owners().get(task)))
                         || epoch.checkpoints().get(task).ranges().stream()
-                            .anyMatch(this::needsTarget))
+                            .anyMatch(range -> needsTarget(range, holderIndex)))
             .count();
   }
 
   /**
    * With too few other domains a draining worker keeps receiving copies, so those cannot be
-   * awaited.
+   * awaited. A holder whose directory was replaced after {@code holderIndex} has no copy.
    */
-  private boolean needsTarget(Checkpoint.ChunkRange range) {
-    return !Collections.disjoint(range.holders(), targetIds)
-        && range.holders().stream().filter(destinationIds::contains).count()
+  private boolean needsTarget(Checkpoint.ChunkRange range, long holderIndex) {
+    List<String> holderIds =
+        range.holders().stream()
+            .filter(nodeId -> state.getNodes().hasKeptStorage(nodeId, holderIndex))
+            .toList();
+    return !Collections.disjoint(holderIds, targetIds)
+        && holderIds.stream().filter(destinationIds::contains).count()
             < Math.clamp(destinationDomainCount, 1, Checkpoint.COPY_COUNT);
   }
 }

@@ -293,6 +293,7 @@ final class Leader {
           CatalogChanged changed = requireNonNull(state.findResponse(request.requestId()));
           if (outcome.isApplied()) {
             views.handleCatalogChange(request.change(), changed.relationId());
+            drains.removeEndedHandovers();
           }
           var _ = storageCheck.savePosition().thenRun(() -> response.complete(changed));
         });

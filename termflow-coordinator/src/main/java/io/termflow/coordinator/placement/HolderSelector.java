@@ -140,6 +140,15 @@ public final class HolderSelector {
             .orElse(null);
   }
 
+  /** Returns the workers for all further copies of what the live {@code holders} have. */
+  public List<NodeRecord> listAdditionalHolders(long key, List<NodeRecord> holders) {
+    List<NodeRecord> allHolders = new ArrayList<>(holders);
+    while (findAdditionalHolder(key, allHolders) instanceof NodeRecord added) {
+      allHolders.add(added);
+    }
+    return allHolders.subList(holders.size(), allHolders.size());
+  }
+
   /**
    * A drain waits for copies on every other failure domain, so a quarantined worker comes first.
    */

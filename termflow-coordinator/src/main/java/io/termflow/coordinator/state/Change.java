@@ -146,9 +146,13 @@ public sealed interface Change {
   @StoredName("DeclareLost")
   record DeclareLost(long viewId, long epoch, long holderIndex) implements Change {}
 
-  /** The workers {@code holderIds} have received a draining worker's chunks of the view. */
+  /** The workers {@code holderIds} have received chunks of the view's older epochs. */
   @StoredName("RecordHandover")
   record RecordHandover(long viewId, List<String> holderIds) implements Change {}
+
+  /** No worker has all chunks of these {@code epochs} of the view's history. */
+  @StoredName("RemoveFromHistory")
+  record RemoveFromHistory(long viewId, List<Long> epochs) implements Change {}
 
   /** A change of the {@link LogLayout}. */
   sealed interface LogChange extends Change {}

@@ -181,6 +181,8 @@ public final class ClusterState {
             case Change.RecordHandover(long viewId, List<String> holderIds) ->
                 views.containsKey(viewId)
                     && retainedEpochs.addHandover(viewId, holderIds, wallMicros);
+            case Change.RemoveFromHistory(long viewId, List<Long> epochs) ->
+                retainedEpochs.removeFromHistory(viewId, epochs);
             case Change.PinInputEpochs pin -> pinInputs(pin);
             case Change.PinEpochs pin -> pinEpochs(pin);
             case Change.RetainHistory(long viewId) -> {

@@ -85,6 +85,11 @@ public final class RelationCatalog {
         "\"" + getRelation(viewId).name() + "\" is not a materialized view");
   }
 
+  /** Returns whether the view was recently replaced. */
+  public boolean isReplaced(long viewId) {
+    return replacedPlans.containsKey(viewId);
+  }
+
   /** Returns the plan of a view that exists or was recently replaced. */
   public DataflowPlan getPlan(long viewId) {
     ReplacedPlan replaced = replacedPlans.get(viewId);

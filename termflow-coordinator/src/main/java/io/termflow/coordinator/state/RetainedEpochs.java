@@ -85,7 +85,9 @@ public final class RetainedEpochs {
         getHistory(view.viewId()).higherKey(epoch), getServedEpoch(view));
   }
 
-  /** Returns the workers that have recently received chunks of the view from a draining worker. */
+  /**
+   * Returns the workers that have recently received chunks of the view from a drain or a repair.
+   */
   public List<String> listHandoverTargets(long viewId) {
     Handover handover = handovers.get(viewId);
     return handover == null ? List.of() : handover.holderIds();
@@ -126,8 +128,13 @@ public final class RetainedEpochs {
   /** Returns the pinned epochs and the history of the view; an epoch may repeat. */
   public List<CommittedEpoch> listEpochs(long viewId) {
     List<CommittedEpoch> epochs = listPinnedEpochs(viewId);
-    getHistory(viewId).values().forEach(past -> epochs.add(past.epoch()));
+    epochs.addAll(listHistory(viewId));
     return epochs;
+  }
+
+  /** Returns the superseded epochs that are retained for the view's subscribers. */
+  public List<CommittedEpoch> listHistory(long viewId) {
+    return getHistory(viewId).values().stream().map(PastEpoch::epoch).toList();
   }
 
   /** Returns the epochs of the view that dependent views have pinned. */
@@ -231,6 +238,14 @@ public final class RetainedEpochs {
                     && pin.holderIndex() <= loss.holderIndex()
                 ? new PinnedEpoch(pin.viewId(), pin.epoch(), PinnedEpoch.LOST)
                 : pin);
+  }
+
+  boolean removeFromHistory(long viewId, List<Long> epochs) {
+    NavigableMap<Long, PastEpoch> history = histories.get(viewId);
+    if (history != null) {
+      epochs.forEach(history::remove);
+    }
+    return history != null;
   }
 
   void startHistory(long viewId) {

@@ -30,8 +30,8 @@ public sealed interface ChangeMessage extends Message {
   record EpochSteps(List<EpochStep> steps, List<WorkerEndpoint> workers) implements ChangeMessage {}
 
   /**
-   * Returns the live workers that hold chunks of {@code checkpoint} or of the view's latest or
-   * pinned epochs.
+   * Returns the live workers that hold chunks of {@code checkpoint} or of the view's other retained
+   * epochs. For a view that no longer exists, these are all live workers.
    */
   record GetHolders(long viewId, Checkpoint checkpoint)
       implements ChangeMessage, Request<Holders> {}

@@ -1,22 +1,35 @@
 package io.termflow.testkit.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.protocol.client.LeaderClient;
 import io.termflow.protocol.message.CatalogMessage.GetEpochs;
 import io.termflow.protocol.message.CatalogMessage.GetMoveProgress;
 import io.termflow.protocol.message.CatalogMessage.MoveProgress;
 import io.termflow.protocol.message.CatalogMessage.SetDraining;
 import io.termflow.protocol.message.CatalogMessage.SetParallelism;
 import io.termflow.protocol.message.CatalogMessage.SetRetention;
+import io.termflow.protocol.message.ChangeMessage.AwaitNextEpoch;
+import io.termflow.protocol.message.ChangeMessage.EpochSteps;
 import io.termflow.protocol.message.MembershipMessage.ViewStatus;
+import io.termflow.protocol.model.EpochStep;
+import io.termflow.protocol.model.Role;
 import io.termflow.protocol.model.ViewState;
+import io.termflow.protocol.read.EpochClient;
+import io.termflow.protocol.read.MemoryAccount;
+import io.termflow.protocol.read.ViewReader;
 import io.termflow.simulation.SimulatedDisk;
 import io.termflow.simulation.SimulatedMachine;
+import io.termflow.simulation.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -159,6 +172,87 @@ final class CheckpointLossTest {
     cluster.administrator.readView(cluster.views.getFirst(), 0);
     cluster.world.runUntil(cluster.administrator::isIdle, 200);
     assertEquals(0, cluster.history.getReadCount());
+  }
+
+  /** Returns a snapshot whose epoch is in the history, and shares no chunk with the latest one. */
+  private EpochStep startHistory() {
+    long viewId = cluster.views.getFirst().id();
+    EpochStep snapshot = cluster.callCoordinator(new AwaitNextEpoch(viewId, 0)).steps().getFirst();
+    cluster.changeCatalog(new SetParallelism(viewId, 2));
+    cluster.world.runFor(2000);
+    return snapshot;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, false", "3, true", "6, false"})
+  void historySurvivesDisksThatAreReplacedOneAtATime(int workerCount, boolean isOlderCopy) {
+    startCluster(workerCount, false);
+    History.View view = cluster.views.getFirst();
+    cluster.changeCatalog(new SetParallelism(view.id(), 3));
+    cluster.world.runFor(2000);
+    EpochStep snapshot = startHistory();
+    if (!isOlderCopy) {
+      oldDisks = Stream.generate(SimulatedDisk::new).limit(workerCount).toList();
+    }
+    for (int index = 0; index < workerCount; index++) {
+      restartWithOldDisk(index);
+      cluster.world.runFor(10_000);
+    }
+    EpochSteps steps =
+        cluster.callCoordinator(new AwaitNextEpoch(view.id(), snapshot.to().epoch()));
+    SimulatedProcess reader =
+        cluster.world.addMachine("reader", Role.FRONTEND, "clients").startProcess();
+    ViewReader views =
+        new ViewReader(
+            reader, new EpochClient(reader, new LeaderClient(reader, reader.getCoordinators())));
+    views.addWorkers(steps.workers());
+    ViewReader.ViewRead read =
+        new ViewReader.ViewRead(
+            view.id(), "view", snapshot.to(), List.of(0, 1, 2), view.createScan(), 3000);
+    cluster.history.addRead(
+        view,
+        snapshot.to(),
+        cluster.world.await(views.readView(read, MemoryAccount.UNLIMITED), 10_000));
+    cluster.checkViewsAreCurrent();
+  }
+
+  @Test
+  void subscriberOfALostEpochGetsAnError() {
+    startCluster(3, false);
+    EpochStep snapshot = startHistory();
+    oldDisks = Stream.generate(SimulatedDisk::new).limit(3).toList();
+    IntStream.range(0, 3).forEach(this::restartWithOldDisk);
+    cluster.world.runFor(10_000);
+    AwaitNextEpoch request = new AwaitNextEpoch(snapshot.viewId(), snapshot.to().epoch());
+    assertEquals(
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+        assertThrows(TermflowException.class, () -> cluster.callCoordinator(request))
+            .getSqlState());
+  }
+
+  @Test
+  void secondDrainOfAWorkerHandsOverAgain() {
+    cluster = new ScenarioCluster(1, 1, 2, 1);
+    SimulatedMachine first = cluster.workers.getFirst();
+    SimulatedMachine second = cluster.workers.getLast();
+    cluster.createView(Workload.PADDED_SHAPE, 1);
+    drainWorker(first);
+    setDraining(first, false);
+    cluster.world.runFor(3000);
+    second.killProcess();
+    cluster.world.runFor(5000);
+    History.View view = cluster.views.getFirst();
+    cluster.administrator.readView(view, 25_000);
+    cluster.world.runFor(500);
+    cluster.changeCatalog(new SetParallelism(view.id(), 2));
+    cluster.world.runFor(6000);
+    second.replaceDisk(new SimulatedDisk());
+    ScenarioCluster.startWorker(second);
+    cluster.world.runFor(1000);
+    drainWorker(first);
+    first.killProcess();
+    assertEquals(0, cluster.history.getReadCount(), "the drain took longer than the pin");
+    cluster.world.runUntil(() -> cluster.history.getReadCount() == 1, 30_000);
   }
 
   @Test
