@@ -1,4 +1,3 @@
-# Expected failure: PROMISE-16
 """Exits 1 if a drain returns without copying the epoch of a replaced view that a transaction block has pinned."""
 from recovery_support import *
 from history_support import NodeCluster

@@ -18,6 +18,7 @@ import io.termflow.protocol.model.WorkerEndpoint;
 import io.termflow.protocol.runtime.Connection;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -31,11 +32,19 @@ import org.jspecify.annotations.Nullable;
  * that has both epochs. Otherwise the slice of each epoch is read from any worker, and the older
  * one is retracted.
  *
+ * <p>A part that is larger than its {@link PartMemory} allows yields no rows, and is divided.
+ *
  * <p>The parts add up to the exact difference, but a row may be both retracted and inserted. No row
  * is retracted more often than the older epoch contains it.
  */
 public final class ChangeReader {
   private static final long SLICE_STATE_BYTES = 16 << 20;
+
+  /**
+   * Computed columns can make rows larger than their state. A part is not divided for that once its
+   * state is this many times smaller than the limit, because its few rows may be indivisible.
+   */
+  private static final int MAX_EXPANSION_FACTOR = 64;
 
   /** Leaves time to read from a holder within the delay that a frozen worker may cause. */
   private static final long OWNER_TIMEOUT_MILLIS = 800;
@@ -44,14 +53,21 @@ public final class ChangeReader {
   private static final long SILENCE_MILLIS = 1500;
 
   private static final long RETRY_MILLIS = 3000;
+  private static final long MIN_BULK_BYTES = 1 << 20;
 
   private final ViewReader views;
   private final EpochStep step;
   private final ScanSpec scan;
-  private final MemoryAccount memory;
+  private final PartMemory memory;
   private final Queue<Integer> taskIndexes = new ArrayDeque<>();
-  private int sliceIndex;
+
+  /** The remaining slices of the first of {@code taskIndexes}. */
+  private final Deque<RowSlice> slices = new ArrayDeque<>();
+
   private boolean hasOwnerFailed;
+
+  /** Whether a slice of the current task had more than one page of changes. */
+  private boolean hasLargeChanges;
 
   /** Reads the tasks whose index satisfies {@code isSelected}. */
   public ChangeReader(
@@ -60,6 +76,11 @@ public final class ChangeReader {
       ScanSpec scan,
       IntPredicate isSelected,
       MemoryAccount memory) {
+    this(views, step, scan, isSelected, PartMemory.fromAccount(memory));
+  }
+
+  public ChangeReader(
+      ViewReader views, EpochStep step, ScanSpec scan, IntPredicate isSelected, PartMemory memory) {
     this.views = views;
     this.step = step;
     this.scan = scan;
@@ -77,20 +98,27 @@ public final class ChangeReader {
 
   /**
    * Reads the next part, after the previous call has completed. If the future fails, the next call
-   * reads the same part. Failing the future on the loop abandons the read.
+   * reads the same part. Failing the future on the loop abandons the read. The caller may modify
+   * the list.
    */
   public CompletableFuture<List<Batch>> readNextPart() {
     int taskIndex = taskIndexes.element();
-    long stateBytes =
-        Math.max(getStateBytes(step.from(), taskIndex), getStateBytes(step.to(), taskIndex));
-    PartRead read =
-        new PartRead(
-            taskIndex,
-            new RowSlice(
-                sliceIndex,
-                Integer.highestOneBit((int) (2 * (stateBytes / SLICE_STATE_BYTES) + 1))));
+    if (slices.isEmpty()) {
+      long stateBytes =
+          Math.max(getStateBytes(step.from(), taskIndex), getStateBytes(step.to(), taskIndex));
+      addSlices(RowSlice.ALL, stateBytes / SLICE_STATE_BYTES);
+    }
+    PartRead read = new PartRead(taskIndex, slices.element());
     read.start();
     return read.result;
+  }
+
+  /** Puts more than {@code minCount} slices that together equal {@code slice} first. */
+  private void addSlices(RowSlice slice, long minCount) {
+    int count = Integer.highestOneBit((int) (2 * minCount + 1));
+    for (int index = count - 1; index >= 0; index--) {
+      slices.addFirst(new RowSlice(slice.index() + index * slice.count(), count * slice.count()));
+    }
   }
 
   /** An epoch that changes a task's state appends to its chain, so equal ends mean equal rows. */
@@ -127,9 +155,18 @@ public final class ChangeReader {
     private final RowSlice slice;
     private final List<Batch> batches = new ArrayList<>();
 
+    /** The size of the slice's state in both epochs. */
+    private final long expectedBytes;
+
+    private long receivedBytes;
+    private boolean isTooLarge;
+
     PartRead(int taskIndex, RowSlice slice) {
       this.taskIndex = taskIndex;
       this.slice = slice;
+      expectedBytes =
+          (getStateBytes(step.from(), taskIndex) + getStateBytes(step.to(), taskIndex))
+              / slice.count();
     }
 
     void start() {
@@ -138,14 +175,75 @@ public final class ChangeReader {
           hasOwnerFailed || getTaskCount(from) != getTaskCount(step.to())
               ? null
               : views.epochClient.findLiveWorker(step.to().owners().get(taskIndex));
-      if (from == null || owner == null || views.silentNodeIds.contains(owner.nodeId())) {
-        readBothEpochs();
+      if (from != null && owner != null && !views.silentNodeIds.contains(owner.nodeId())) {
+        Runnable readChanges =
+            () ->
+                requestPage(
+                    owner.nodeId(),
+                    views.connector.apply(owner),
+                    new ReadChanges(createRequest(from), createRequest(step.to())));
+        if (hasLargeChanges) {
+          runAfter(requestAdmission(), readChanges);
+        } else {
+          readChanges.run();
+        }
+      } else if (expectedBytes > memory.getMaxPartBytes()) {
+        divideSlice();
       } else {
-        requestPage(
-            owner.nodeId(),
-            views.connector.apply(owner),
-            new ReadChanges(createRequest(from), createRequest(step.to())));
+        runAfter(requestAdmission(), this::readBothEpochs);
       }
+    }
+
+    private CompletableFuture<?> requestAdmission() {
+      return memory.awaitBytes(Math.min(expectedBytes, memory.getMaxPartBytes()));
+    }
+
+    private void runAfter(CompletableFuture<?> admission, Runnable action) {
+      views.loop.observe(
+          admission,
+          _ -> {
+            if (!result.isDone()) {
+              action.run();
+            }
+          },
+          result::completeExceptionally);
+    }
+
+    private void divideSlice() {
+      if (!result.isDone()) {
+        addSlices(slices.remove(), Math.max(1, expectedBytes / memory.getMaxPartBytes()));
+        batches.clear();
+        result.complete(batches);
+      }
+    }
+
+    /** The reads of a part that has ended can still release their rows. */
+    private void reserveBytes(long byteCount) {
+      if (result.isDone()) {
+        return;
+      }
+      long maxBytes = memory.getMaxPartBytes();
+      if (byteCount > 0
+          && receivedBytes + byteCount > 2 * maxBytes
+          && expectedBytes > maxBytes / MAX_EXPANSION_FACTOR) {
+        isTooLarge = true;
+        throw new TermflowException(SqlState.OUT_OF_MEMORY, "the part exceeds its size limit");
+      }
+      memory.reserveBytes(byteCount);
+      receivedBytes += byteCount;
+    }
+
+    private void failPart(TermflowException failure) {
+      if (isTooLarge) {
+        divideSlice();
+      } else {
+        result.completeExceptionally(failure);
+      }
+    }
+
+    private void discardRows() {
+      batches.clear();
+      reserveBytes(-receivedBytes);
     }
 
     private ReadResult createRequest(CommittedEpoch epoch) {
@@ -154,46 +252,57 @@ public final class ChangeReader {
 
     private ViewReader.ViewRead describeRead(CommittedEpoch epoch) {
       return new ViewReader.ViewRead(
-          step.viewId(), step.viewName(), epoch, List.of(taskIndex), scan, RETRY_MILLIS, slice);
+          step.viewId(),
+          step.viewName(),
+          epoch,
+          List.of(taskIndex),
+          scan,
+          RETRY_MILLIS,
+          slice,
+          expectedBytes >= MIN_BULK_BYTES);
     }
 
     private void requestPage(String nodeId, Connection connection, Request<ResultPage> request) {
       views.loop.observe(
           connection.call(request, OWNER_TIMEOUT_MILLIS),
-          page -> {
-            batches.addAll(page.batches());
-            if (page.cursorId() == 0) {
-              reserveAndFinish();
-            } else if (result.isDone()) {
-              connection.send(new CloseCursor(page.cursorId()));
-            } else {
-              requestPage(nodeId, connection, new ReadNextPage(page.cursorId()));
-            }
-          },
+          page -> handlePage(nodeId, connection, page),
           failure -> {
             if (failure.getSqlState() == SqlState.CONNECTION_FAILURE
                 && views.silentNodeIds.add(nodeId)) {
               views.loop.schedule(SILENCE_MILLIS, () -> views.silentNodeIds.remove(nodeId));
             }
             hasOwnerFailed = true;
-            batches.clear();
-            readBothEpochs();
+            discardRows();
+            if (!result.isDone()) {
+              start();
+            }
           });
     }
 
-    private void reserveAndFinish() {
+    private void handlePage(String nodeId, Connection connection, ResultPage page) {
       try {
-        memory.reserveBytes(batches.stream().mapToLong(Batch::estimateBytes).sum());
+        reserveBytes(page.batches().stream().mapToLong(Batch::estimateBytes).sum());
+        batches.addAll(page.batches());
       } catch (TermflowException outOfMemory) {
-        result.completeExceptionally(outOfMemory);
+        failPart(outOfMemory);
       }
-      finishPart();
+      if (page.cursorId() == 0) {
+        finishPart();
+        return;
+      }
+      hasLargeChanges = true;
+      CompletableFuture<?> admission = result.isDone() ? result : requestAdmission();
+      if (admission.isDone() && !result.isDone()) {
+        requestPage(nodeId, connection, new ReadNextPage(page.cursorId()));
+      } else {
+        // A part that waits keeps neither rows nor a cursor.
+        connection.send(new CloseCursor(page.cursorId()));
+        discardRows();
+        runAfter(admission, this::start);
+      }
     }
 
     private void readBothEpochs() {
-      if (result.isDone()) {
-        return;
-      }
       CompletableFuture<List<Batch>> before = readEpoch(step.from());
       CompletableFuture<List<Batch>> after = readEpoch(step.to());
       views.loop.observe(
@@ -210,9 +319,9 @@ public final class ChangeReader {
       if (epoch == null || taskIndex >= getTaskCount(epoch)) {
         return CompletableFuture.completedFuture(List.of());
       }
-      CompletableFuture<List<Batch>> rows = views.readView(describeRead(epoch), memory);
-      views.loop.observe(rows, _ -> {}, result::completeExceptionally);
-      views.loop.observe(result, _ -> {}, rows::completeExceptionally);
+      CompletableFuture<List<Batch>> rows = views.readView(describeRead(epoch), this::reserveBytes);
+      views.loop.observe(rows, _ -> {}, this::failPart);
+      views.loop.observe(result, _ -> rows.cancel(false), rows::completeExceptionally);
       return rows;
     }
 
@@ -220,9 +329,10 @@ public final class ChangeReader {
       if (result.isDone()) {
         return;
       }
-      if (++sliceIndex == slice.count()) {
+      slices.remove();
+      if (slices.isEmpty()) {
         taskIndexes.remove();
-        sliceIndex = 0;
+        hasLargeChanges = false;
         hasOwnerFailed = false;
       }
       result.complete(batches);

@@ -4,6 +4,7 @@ import io.termflow.protocol.client.CoordinatorClient;
 import io.termflow.protocol.message.CatalogMessage.Epochs;
 import io.termflow.protocol.message.CatalogMessage.GetEpochs;
 import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
+import io.termflow.protocol.message.ChangeMessage.GetHolders;
 import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.WorkerEndpoint;
@@ -47,6 +48,17 @@ public final class EpochClient {
     queuedCalls.add(call);
     sendQueuedCalls();
     return call;
+  }
+
+  /** Returns the live workers that may have chunks of {@code checkpoint}. */
+  CompletableFuture<List<WorkerEndpoint>> findHolders(long viewId, Checkpoint checkpoint) {
+    return coordinator
+        .call(new GetHolders(viewId, checkpoint), TIMEOUT_MILLIS)
+        .thenApply(
+            holders -> {
+              addWorkers(holders.workers());
+              return holders.workers();
+            });
   }
 
   /** Returns the entry of {@code viewId}, or null if the view was dropped. */

@@ -9,6 +9,7 @@ import io.termflow.protocol.message.ReadMessage.ReadResult;
 import io.termflow.protocol.message.ReadMessage.ReadResultOrWhole;
 import io.termflow.protocol.message.ReadMessage.ResultPage;
 import io.termflow.protocol.message.Request;
+import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.WorkerEndpoint;
 import io.termflow.protocol.runtime.Connection;
@@ -16,6 +17,7 @@ import io.termflow.protocol.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -37,6 +39,11 @@ final class TaskRead {
   /** A worker that answers pings gets longer, because the next one must load a checkpoint. */
   private static final long BUSY_HEDGE_DELAY_MILLIS = 400;
 
+  private static final long BULK_HEDGE_DELAY_MILLIS = 5000;
+
+  /** A bulk read avoids a worker that has this many pages to send that nobody needs any more. */
+  private static final int MAX_ABANDONED_PAGE_COUNT = 4;
+
   private static final long PAGE_TIMEOUT_MILLIS = 60_000;
   private static final long MIN_ROUND_DELAY_MILLIS = 10;
   private static final long MAX_ROUND_DELAY_MILLIS = 250;
@@ -48,6 +55,7 @@ final class TaskRead {
     final List<Batch> batches = new ArrayList<>();
     long reservedBytes;
     boolean isWhole;
+    @Nullable CompletableFuture<ResultPage> page;
 
     Attempt(String nodeId, Connection connection) {
       this.nodeId = nodeId;
@@ -58,6 +66,7 @@ final class TaskRead {
   private final EventLoop loop;
   private final EpochClient epochClient;
   private final WorkerProbes probes;
+  private final Map<String, Integer> abandonedPageCounts;
   private final Function<WorkerEndpoint, Connection> connector;
   private final ViewReader.ViewRead read;
   private final int taskIndex;
@@ -67,6 +76,10 @@ final class TaskRead {
   private final CompletableFuture<ViewReader.TaskRows> result = new CompletableFuture<>();
   private final List<Attempt> activeAttempts = new ArrayList<>(2);
   private final List<String> triedNodeIds = new ArrayList<>(2);
+
+  /** Workers that can load the epoch of a replaced view; null until they are needed. */
+  private @Nullable List<String> substituteIds;
+
   private EventLoop.@Nullable Timer hedgeTimer;
   private long hedgeGeneration;
   private boolean isBetweenRounds;
@@ -83,6 +96,7 @@ final class TaskRead {
     this.epochClient = reader.epochClient;
     this.connector = reader.connector;
     this.probes = reader.probes;
+    this.abandonedPageCounts = reader.abandonedPageCounts;
     this.maxWholeValueCount = maxWholeValueCount;
     this.read = read;
     this.taskIndex = taskIndex;
@@ -135,6 +149,9 @@ final class TaskRead {
     if (latestEpoch != null) {
       nodeIds.addAll(EpochClient.getWorkerIds(latestEpoch));
     }
+    if (substituteIds != null) {
+      nodeIds.addAll(substituteIds);
+    }
     return nodeIds.stream()
         .map(this::findIfUntried)
         .filter(Objects::nonNull)
@@ -143,18 +160,21 @@ final class TaskRead {
   }
 
   private @Nullable WorkerEndpoint findIfUntried(String nodeId) {
-    return triedNodeIds.contains(nodeId) ? null : epochClient.findLiveWorker(nodeId);
+    boolean isCongested =
+        read.isBulk() && abandonedPageCounts.getOrDefault(nodeId, 0) >= MAX_ABANDONED_PAGE_COUNT;
+    return isCongested || triedNodeIds.contains(nodeId) ? null : epochClient.findLiveWorker(nodeId);
   }
 
   private void requestPage(Attempt attempt, Request<ResultPage> request) {
     scheduleHedge(attempt);
+    CompletableFuture<ResultPage> response = attempt.connection.call(request, PAGE_TIMEOUT_MILLIS);
+    attempt.page = response;
     loop.observe(
-        attempt.connection.call(request, PAGE_TIMEOUT_MILLIS),
-        page -> handlePage(attempt, page),
-        failure -> handleFailure(attempt, failure));
+        response, page -> handlePage(attempt, page), failure -> handleFailure(attempt, failure));
   }
 
   private void handlePage(Attempt attempt, ResultPage page) {
+    attempt.page = null;
     attempt.isWhole |= page.isWhole();
     if (!result.isDone()) {
       try {
@@ -205,20 +225,27 @@ final class TaskRead {
 
   private void discardAttempt(Attempt attempt) {
     activeAttempts.remove(attempt);
+    attempt.batches.clear();
     memory.reserveBytes(-attempt.reservedBytes);
+    if (read.isBulk() && attempt.page != null) {
+      abandonedPageCounts.merge(attempt.nodeId, 1, Integer::sum);
+      var _ =
+          attempt.page.whenComplete(
+              (_, _) -> abandonedPageCounts.merge(attempt.nodeId, -1, Integer::sum));
+    }
   }
 
   private void scheduleHedge(Attempt attempt) {
     cancelHedge();
     long generation = hedgeGeneration;
+    long busyDelayMillis = read.isBulk() ? BULK_HEDGE_DELAY_MILLIS : BUSY_HEDGE_DELAY_MILLIS;
     hedgeTimer =
         loop.schedule(
             probes.isSilent(attempt.nodeId) ? 0 : PING_DELAY_MILLIS,
             () ->
                 loop.observe(
                     probes.probeWorker(attempt.nodeId, attempt.connection),
-                    isResponsive ->
-                        hedgeAfter(generation, isResponsive ? BUSY_HEDGE_DELAY_MILLIS : 0),
+                    isResponsive -> hedgeAfter(generation, isResponsive ? busyDelayMillis : 0),
                     _ -> {}));
   }
 
@@ -265,7 +292,27 @@ final class TaskRead {
                 + cause));
   }
 
+  /** A replaced view has no latest epoch, and a drain may have moved its chunks to any worker. */
+  private void findSubstitutes() {
+    loop.observe(
+        epochClient.findHolders(read.viewId(), read.epoch().checkpoints().get(taskIndex)),
+        workers -> {
+          substituteIds =
+              workers.stream()
+                  .map(WorkerEndpoint::nodeId)
+                  .filter(nodeId -> !triedNodeIds.contains(nodeId))
+                  .limit(Checkpoint.COPY_COUNT)
+                  .toList();
+          startRound(false);
+        },
+        _ -> startRound(false));
+  }
+
   private void startRound(boolean isViewDropped) {
+    if (isViewDropped && substituteIds == null) {
+      findSubstitutes();
+      return;
+    }
     if (isViewDropped) {
       result.completeExceptionally(
           new TermflowException(

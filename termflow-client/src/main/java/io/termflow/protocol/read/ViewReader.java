@@ -10,8 +10,10 @@ import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.ConnectionPool;
 import io.termflow.protocol.runtime.EventLoop;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -23,6 +25,8 @@ public final class ViewReader {
    *
    * @param retryMillis for how long to retry while no worker can serve the epoch; the read then
    *     fails with {@code SERIALIZATION_FAILURE}
+   * @param isBulk whether the rows are so many that asking several workers at once adds more load
+   *     than it saves time
    */
   public record ViewRead(
       long viewId,
@@ -31,7 +35,8 @@ public final class ViewReader {
       List<Integer> taskIndexes,
       ScanSpec scan,
       long retryMillis,
-      RowSlice slice) {
+      RowSlice slice,
+      boolean isBulk) {
     public ViewRead(
         long viewId,
         String viewName,
@@ -39,7 +44,7 @@ public final class ViewReader {
         List<Integer> taskIndexes,
         ScanSpec scan,
         long retryMillis) {
-      this(viewId, viewName, epoch, taskIndexes, scan, retryMillis, RowSlice.ALL);
+      this(viewId, viewName, epoch, taskIndexes, scan, retryMillis, RowSlice.ALL, false);
     }
   }
 
@@ -48,6 +53,9 @@ public final class ViewReader {
 
   /** Workers that recently did not answer a request for changes. */
   final Set<String> silentNodeIds = new HashSet<>();
+
+  /** By node id, the pages that a worker is still sending to bulk reads that have ended. */
+  final Map<String, Integer> abandonedPageCounts = new HashMap<>();
 
   final EventLoop loop;
   final EpochClient epochClient;
@@ -96,7 +104,12 @@ public final class ViewReader {
     CompletableFuture<List<TaskRows>> tasks = readTasks(read, 0, memory);
     loop.observe(
         tasks,
-        rows -> result.complete(rows.stream().flatMap(task -> task.batches().stream()).toList()),
+        rows -> {
+          List<Batch> batches = rows.stream().flatMap(task -> task.batches().stream()).toList();
+          // Timers and abandoned requests keep a TaskRead reachable.
+          rows.forEach(task -> task.batches().clear());
+          result.complete(batches);
+        },
         result::completeExceptionally);
     loop.observe(result, _ -> {}, tasks::completeExceptionally);
     return result;
@@ -113,7 +126,7 @@ public final class ViewReader {
     for (int taskIndex : read.taskIndexes()) {
       taskResults.add(
           read.epoch().checkpoints().get(taskIndex).ranges().isEmpty()
-              ? CompletableFuture.completedFuture(new TaskRows(List.of(), false))
+              ? CompletableFuture.completedFuture(new TaskRows(new ArrayList<>(), false))
               : new TaskRead(this, read, taskIndex, maxWholeValueCount, memory).start());
     }
     taskResults.forEach(

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 public final class ResultServer {
   private static final long PAGE_BYTES = 2 << 20;
 
+  /** Readers of changes request the first page before they have reserved any memory. */
+  private static final long FIRST_CHANGE_PAGE_BYTES = 256 << 10;
+
   private record OpenCursor(Connection connection, ResultStore.Cursor cursor, long lastUseMillis) {}
 
   private final WorkerServices services;
@@ -98,7 +101,9 @@ public final class ResultServer {
           "epochs " + read.from().epoch() + " and " + to.epoch() + " are not both in memory");
     }
     return readPage(
-        connection, store.openChangeCursor(read.from().epoch(), to.epoch(), to.scan(), to.slice()));
+        connection,
+        store.openChangeCursor(read.from().epoch(), to.epoch(), to.scan(), to.slice()),
+        FIRST_CHANGE_PAGE_BYTES);
   }
 
   public CompletableFuture<ResultPage> readNextPage(Connection connection, long cursorId) {
@@ -127,7 +132,12 @@ public final class ResultServer {
   }
 
   private CompletableFuture<ResultPage> readPage(Connection connection, ResultStore.Cursor cursor) {
-    PageJob job = new PageJob(connection, cursor);
+    return readPage(connection, cursor, PAGE_BYTES);
+  }
+
+  private CompletableFuture<ResultPage> readPage(
+      Connection connection, ResultStore.Cursor cursor, long pageBytes) {
+    PageJob job = new PageJob(connection, cursor, pageBytes);
     services.scheduler().runSlice(job);
     return job.page;
   }
@@ -137,9 +147,11 @@ public final class ResultServer {
     private final ResultStore.Cursor cursor;
     private final List<Batch> batches = new ArrayList<>();
     private final CompletableFuture<ResultPage> page = new CompletableFuture<>();
+    private final long pageBytes;
     private long byteCount;
 
-    PageJob(Connection connection, ResultStore.Cursor cursor) {
+    PageJob(Connection connection, ResultStore.Cursor cursor, long pageBytes) {
+      this.pageBytes = pageBytes;
       this.connection = connection;
       this.cursor = cursor;
     }
@@ -164,7 +176,7 @@ public final class ResultServer {
     private void addBatch(Batch batch) {
       batches.add(batch);
       byteCount += batch.estimateBytes();
-      if (byteCount >= PAGE_BYTES) {
+      if (byteCount >= pageBytes) {
         openCursors.put(
             ++lastCursorId,
             new OpenCursor(connection, cursor, services.loop().getMonotonicMillis()));

@@ -29,6 +29,7 @@ public final class WorkerMemory {
   private final BufferPool bufferPool;
   private final long bufferPoolBytes;
   private final Queue<Waiter> waiters = new ArrayDeque<>();
+  private final ViewInputMemory viewInputs;
   private long lastGrantMillis;
   private boolean isPolling;
 
@@ -38,6 +39,7 @@ public final class WorkerMemory {
     memoryBytes = environment.getMemoryBytes();
     bufferPoolBytes = environment.getBufferPoolBytes();
     this.environment = environment;
+    viewInputs = new ViewInputMemory(loop, budget, memoryBytes);
     heapPressure = new HeapPressure(memoryBytes, bufferPoolBytes);
     bufferPool =
         new BufferPool(spillFile, bufferPoolBytes, budget.createReservation("state pages"));
@@ -66,6 +68,10 @@ public final class WorkerMemory {
   /** Returns the used share of the buffer pool with {@code addedBytes} more; it spills near 1. */
   public double getPoolUtilization(long addedBytes) {
     return (double) (bufferPool.getUsedBytes() + addedBytes) / bufferPoolBytes;
+  }
+
+  public ViewInputMemory getViewInputs() {
+    return viewInputs;
   }
 
   public Budget getBudget() {

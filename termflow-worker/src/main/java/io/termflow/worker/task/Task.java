@@ -88,7 +88,17 @@ final class Task implements Scheduler.Job {
             services, deployment, mode, wake, error -> failTask(FailureKind.QUERY, error, null));
     viewSources =
         new ViewSourceReader(
-            services, deployment, wake, error -> failTask(FailureKind.QUERY, error, null));
+            services,
+            deployment,
+            wake,
+            error -> failTask(FailureKind.QUERY, error, null),
+            () ->
+                failTask(
+                    FailureKind.CAPACITY,
+                    new TermflowException(
+                        SqlState.OUT_OF_MEMORY,
+                        "a stalled task keeps rows of its input views in memory that other views need"),
+                    null));
     checkpoints =
         state.obtainWriter(
             deployment,

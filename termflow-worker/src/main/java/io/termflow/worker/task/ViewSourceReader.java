@@ -13,8 +13,8 @@ import io.termflow.protocol.model.EpochInput;
 import io.termflow.protocol.model.EpochStep;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.read.ChangeReader;
-import io.termflow.protocol.read.MemoryAccount;
 import io.termflow.protocol.timing.WorkerTiming;
+import io.termflow.worker.runtime.ViewInputMemory;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -34,7 +34,6 @@ import org.slf4j.LoggerFactory;
  */
 final class ViewSourceReader {
   private static final Logger LOGGER = LoggerFactory.getLogger(ViewSourceReader.class);
-  private static final long READ_AHEAD_BYTES = 8 << 20;
 
   private record Source(int index, ChangeReader reader) {}
 
@@ -42,6 +41,7 @@ final class ViewSourceReader {
 
   private final WorkerServices services;
   private final Deploy deployment;
+  private final ViewInputMemory.Account memory;
   private final Runnable onReady;
   private final Consumer<TermflowException> onFailure;
   private final Queue<Source> sources = new ArrayDeque<>();
@@ -49,7 +49,6 @@ final class ViewSourceReader {
   private List<EpochStep> steps = List.of();
   private @Nullable CompletableFuture<?> pendingRead;
   private long epoch;
-  private long bufferedBytes;
   private boolean isFetching;
   private boolean isClosed;
 
@@ -57,7 +56,9 @@ final class ViewSourceReader {
       WorkerServices services,
       Deploy deployment,
       Runnable onReady,
-      Consumer<TermflowException> onFailure) {
+      Consumer<TermflowException> onFailure,
+      Runnable onEvicted) {
+    memory = services.memory().getViewInputs().openAccount(onEvicted);
     this.services = services;
     this.deployment = deployment;
     this.onReady = onReady;
@@ -79,7 +80,7 @@ final class ViewSourceReader {
       return false;
     }
     inputs.remove();
-    bufferedBytes -= input.batch().estimateBytes();
+    memory.releaseInput(input.batch().estimateBytes());
     readAhead();
     program.addInput(input.sourceIndex(), input.batch());
     return true;
@@ -104,6 +105,7 @@ final class ViewSourceReader {
   void close() {
     isClosed = true;
     inputs.clear();
+    memory.close();
     if (pendingRead != null) {
       pendingRead.completeExceptionally(
           new TermflowException(SqlState.QUERY_CANCELED, "the task has stopped"));
@@ -138,9 +140,7 @@ final class ViewSourceReader {
       if (source.relationId() == step.viewId()) {
         sources.add(
             new Source(
-                index,
-                new ChangeReader(
-                    services.views(), step, source.scan(), isOwnTask, MemoryAccount.UNLIMITED)));
+                index, new ChangeReader(services.views(), step, source.scan(), isOwnTask, memory)));
       }
     }
   }
@@ -158,7 +158,7 @@ final class ViewSourceReader {
     }
     sources.removeIf(source -> source.reader().isFinished());
     Source source = sources.peek();
-    if (source == null || bufferedBytes >= READ_AHEAD_BYTES) {
+    if (source == null || !memory.canReadAhead()) {
       return;
     }
     isFetching = true;
@@ -169,10 +169,10 @@ final class ViewSourceReader {
         .observe(
             part,
             batches -> {
-              for (Batch batch : batches) {
-                inputs.add(new Input(source.index(), batch));
-                bufferedBytes += batch.estimateBytes();
-              }
+              batches.forEach(batch -> inputs.add(new Input(source.index(), batch)));
+              memory.finishPart(batches.stream().mapToLong(Batch::estimateBytes).sum());
+              // Timers and abandoned requests keep the part reachable.
+              batches.clear();
               continueReading();
             },
             this::handleFailure);
@@ -182,6 +182,7 @@ final class ViewSourceReader {
     if (isClosed) {
       return;
     }
+    memory.finishPart(0);
     if (failure.getSqlState().isRetryable()) {
       LOGGER.warn(
           "view {} term {}: epoch {} waits for an input view: {}",
