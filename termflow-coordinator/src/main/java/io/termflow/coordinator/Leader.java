@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.termflow.coordinator.context.LeaderContext;
 import io.termflow.coordinator.membership.ActiveClock;
+import io.termflow.coordinator.membership.LeaderReachability;
 import io.termflow.coordinator.membership.Membership;
 import io.termflow.coordinator.placement.BrokenLinks;
 import io.termflow.coordinator.reconfiguration.MembershipCommands;
@@ -83,6 +84,7 @@ final class Leader {
   private final Proposer proposer;
   private final ActiveClock clock;
   private final Membership membership;
+  private final LeaderReachability reachability;
   private final OffsetWaiters waiters;
   private final ChangeRequests changes;
   private final ChunkRequests chunks;
@@ -114,6 +116,16 @@ final class Leader {
     proposer = new Proposer(loop, group, term, leases);
     clock = new ActiveClock(loop.getMonotonicMillis());
     membership = new Membership(loop, state, proposer, clock, term);
+    reachability =
+        new LeaderReachability(
+            loop,
+            state.getNodes(),
+            membership,
+            clock,
+            config.nodeId(),
+            successor -> {
+              var _ = group.transferLeadership(term, successor);
+            });
     waiters = new OffsetWaiters(loop, state);
     changes = new ChangeRequests(loop, state, proposer);
     drains = new DrainRequests(loop, state, proposer, membership);
@@ -183,6 +195,7 @@ final class Leader {
     statusAnnouncer.run();
     if (++tickCount % TICKS_PER_DEADLINE_CHECK == 0) {
       membership.checkDeadlines();
+      reachability.checkLateNodes();
       retention.checkNodes();
     }
   }

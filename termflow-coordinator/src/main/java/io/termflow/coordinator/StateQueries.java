@@ -110,7 +110,7 @@ final class StateQueries {
   }
 
   private NodeState getNodeState(NodeRecord node) {
-    if (!node.isAlive()) {
+    if (!node.isAlive() || membership.isUnreachable(node.getNodeId())) {
       return NodeState.DEAD;
     } else if (!isMember(node)) {
       return NodeState.DRAINING;

@@ -170,4 +170,9 @@ public final class SimulatedConnection extends FramedConnection {
   private void closeByPeer() {
     process.runAction(() -> closeWithReason("closed by the peer"));
   }
+
+  @Override
+  public boolean isEstablished() {
+    return peer != null;
+  }
 }

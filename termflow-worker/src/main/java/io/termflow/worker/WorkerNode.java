@@ -12,6 +12,7 @@ import io.termflow.protocol.client.CoordinatorClient;
 import io.termflow.protocol.client.LeaderClient;
 import io.termflow.protocol.client.NodeIdentity;
 import io.termflow.protocol.client.NodeSession;
+import io.termflow.protocol.client.PeerProbe;
 import io.termflow.protocol.message.CatalogMessage.HoldChannels;
 import io.termflow.protocol.message.ChannelMessage;
 import io.termflow.protocol.message.ChannelMessage.ChannelId;
@@ -53,7 +54,6 @@ import io.termflow.worker.checkpoint.ChunkCopier;
 import io.termflow.worker.read.ResultServer;
 import io.termflow.worker.runtime.DiskReporter;
 import io.termflow.worker.runtime.DiskSpillFile;
-import io.termflow.worker.runtime.PeerProbe;
 import io.termflow.worker.runtime.Peers;
 import io.termflow.worker.runtime.Scheduler;
 import io.termflow.worker.runtime.WorkerDisk;
@@ -189,7 +189,7 @@ public final class WorkerNode {
         return CompletableFuture.completedFuture(tasks.advanceStandby(advance));
       }
       if (request instanceof ProbePeers probe) {
-        return PeerProbe.probePeers(services.loop(), services.peers(), probe);
+        return PeerProbe.probePeers(services.loop(), services.peers()::getConnection, probe);
       }
       if (request instanceof ListChunks listing) {
         return CompletableFuture.completedFuture(store.listChunks(listing));

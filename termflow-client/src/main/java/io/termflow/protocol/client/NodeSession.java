@@ -10,6 +10,7 @@ import io.termflow.protocol.message.MembershipMessage.InspectProcess;
 import io.termflow.protocol.message.MembershipMessage.LogAssignment;
 import io.termflow.protocol.message.MembershipMessage.LogStatus;
 import io.termflow.protocol.message.MembershipMessage.NodeInfo;
+import io.termflow.protocol.message.MembershipMessage.ProbePeers;
 import io.termflow.protocol.message.MembershipMessage.ProcessReport;
 import io.termflow.protocol.message.MembershipMessage.Register;
 import io.termflow.protocol.message.MembershipMessage.SaveCoordinatorPosition;
@@ -20,6 +21,7 @@ import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.Role;
 import io.termflow.protocol.runtime.ClusterClock;
 import io.termflow.protocol.runtime.Connection;
+import io.termflow.protocol.runtime.ConnectionPool;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeEnvironment;
 import java.util.List;
@@ -216,6 +218,10 @@ public final class NodeSession {
   }
 
   private final class SessionHandler implements Connection.Handler {
+    /** A worker probes on the connections that it has to its peers. */
+    private final ConnectionPool probeConnections =
+        new ConnectionPool(loop, Connection.Handler.NONE);
+
     @Override
     public void handleMessage(Connection source, Message message) {
       if (message instanceof CoordinatorPosition position) {
@@ -237,6 +243,10 @@ public final class NodeSession {
       }
       if (request instanceof InspectProcess(String nodeId, long pid)) {
         return loop.runBlocking(() -> new ProcessReport(environment.inspectProcess(nodeId, pid)));
+      }
+      if (request instanceof ProbePeers probe && nodeInfo.role() != Role.WORKER) {
+        return PeerProbe.probePeers(
+            loop, peer -> probeConnections.getConnection(peer.address()), probe);
       }
       return listener.handleRequest(request);
     }

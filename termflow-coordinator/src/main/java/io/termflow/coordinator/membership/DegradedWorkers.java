@@ -49,6 +49,7 @@ public final class DegradedWorkers {
   private final Map<String, DelayProbe> probes = new TreeMap<>();
   private final Map<String, Long> suspicionEndMillis = new TreeMap<>();
   private final Map<String, Long> avoidanceEndMillis = new TreeMap<>();
+  private final Map<String, Long> logPartitionEndMillis = new TreeMap<>();
   private List<String> referenceIds = List.of();
   private long surgeMillis;
 
@@ -81,7 +82,29 @@ public final class DegradedWorkers {
   }
 
   public boolean isDegraded(String nodeId) {
-    return avoidanceEndMillis.containsKey(nodeId);
+    return avoidanceEndMillis.containsKey(nodeId) || isPartitionedFromLog(nodeId);
+  }
+
+  /** Returns whether the worker cannot reach a log group, so that no task can run on it. */
+  public boolean isPartitionedFromLog(String nodeId) {
+    return logPartitionEndMillis.containsKey(nodeId);
+  }
+
+  public List<String> listLogPartitionedIds() {
+    return List.copyOf(logPartitionEndMillis.keySet());
+  }
+
+  /** The record expires unless it is repeated. */
+  public void recordLogPartition(String nodeId) {
+    if (logPartitionEndMillis.put(
+            nodeId, clock.getMillis() + CoordinatorTiming.DEGRADED_AVOIDANCE.getMillis())
+        == null) {
+      LOGGER.warn("worker {} cannot reach a log group that other workers reach", nodeId);
+    }
+  }
+
+  public void clearLogPartition(String nodeId) {
+    logPartitionEndMillis.remove(nodeId);
   }
 
   /** Returns a few workers in different failure domains, while there are suspects. */
@@ -133,6 +156,7 @@ public final class DegradedWorkers {
     long nowMillis = clock.getMillis();
     suspicionEndMillis.values().removeIf(endMillis -> endMillis <= nowMillis);
     avoidanceEndMillis.values().removeIf(endMillis -> endMillis <= nowMillis);
+    logPartitionEndMillis.values().removeIf(endMillis -> endMillis <= nowMillis);
     if (suspicionEndMillis.isEmpty() && avoidanceEndMillis.isEmpty()) {
       probes.clear();
       busyIds.clear();

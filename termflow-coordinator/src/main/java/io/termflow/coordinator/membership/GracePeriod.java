@@ -10,8 +10,9 @@ import java.util.Set;
 import org.slf4j.Logger;
 
 /**
- * The time that a new leader gives the nodes of the previous one to register. All times are of the
- * {@link ActiveClock}.
+ * The time that a new leader gives the nodes of the previous one to register. It lasts while no
+ * worker has a session, because a reset could place no task, and begins again when all workers fall
+ * silent. All times are of the {@link ActiveClock}.
  */
 final class GracePeriod {
   private static final Logger LOGGER = LeaderLoggers.getLogger(GracePeriod.class);
@@ -26,6 +27,13 @@ final class GracePeriod {
   private long endMillis = CoordinatorTiming.LEADER_GRACE.getMillis();
   private boolean isActive = true;
   private boolean hasSurvivingWorker;
+
+  /** Whether the period has no end, because no worker has a session. */
+  private boolean isOutage;
+
+  private long outageEndMillis;
+  private boolean hasHadOutage;
+
   private long lastRegistrationMillis;
 
   GracePeriod(ClusterState state, long leaderTerm) {
@@ -48,7 +56,21 @@ final class GracePeriod {
   boolean isRegistrationOngoing(long nowMillis) {
     return isActive
         && (!hasSurvivingWorker
+            || hasHadOutage
             || nowMillis - lastRegistrationMillis < CoordinatorTiming.REGISTRATION_GAP.getMillis());
+  }
+
+  /** Keeps the incarnation of a silent worker whose tasks no other worker could take. */
+  void awaitWorker(String nodeId) {
+    awaitedNodeIds.add(nodeId);
+    isActive = true;
+    isOutage = true;
+    hasHadOutage = true;
+  }
+
+  /** Returns whether the worker would have been declared dead if another one were left. */
+  boolean isUnreachable(String nodeId) {
+    return hasHadOutage && awaitedNodeIds.contains(nodeId);
   }
 
   void stopAwaiting(NodeRecord node) {
@@ -63,11 +85,19 @@ final class GracePeriod {
   void recordWorker(boolean isNewProcess, boolean isNewIncarnation, long nowMillis) {
     hasSurvivingWorker |= !isNewProcess;
     lastRegistrationMillis = nowMillis;
-    if (!hasSurvivingWorker || !isNewIncarnation) {
+    if (isOutage) {
+      isOutage = false;
+      outageEndMillis = nowMillis;
+      // After a partition, each worker reconnects when its own timers expire.
+      endMillis =
+          nowMillis
+              + (isNewProcess ? CoordinatorTiming.LEADER_GRACE : CoordinatorTiming.MAX_SILENCE)
+                  .getMillis();
+    } else if (!hasSurvivingWorker || !isNewIncarnation) {
       endMillis =
           Math.min(
-              CoordinatorTiming.MAX_GRACE.getMillis(),
-              nowMillis + CoordinatorTiming.LEADER_GRACE.getMillis());
+              outageEndMillis + CoordinatorTiming.MAX_GRACE.getMillis(),
+              Math.max(endMillis, nowMillis + CoordinatorTiming.LEADER_GRACE.getMillis()));
     }
   }
 
@@ -76,7 +106,7 @@ final class GracePeriod {
    * session.
    */
   boolean hasExpired(Set<String> registeredIds, long nowMillis) {
-    if (!isActive) {
+    if (!isActive || (isOutage && awaitedNodeIds.stream().allMatch(this::isWorker))) {
       return false;
     }
     boolean isRestartIncomplete =
@@ -87,11 +117,16 @@ final class GracePeriod {
             endMillis, isRestartIncomplete ? CoordinatorTiming.RESTART_GRACE.getMillis() : 0);
   }
 
-  /** Returns the ids of the nodes that have not registered. */
-  List<String> finishPeriod() {
-    isActive = false;
-    List<String> missingIds = List.copyOf(awaitedNodeIds);
-    awaitedNodeIds.clear();
+  /** Returns the ids of the nodes that have not registered, and are to be declared dead. */
+  List<String> finishPeriod(Set<String> registeredIds) {
+    isOutage =
+        registeredIds.stream().noneMatch(this::isWorker)
+            && awaitedNodeIds.stream().anyMatch(this::isWorker);
+    isActive = isOutage;
+    hasHadOutage |= isOutage;
+    List<String> missingIds =
+        awaitedNodeIds.stream().filter(nodeId -> !isOutage || !isWorker(nodeId)).toList();
+    missingIds.forEach(awaitedNodeIds::remove);
     return missingIds;
   }
 

@@ -140,6 +140,11 @@ public final class Membership {
         && !degradedWorkers.isDegraded(nodeId);
   }
 
+  /** Returns whether the worker keeps its incarnation only because all workers fell silent. */
+  public boolean isUnreachable(String nodeId) {
+    return gracePeriod.isUnreachable(nodeId);
+  }
+
   public boolean isRecovering(String nodeId) {
     return recoveringNodeIds.contains(nodeId);
   }
@@ -397,17 +402,29 @@ public final class Membership {
 
   private void declareFailures() {
     isConfirmingFailures = false;
+    boolean areAllWorkersLate =
+        state.getNodes().listWorkers().stream().map(NodeRecord::getNodeId).allMatch(this::isLate);
     detector
         .findFailedNodes(degradedWorkers::isDegraded, clock.getMillis())
         .forEach(
             (nodeId, reason) -> {
+              boolean isAwaited =
+                  areAllWorkersLate
+                      && state.getNodes().getNode(nodeId).isWorker()
+                      && !detector.isStopped(nodeId);
               Session session = requireNonNull(removeSession(nodeId));
               session.connection().close();
-              declareDead(session.member(), reason);
+              if (isAwaited) {
+                LOGGER.info(
+                    "worker {} keeps its tasks, because no worker answers: {}", nodeId, reason);
+                gracePeriod.awaitWorker(nodeId);
+              } else {
+                declareDead(session.member(), reason);
+              }
             });
     if (gracePeriod.hasExpired(sessions.keySet(), clock.getMillis())) {
       gracePeriod
-          .finishPeriod()
+          .finishPeriod(sessions.keySet())
           .forEach(
               nodeId ->
                   declareDead(

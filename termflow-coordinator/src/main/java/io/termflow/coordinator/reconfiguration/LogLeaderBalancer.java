@@ -18,7 +18,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Spreads the leaders of the log groups over the hosts, and moves them off a host that is drained.
- * A leader sends each row to every follower, so two on one host halve what each can accept.
+ * A leader sends each row to every follower, so two on one host halve what each can accept. Above
+ * all, a leader moves to a member that more frontends can reach.
  */
 final class LogLeaderBalancer {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogLeaderBalancer.class);
@@ -32,6 +33,7 @@ final class LogLeaderBalancer {
   private final Membership membership;
   private final LogServerClient log;
   private final Map<Integer, Long> nextAttemptMillisByGroup = new HashMap<>();
+  private final FrontendLinkMonitor frontendLinks;
   private long nextCheckMillis = Long.MIN_VALUE;
 
   LogLeaderBalancer(EventLoop loop, NodeTable nodes, Membership membership, LogServerClient log) {
@@ -39,10 +41,13 @@ final class LogLeaderBalancer {
     this.nodes = nodes;
     this.membership = membership;
     this.log = log;
+    frontendLinks =
+        new FrontendLinkMonitor(loop, nodes, membership, () -> nextCheckMillis = Long.MIN_VALUE);
   }
 
   /** Moves one leader at most. */
   void balanceLeaders() {
+    frontendLinks.startProbes();
     long nowMillis = loop.getMonotonicMillis();
     if (nowMillis < nextCheckMillis) {
       return;
@@ -67,11 +72,17 @@ final class LogLeaderBalancer {
                 ? Integer.MAX_VALUE
                 : leaderCounts.getOrDefault(node.getHostId(), 0);
     for (var group : membersByGroup.entrySet()) {
-      NodeRecord successor = Collections.min(group.getValue(), Comparator.comparingInt(load));
+      NodeRecord successor =
+          Collections.min(
+              group.getValue(),
+              Comparator.comparingLong(frontendLinks::countBrokenLinks).thenComparingInt(load));
       for (NodeRecord node : group.getValue()) {
-        if (membership.isLogLeader(node.getNodeId())
-            && load.applyAsInt(node) - load.applyAsInt(successor) > 1
-            && nowMillis >= nextAttemptMillisByGroup.getOrDefault(group.getKey(), Long.MIN_VALUE)) {
+        boolean isMoveDue =
+            frontendLinks.countBrokenLinks(node) > frontendLinks.countBrokenLinks(successor)
+                || (load.applyAsInt(node) - load.applyAsInt(successor) > 1
+                    && nowMillis
+                        >= nextAttemptMillisByGroup.getOrDefault(group.getKey(), Long.MIN_VALUE));
+        if (membership.isLogLeader(node.getNodeId()) && isMoveDue) {
           nextAttemptMillisByGroup.put(group.getKey(), nowMillis + RETRY_INTERVAL_MILLIS);
           LOGGER.info(
               "Moving the leader of log group {} from {} to {}",

@@ -23,8 +23,8 @@ import java.util.stream.Stream;
 
 /**
  * Resets a view whose barrier is late, if another placement would help: a member is degraded, or
- * cannot reach another worker. A view that is late from its own work, its input or a general
- * overload has no such member, and keeps its term.
+ * cannot reach another worker or the log. A view that is late from its own work, its input or a
+ * general overload has no such member, and keeps its term.
  */
 final class ProgressMonitor {
   /** By how much the estimate of overload can rise in one check. */
@@ -41,6 +41,7 @@ final class ProgressMonitor {
   private final DegradedWorkers degraded;
   private final Map<ViewMember, Long> backoffEndMillis = new HashMap<>();
   private final LinkMonitor links;
+  private final LogLinkMonitor logLinks;
   private long overloadMillis;
   private long surgeMillis;
   private long nextCheckMillis;
@@ -54,6 +55,7 @@ final class ProgressMonitor {
     this.typicalLatencyMillis = typicalLatencyMillis;
     degraded = context.membership().getDegradedWorkers();
     links = new LinkMonitor(context, this::handleBrokenLinks);
+    logLinks = new LogLinkMonitor(context);
   }
 
   void handleTick() {
@@ -87,6 +89,18 @@ final class ProgressMonitor {
             : lateTerms)
         .forEach(this::leaveDegradedWorkers);
     lateTerms.stream().filter(TermDriver::isActive).forEach(this::checkLinks);
+    logLinks.checkWorkers(degraded.listLogPartitionedIds());
+    lateTerms.stream().filter(TermDriver::isActive).forEach(this::checkStalledTerm);
+  }
+
+  private void checkStalledTerm(TermDriver driver) {
+    List<String> memberIds = listMemberIds(driver);
+    if (memberIds.stream().anyMatch(context.membership()::isUnreachable)) {
+      // The grace period bounds this wait, and not the progress timeout.
+      driver.handleEvent(new TermEvent.TaskAdvanced(driver.getTaskId(0)));
+    } else if (driver.getBarrierAgeMillis() >= CoordinatorTiming.STALLED_BARRIER.getMillis()) {
+      logLinks.checkWorkers(memberIds);
+    }
   }
 
   /**
@@ -163,7 +177,12 @@ final class ProgressMonitor {
                 resetView(
                     driver,
                     nodeId,
-                    new TermEvent.ResetRequired("worker " + nodeId + " is degraded")));
+                    new TermEvent.ResetRequired(
+                        "worker "
+                            + nodeId
+                            + (degraded.isPartitionedFromLog(nodeId)
+                                ? " cannot reach the log"
+                                : " is degraded"))));
   }
 
   private Stream<TermDriver> streamTerms() {
@@ -219,7 +238,9 @@ final class ProgressMonitor {
 
   private void resetView(TermDriver driver, String nodeId, TermEvent event) {
     ViewMember key = createKey(driver, nodeId);
-    if (driver.isActive() && !backoffEndMillis.containsKey(key) && hasSpareWorker(driver)) {
+    if (driver.isActive()
+        && !backoffEndMillis.containsKey(key)
+        && (hasSpareWorker(driver) || degraded.isPartitionedFromLog(nodeId))) {
       backoffEndMillis.put(
           key, context.clock().getMillis() + CoordinatorTiming.FAILOVER_BACKOFF.getMillis());
       driver.handleEvent(event);

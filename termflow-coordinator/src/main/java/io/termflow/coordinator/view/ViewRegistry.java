@@ -412,7 +412,8 @@ public final class ViewRegistry implements Membership.Listener {
   private Placer createPlacer() {
     Placer placer = new Placer(context.brokenLinks(), context.schedulingSettings().isPacked());
     for (NodeRecord worker : context.state().getNodes().listWorkers()) {
-      if (context.membership().hasSession(worker.getNodeId())) {
+      if (context.membership().hasSession(worker.getNodeId())
+          && !context.membership().getDegradedWorkers().isPartitionedFromLog(worker.getNodeId())) {
         placer.addWorker(
             worker,
             context.isDeprioritized(worker) || context.isSuspected(worker),

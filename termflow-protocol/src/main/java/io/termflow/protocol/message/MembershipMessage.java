@@ -120,7 +120,7 @@ public sealed interface MembershipMessage extends Message {
 
   record ProcessReport(ProcessState state) implements MembershipMessage {}
 
-  /** From the leader, on a worker's session: makes the worker ping {@code peers}. */
+  /** From the leader, on a session: makes the node ping {@code peers}. */
   record ProbePeers(List<WorkerEndpoint> peers, long timeoutMillis)
       implements MembershipMessage, Request<SilentPeers> {}
 

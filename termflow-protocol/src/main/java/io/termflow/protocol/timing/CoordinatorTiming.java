@@ -138,6 +138,8 @@ public enum CoordinatorTiming implements Timing {
   FAST_PROBE_INTERVAL(10),
   /** For how long two responsive workers may fail to reach each other. */
   LINK_TIMEOUT(800),
+  /** For how long new connections fail before a leader or a worker's views move elsewhere. */
+  PARTITION_TIMEOUT(400),
   /** For how long a degraded worker gets no tasks and checkpoint copies, after its last delay. */
   DEGRADED_AVOIDANCE(20_000);
 

@@ -45,7 +45,17 @@ final class ScenarioCluster {
       int workerCount,
       int hostCount,
       Consumer<SimulatedMachine> configureWorker) {
-    world = new SimulatedCluster(seed, coordinatorCount, 1);
+    this(seed, coordinatorCount, 1, workerCount, hostCount, configureWorker);
+  }
+
+  ScenarioCluster(
+      long seed,
+      int coordinatorCount,
+      int logServerCount,
+      int workerCount,
+      int hostCount,
+      Consumer<SimulatedMachine> configureWorker) {
+    world = new SimulatedCluster(seed, coordinatorCount, logServerCount);
     administrator = createClient("administrator");
     writer = createClient("writer");
     observer = new CommitObserver(world.getConsensus(), history);
@@ -54,8 +64,11 @@ final class ScenarioCluster {
           world.addMachine("coordinator-" + index, Role.COORDINATOR, "services").startProcess(),
           observer);
     }
-    LogNode.start(
-        world.addMachine("log-0", Role.LOG, "services").startProcess(), world.getConsensus());
+    for (int index = 0; index < logServerCount; index++) {
+      LogNode.start(
+          world.addMachine("log-" + index, Role.LOG, "services").startProcess(),
+          world.getConsensus());
+    }
     for (int index = 0; index < workerCount; index++) {
       workers.add(world.addMachine("worker-" + index, Role.WORKER, "host-" + index % hostCount));
       configureWorker.accept(workers.getLast());

@@ -1,4 +1,4 @@
-package io.termflow.worker.runtime;
+package io.termflow.protocol.client;
 
 import io.termflow.protocol.message.MembershipMessage.ProbePeers;
 import io.termflow.protocol.message.MembershipMessage.SilentPeers;
@@ -12,11 +12,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
- * Finds the workers that this one cannot reach. Retries use new connections, because an old one may
+ * Finds the nodes that this one cannot reach. Retries use new connections, because an old one may
  * be in retransmission backoff or behind bulk data, and because the peer's kernel accepts one
- * however busy the peer is. It counts retries and not time, so a pause of this worker is never
+ * however busy the peer is. It counts retries and not time, so a pause of this node is never
  * attributed to a link.
  */
 public final class PeerProbe {
@@ -32,11 +33,11 @@ public final class PeerProbe {
 
   /** Completes when all peers have answered, or after the request's timeout. */
   public static CompletableFuture<SilentPeers> probePeers(
-      EventLoop loop, Peers peers, ProbePeers request) {
+      EventLoop loop, Function<WorkerEndpoint, Connection> connector, ProbePeers request) {
     Map<String, CompletableFuture<Boolean>> results = new TreeMap<>();
     for (WorkerEndpoint peer : request.peers()) {
       PeerProbe probe = new PeerProbe(loop, request.timeoutMillis());
-      probe.sendPing(peer, peers.getConnection(peer));
+      probe.sendPing(peer, connector.apply(peer));
       results.put(peer.nodeId(), probe.isReachable);
     }
     return CompletableFuture.allOf(results.values().toArray(CompletableFuture<?>[]::new))

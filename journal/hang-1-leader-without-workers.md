@@ -1,0 +1,22 @@
+# HANG-1: a partition at the coordinator leader stopped and reset every view
+
+An independent tester of client histories found it.
+
+**Symptom.** A leader that reached its followers but no worker stayed the leader, and nothing committed. After 8 s it
+declared all workers dead. Two coordinators that were cut off from all other nodes reset every view too.
+
+**Cause.** A Raft majority counted as proof that the leader was not the node that was cut off.
+
+**Fix.** `LeaderReachability` has the leader and its followers probe a few late nodes. If a follower does better, both
+probe all nodes, and the leader hands over only if the follower reaches strictly more. That rules out a cycle of
+elections. A probe needs only an accepted connection, which the kernel grants however busy the process is.
+
+While all workers are late, `Membership` closes their sessions but keeps their incarnations, and `GracePeriod` awaits
+them as after an election. Closing the sessions also avoids TCP's backoff after a long partition.
+
+**Cost.** Up to 8 late or dead nodes are probed at a time. If all workers fall silent and only some return, the views
+of the others reset 8 s after the first return. The views of a few workers that lose only the leader still move before
+the handover. A firewall that refuses only the connections that nodes open to the leader is not detected.
+
+**Tests.** `PartialPartitionTest`, and `views_stall_when_leader_cannot_reach_workers.py` and
+`isolated_coordinators_reset_all_views.py` in `reproductions/history`.

@@ -1,0 +1,188 @@
+package io.termflow.coordinator.membership;
+
+import io.termflow.coordinator.state.LeaderLoggers;
+import io.termflow.coordinator.state.NodeRecord;
+import io.termflow.coordinator.state.NodeTable;
+import io.termflow.protocol.client.PeerProbe;
+import io.termflow.protocol.message.MembershipMessage.SilentPeers;
+import io.termflow.protocol.model.Address;
+import io.termflow.protocol.model.Role;
+import io.termflow.protocol.runtime.Connection;
+import io.termflow.protocol.runtime.ConnectionPool;
+import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.protocol.timing.CoordinatorTiming;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+
+/**
+ * Transfers the leadership to a follower that reaches more nodes than this leader does. Raft alone
+ * keeps a leader that reaches only its followers. Each transfer lowers the number of unreachable
+ * nodes, so a lasting partition causes no cycle of elections.
+ */
+public final class LeaderReachability {
+  private static final Logger LOGGER = LeaderLoggers.getLogger(LeaderReachability.class);
+
+  /** Bounds the connections that an overload with many late nodes causes. */
+  private static final int MAX_SUSPECT_COUNT = 8;
+
+  private static final long MIN_INTERVAL_MILLIS = 1000;
+  private static final long MAX_INTERVAL_MILLIS = 8000;
+
+  /**
+   * A follower that reaches {@code gainedIds}, which are late and which the leader cannot reach.
+   */
+  private record Successor(NodeRecord node, int unreachableCount, List<String> gainedIds) {}
+
+  private record ProbeSchedule(long dueMillis, long intervalMillis) {}
+
+  private final EventLoop loop;
+  private final NodeTable nodes;
+  private final Membership membership;
+  private final ActiveClock clock;
+  private final String ownNodeId;
+  private final Consumer<Address> transfer;
+  private final ConnectionPool connections;
+  private final Map<String, ProbeSchedule> schedules = new HashMap<>();
+  private boolean isProbing;
+
+  public LeaderReachability(
+      EventLoop loop,
+      NodeTable nodes,
+      Membership membership,
+      ActiveClock clock,
+      String ownNodeId,
+      Consumer<Address> transfer) {
+    this.loop = loop;
+    this.nodes = nodes;
+    this.membership = membership;
+    this.clock = clock;
+    this.ownNodeId = ownNodeId;
+    this.transfer = transfer;
+    connections = new ConnectionPool(loop, Connection.Handler.NONE);
+  }
+
+  /** Probes a few late or dead nodes, and all nodes only if a follower does better on those. */
+  public void checkLateNodes() {
+    if (isProbing || clock.getMillis() < CoordinatorTiming.LATE_NODE.getMillis()) {
+      return;
+    }
+    schedules.keySet().removeIf(nodeId -> !membership.isLate(nodeId));
+    List<NodeRecord> suspects =
+        nodes.getNodes().stream()
+            .filter(
+                node ->
+                    node.info().role() != Role.COORDINATOR
+                        && membership.isLate(node.getNodeId())
+                        && getDueMillis(node) <= clock.getMillis())
+            .sorted(Comparator.comparingLong(this::getDueMillis))
+            .limit(MAX_SUSPECT_COUNT)
+            .toList();
+    List<NodeRecord> followers = suspects.isEmpty() ? List.of() : listFollowers();
+    if (followers.isEmpty()) {
+      return;
+    }
+    suspects.forEach(this::postponeProbe);
+    isProbing = true;
+    long timeoutMillis = CoordinatorTiming.PARTITION_TIMEOUT.getMillis();
+    loop.observe(
+        findSuccessors(followers, suspects, timeoutMillis / 2)
+            .thenCompose(
+                successors ->
+                    successors.isEmpty()
+                        ? CompletableFuture.completedFuture(successors)
+                        : findSuccessors(
+                            successors.stream().map(Successor::node).toList(),
+                            List.copyOf(nodes.getNodes()),
+                            timeoutMillis)),
+        successors -> {
+          successors.stream()
+              .min(Comparator.comparingInt(Successor::unreachableCount))
+              .ifPresent(this::transferLeadership);
+          loop.schedule(timeoutMillis / 2, () -> isProbing = false);
+        },
+        _ -> isProbing = false);
+  }
+
+  private long getDueMillis(NodeRecord node) {
+    ProbeSchedule schedule = schedules.get(node.getNodeId());
+    return schedule == null ? 0 : schedule.dueMillis();
+  }
+
+  private void postponeProbe(NodeRecord node) {
+    ProbeSchedule previous = schedules.get(node.getNodeId());
+    long intervalMillis =
+        previous == null
+            ? MIN_INTERVAL_MILLIS
+            : Math.min(MAX_INTERVAL_MILLIS, 2 * previous.intervalMillis());
+    schedules.put(
+        node.getNodeId(), new ProbeSchedule(clock.getMillis() + intervalMillis, intervalMillis));
+  }
+
+  private List<NodeRecord> listFollowers() {
+    return nodes.getNodes().stream()
+        .filter(
+            node ->
+                node.info().role() == Role.COORDINATOR
+                    && !node.getNodeId().equals(ownNodeId)
+                    && !membership.isLate(node.getNodeId())
+                    && !membership.isRecovering(node.getNodeId()))
+        .toList();
+  }
+
+  /** Returns those of {@code followers} that reach more of {@code targets} than this node. */
+  private CompletableFuture<List<Successor>> findSuccessors(
+      List<NodeRecord> followers, List<NodeRecord> targets, long timeoutMillis) {
+    Map<NodeRecord, Set<String>> unreachableIds = new LinkedHashMap<>();
+    CompletableFuture<SilentPeers> own =
+        PeerProbe.probePeers(
+            loop,
+            peer -> connections.getConnection(peer.address()),
+            NodeProbes.createRequest(targets, timeoutMillis));
+    List<CompletableFuture<?>> probes = new ArrayList<>(List.of(own));
+    for (NodeRecord follower : followers) {
+      probes.add(
+          NodeProbes.findUnreachableIds(membership, follower.getNodeId(), targets, timeoutMillis)
+              .thenAccept(
+                  nodeIds -> {
+                    if (nodeIds != null) {
+                      unreachableIds.put(follower, nodeIds);
+                    }
+                  }));
+    }
+    return CompletableFuture.allOf(probes.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> selectSuccessors(own.join().nodeIds(), unreachableIds));
+  }
+
+  private List<Successor> selectSuccessors(
+      List<String> ownUnreachableIds, Map<NodeRecord, Set<String>> unreachableIds) {
+    List<Successor> successors = new ArrayList<>();
+    unreachableIds.forEach(
+        (follower, nodeIds) -> {
+          List<String> gainedIds =
+              ownUnreachableIds.stream()
+                  .filter(nodeId -> !nodeIds.contains(nodeId) && membership.isLate(nodeId))
+                  .toList();
+          if (!gainedIds.isEmpty() && nodeIds.size() < ownUnreachableIds.size()) {
+            successors.add(new Successor(follower, nodeIds.size(), gainedIds));
+          }
+        });
+    return successors;
+  }
+
+  private void transferLeadership(Successor successor) {
+    LOGGER.warn(
+        "transferring the leadership to {}, which reaches nodes that {} does not: {}",
+        successor.node().getNodeId(),
+        ownNodeId,
+        successor.gainedIds());
+    transfer.accept(successor.node().info().address());
+  }
+}

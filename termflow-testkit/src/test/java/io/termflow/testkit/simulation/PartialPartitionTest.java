@@ -1,0 +1,205 @@
+package io.termflow.testkit.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.termflow.protocol.client.NodeSession;
+import io.termflow.protocol.message.MembershipMessage.GetClusterStatus;
+import io.termflow.protocol.message.MembershipMessage.NodeState;
+import io.termflow.protocol.message.MembershipMessage.NodeStatus;
+import io.termflow.protocol.message.MembershipMessage.ViewStatus;
+import io.termflow.protocol.model.Role;
+import io.termflow.protocol.runtime.Connection;
+import io.termflow.protocol.runtime.NodeEnvironment;
+import io.termflow.simulation.SimulatedMachine;
+import io.termflow.simulation.SimulatedProcess;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Partitions that leave each Raft group its majority. Times are simulated. */
+final class PartialPartitionTest {
+  private ScenarioCluster cluster;
+
+  private void startCluster(long seed, int parallelism) {
+    cluster = new ScenarioCluster(seed, 3, 3, 4, 4, _ -> {});
+    SimulatedProcess frontend = cluster.world.getMachine("writer").getProcess();
+    NodeSession.start(
+        frontend,
+        frontend,
+        frontend.listen(List.of(new NodeEnvironment.Acceptor(frontend, Connection.Handler.NONE))),
+        new NodeSession.Listener() {});
+    for (int index = 0; index < 4; index++) {
+      cluster.createView(Workload.PADDED_SHAPE, parallelism);
+    }
+    cluster.world.runFor(15_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void leaderWithoutWorkersTransfersItsLeadership(long seed) {
+    startCluster(seed, 2);
+    List<Long> terms = listTerms();
+    blockLinks(List.of(findLeader(Role.COORDINATOR)), listNodeIds(Role.WORKER));
+    cluster.world.runFor(3500);
+    cluster.listViews().forEach(view -> assertTrue(view.stalenessMillis() < 1500, view::toString));
+    cluster.world.runFor(20_000);
+    assertEquals(terms, listTerms());
+    cluster.checkViewsAreCurrent();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void isolatedMajorityOfCoordinatorsResetsNothing(long seed) {
+    startCluster(seed, 2);
+    List<Long> terms = listTerms();
+    List<String> isolatedIds = new ArrayList<>(listNodeIds(Role.COORDINATOR));
+    String leaderId = findLeader(Role.COORDINATOR);
+    // With an even seed, the isolated pair elects a leader that no worker ever registers with.
+    isolatedIds.remove(
+        isolatedIds.stream()
+            .filter(nodeId -> nodeId.equals(leaderId) == (seed % 2 == 0))
+            .findFirst()
+            .orElseThrow());
+    blockLinks(
+        isolatedIds,
+        cluster.world.getMachines().stream()
+            .map(SimulatedMachine::getName)
+            .filter(nodeId -> !isolatedIds.contains(nodeId))
+            .toList());
+    cluster.world.runFor(seed <= 2 ? 20_000 : 100_000);
+    cluster.world.getNetwork().healPartitions();
+    cluster.world.runFor(15_000);
+    assertEquals(terms, listTerms());
+    cluster.checkViewsAreCurrent();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void viewsLeaveAWorkerThatDoesNotReturnWithTheOthers(long seed) {
+    startCluster(seed, 2);
+    List<String> workerIds = listNodeIds(Role.WORKER);
+    blockLinks(listNodeIds(Role.COORDINATOR), workerIds);
+    cluster.world.runFor(20_000);
+    assertTrue(
+        listNodes().stream()
+            .filter(node -> node.node().role() == Role.WORKER)
+            .allMatch(node -> node.state() == NodeState.DEAD));
+    cluster.world.getMachine(workerIds.getFirst()).losePower();
+    cluster.world.getNetwork().healPartitions();
+    cluster.world.runFor(15_000);
+    cluster.checkViewsAreCurrent();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void leadersWithoutFrontendsTransferTheirLeadership(long seed) {
+    startCluster(seed, 2);
+    List<Long> terms = listTerms();
+    for (Role role : List.of(Role.COORDINATOR, Role.LOG)) {
+      String leaderId = findLeader(role);
+      blockLinks(List.of(leaderId), List.of("writer"));
+      cluster.world.runFor(4000);
+      for (int second = 0; second < 40; second++) {
+        assertFalse(findLeader(role).equals(leaderId), leaderId);
+        cluster.world.runFor(1000);
+      }
+    }
+    assertEquals(terms, listTerms());
+    cluster.checkViewsAreCurrent();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void leaderStaysIfEachCoordinatorLacksAnotherWorker(long seed) {
+    startCluster(seed, 2);
+    String leaderId = findLeader(Role.COORDINATOR);
+    for (int index = 0; index < 3; index++) {
+      blockLinks(List.of("coordinator-" + index), List.of("worker-" + index));
+    }
+    for (int second = 0; second < 30; second++) {
+      cluster.world.runFor(1000);
+      assertEquals(leaderId, findLeader(Role.COORDINATOR));
+    }
+    cluster.checkViewsAreCurrent();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 4})
+  void viewsLeaveAWorkerWithoutTheLog(int parallelism) {
+    startCluster(parallelism, parallelism);
+    String workerId = cluster.listViews().getFirst().taskNodeIds().getFirst();
+    blockLinks(List.of(workerId), listNodeIds(Role.LOG));
+    cluster.world.runFor(5000);
+    List<Long> terms = listTerms();
+    cluster.world.runFor(30_000);
+    assertEquals(terms, listTerms());
+
+    cluster.checkViewsAreCurrent();
+    cluster.world.getNetwork().healPartitions();
+    cluster.world.runFor(30_000);
+    listNodes().forEach(node -> assertEquals(NodeState.ALIVE, node.state(), node::toString));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void partitionOfAllWorkersFromTheLogResetsNothing(long seed) {
+    startCluster(seed, 2);
+    List<Long> terms = listTerms();
+    blockLinks(listNodeIds(Role.WORKER), listNodeIds(Role.LOG));
+    cluster.world.runFor(20_000 + 300 * seed);
+    cluster.world.getNetwork().healPartitions();
+    cluster.world.runFor(10_000);
+    assertEquals(terms, listTerms());
+    cluster.checkViewsAreCurrent();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void overloadCausesNoElection(long seed) {
+    startCluster(seed, 2);
+    List<Long> terms = listTerms();
+    List<String> leaderIds = List.of(findLeader(Role.COORDINATOR), findLeader(Role.LOG));
+    cluster.workers.forEach(worker -> worker.throttleProcessor(10, 700));
+    cluster.world.getMachine("writer").throttleProcessor(10, 700);
+    for (int second = 0; second < 30; second++) {
+      cluster.world.runFor(1000);
+      assertEquals(leaderIds, List.of(findLeader(Role.COORDINATOR), findLeader(Role.LOG)));
+    }
+    assertEquals(terms, listTerms());
+  }
+
+  private void blockLinks(List<String> firstIds, List<String> secondIds) {
+    for (String firstId : firstIds) {
+      for (String secondId : secondIds) {
+        cluster.world.getNetwork().blockLink(firstId, secondId);
+        cluster.world.getNetwork().blockLink(secondId, firstId);
+      }
+    }
+  }
+
+  private List<Long> listTerms() {
+    return cluster.listViews().stream().map(ViewStatus::term).toList();
+  }
+
+  private List<NodeStatus> listNodes() {
+    return cluster.callCoordinator(new GetClusterStatus()).nodes();
+  }
+
+  private List<String> listNodeIds(Role role) {
+    return cluster.world.getMachines().stream()
+        .filter(machine -> machine.getConfig().role() == role)
+        .map(SimulatedMachine::getName)
+        .toList();
+  }
+
+  private String findLeader(Role role) {
+    return listNodes().stream()
+        .filter(node -> node.isLeader() && node.node().role() == role)
+        .map(node -> node.node().nodeId())
+        .findFirst()
+        .orElse("none");
+  }
+}
