@@ -1,7 +1,7 @@
 package io.termflow.testkit.simulation;
 
-import io.termflow.core.TermflowException;
 import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.dataflow.result.NetChanges;
 import io.termflow.protocol.message.ChangeMessage.AwaitNextEpoch;
@@ -42,7 +42,10 @@ final class SimulatedSubscriber {
 
   void requestStep() {
     client.runOperation(
-        () -> client.callCoordinator(new AwaitNextEpoch(view.id(), receivedEpoch)).exceptionally(SimulatedSubscriber::retryAfterFullDisk),
+        () ->
+            client
+                .callCoordinator(new AwaitNextEpoch(view.id(), receivedEpoch))
+                .exceptionally(SimulatedSubscriber::retryAfterFullDisk),
         response -> {
           views.addWorkers(response.workers());
           if (response.steps().isEmpty()) {
@@ -57,13 +60,19 @@ final class SimulatedSubscriber {
         });
   }
 
-  /** A full disk can suspend the view. Its subscriber then resumes from its epoch, as documented. */
-private static <T> T retryAfterFullDisk(Throwable thrown) {
-TermflowException failure = TermflowException.from(thrown);
-throw failure.getMessage().matches(".* is suspended at epoch \\d+: .*does not fit the workers.*") ? new TermflowException(SqlState.CANNOT_CONNECT_NOW, failure.getMessage()) : failure;
-}
+  /**
+   * A full disk can suspend the view. Its subscriber then resumes from its epoch, as documented.
+   */
+  private static <T> T retryAfterFullDisk(Throwable thrown) {
+    TermflowException failure = TermflowException.from(thrown);
+    throw failure
+            .getMessage()
+            .matches(".* is suspended at epoch \\d+: .*does not fit the workers.*")
+        ? new TermflowException(SqlState.CANNOT_CONNECT_NOW, failure.getMessage())
+        : failure;
+  }
 
-private void readParts(CommittedEpoch epoch, ChangeReader reader) {
+  private void readParts(CommittedEpoch epoch, ChangeReader reader) {
     if (reader.isFinished()) {
       List<Batch> batches = new ArrayList<>();
       rows.emitBatches(batches::add);
