@@ -1,4 +1,3 @@
-# Expected failure: LOSS-26
 """Exits 1 if a table with the name of a pg_catalog table that a plain view reads makes backups unrestorable."""
 from operator_support import *
 
@@ -12,7 +11,9 @@ def has_bug():
         require_command(source, "backup", backup_path)
         status, output = run_on_frontend(target, "restore", backup_path)
         print(f"restore: status={status} output={output!r}")
-        return status != 0
+        results = [cluster.try_sql("TABLE type_names") for cluster in (source, target)]
+        print(f"expected=[('int4',)] in both clusters, actual={results}")
+        return status != 0 or results != [[("int4",)]] * 2
 
 
 run_main(has_bug)

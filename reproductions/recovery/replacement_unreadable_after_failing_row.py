@@ -1,4 +1,3 @@
-# Expected failure: PROMISE-13 (intermittent)
 """Exits 1 if a view stops serving its last good epoch because a failing row arrived during CREATE OR REPLACE."""
 import random, threading
 from recovery_support import *

@@ -1,4 +1,3 @@
-# Expected failure: PROMISE-14
 """Exits 1 if a subscriber that reads its snapshot steadily for over 120 s is ended with 55000 instead of receiving the next epoch."""
 from recovery_support import *
 

@@ -1,4 +1,3 @@
-# Expected failure: PROMISE-12
 """Exits 1 if a change of parallelism ends the subscription to a large view with 53200, although only 10 rows changed."""
 from recovery_support import *
 

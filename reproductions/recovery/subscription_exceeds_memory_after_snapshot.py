@@ -1,4 +1,3 @@
-# Expected failure: PROMISE-15
 """Exits 1 if the subscription to a large view with text ends with 53200 right after its snapshot, because a few rows are being inserted."""
 import threading
 from recovery_support import *

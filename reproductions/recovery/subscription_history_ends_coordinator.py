@@ -1,4 +1,3 @@
-# Expected failure: CRASH-8
 """Exits 1 if the epochs that are retained for past subscriptions exhaust the coordinator's heap."""
 from recovery_support import *
 

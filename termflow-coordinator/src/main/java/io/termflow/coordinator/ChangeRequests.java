@@ -14,6 +14,8 @@ import io.termflow.core.TermflowException;
 import io.termflow.protocol.message.ChangeMessage.AwaitNextEpoch;
 import io.termflow.protocol.message.ChangeMessage.EpochSteps;
 import io.termflow.protocol.message.ChangeMessage.GetInputSteps;
+import io.termflow.protocol.message.ChangeMessage.RenewEpochs;
+import io.termflow.protocol.message.Message;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.EpochStep;
 import io.termflow.protocol.model.Predecessor;
@@ -62,6 +64,11 @@ final class ChangeRequests {
                   .thenApply(hasChanged -> hasChanged ? getNextStep(request) : NO_STEPS)
               : CompletableFuture.completedFuture(steps);
         });
+  }
+
+  CompletableFuture<Message> renewEpochs(RenewEpochs request) {
+    return proposeChange(new Change.RenewHistory(request.viewId(), request.epochs()))
+        .thenApply(_ -> Message.DONE);
   }
 
   void handleViewChange(long viewId) {

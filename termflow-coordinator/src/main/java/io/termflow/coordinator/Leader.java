@@ -37,6 +37,7 @@ import io.termflow.protocol.message.ChangeMessage.AwaitNextEpoch;
 import io.termflow.protocol.message.ChangeMessage.GetHolders;
 import io.termflow.protocol.message.ChangeMessage.GetInputSteps;
 import io.termflow.protocol.message.ChangeMessage.GetNeededChunks;
+import io.termflow.protocol.message.ChangeMessage.RenewEpochs;
 import io.termflow.protocol.message.KafkaMessage.GetKafkaTables;
 import io.termflow.protocol.message.MembershipMessage.AdmitLogServer;
 import io.termflow.protocol.message.MembershipMessage.GetClusterStatus;
@@ -256,9 +257,16 @@ final class Leader {
               .confirmLeadership()
               .thenCompose(_ -> waiters.awaitOffsets(await, views::requestEpoch));
       case GetInputSteps steps -> readState(() -> changes.getInputSteps(steps));
+      case RenewEpochs renewal -> changes.renewEpochs(renewal);
       case AwaitNextEpoch await -> changes.awaitNextEpoch(await);
       case GetNeededChunks(List<Long> viewIds) -> readState(() -> chunks.getNeededChunks(viewIds));
       case GetHolders holders -> readState(() -> chunks.getHolders(holders));
+      case CatalogMessage.PauseViews pause ->
+          readState(
+              () -> {
+                views.pauseViews(pause);
+                return Message.DONE;
+              });
       case ChangeCatalog change -> changeCatalog(change);
       case HoldChannels hold -> holdChannels(hold);
       default -> Connection.Handler.NONE.handleRequest(connection, request);

@@ -84,6 +84,8 @@ public enum SqlState {
   OBJECT_NOT_IN_PREREQUISITE_STATE("55000"),
   /** A view has no first epoch, because a suspension keeps its inputs at different prefixes. */
   INPUT_SUSPENDED("55000"),
+  /** A view was not replaced, because its readers have seen more input than its replacement has. */
+  REPLACEMENT_BEHIND("55000"),
   /** A view reaches a table by paths that start at different offsets. */
   INPUT_RANGES_DIFFER("55000"),
   CANT_CHANGE_RUNTIME_PARAM("55P02"),

@@ -92,6 +92,10 @@ public sealed interface Change {
   @StoredName("RetainHistory")
   record RetainHistory(long viewId) implements Change {}
 
+  /** A subscriber is still reading these {@code epochs} of the view. */
+  @StoredName("RenewHistory")
+  record RenewHistory(long viewId, List<Long> epochs) implements Change {}
+
   /** Requires that {@code term} is current. */
   @StoredName("SuspendView")
   record SuspendView(long viewId, long term, SqlState sqlState, String error) implements Change {}

@@ -189,6 +189,8 @@ public final class ClusterState {
               retainedEpochs.startHistory(getView(viewId).viewId());
               yield true;
             }
+            case Change.RenewHistory(long viewId, List<Long> epochs) ->
+                retainedEpochs.renewEpochs(viewId, epochs, wallMicros);
             case Change.LogChange logChange -> nodes.getLogLayout().applyChange(logChange);
             case Change.DeclareDead death -> nodes.declareDead(death.node());
             case Change.AlterCatalog request -> alterCatalog(request, wallMicros);
@@ -430,7 +432,11 @@ public final class ClusterState {
   }
 
   private void replaceViews(CatalogMessage.ReplaceViews change, long wallMicros) {
-    catalog.replaceViews(change, this::describePredecessor, wallMicros);
+    if (change.requiresCatchUp()) {
+      change.replacementIds().forEach(this::checkCaughtUp);
+    }
+    catalog.replaceViews(
+        change, view -> describePredecessor(view, change.requiresCatchUp()), wallMicros);
     change
         .replacementIds()
         .forEach(
@@ -465,15 +471,33 @@ public final class ClusterState {
     return record == null ? 0 : record.getRequestedParallelism();
   }
 
-  private Predecessor describePredecessor(Relation.View view) {
-    CommittedEpoch last = getView(view.id()).committed();
+  /** A successor that is behind would have no epoch to serve if it failed before it caught up. */
+  private void checkCaughtUp(long replacedId, long replacementId) {
+    ViewRecord replacement = views.get(replacementId);
+    if (replacement == null || !views.containsKey(replacedId)) {
+      return;
+    }
+    Relation.View replaced = catalog.getView(replacedId);
+    PinnedEpoch served = retainedEpochs.findServedEpoch(replacement);
+    if (served == null || describePredecessor(replaced, true).isAheadOf(served.epoch())) {
+      throw new TermflowException(
+          SqlState.REPLACEMENT_BEHIND,
+          "the replacement of materialized view \""
+              + replaced.name()
+              + "\" has not reached its epoch");
+    }
+  }
+
+  /** With {@code ignoresFailingEpochs}, the time and offsets are those that readers have seen. */
+  private Predecessor describePredecessor(Relation.View view, boolean ignoresFailingEpochs) {
+    ViewRecord record = getView(view.id());
+    PinnedEpoch served = retainedEpochs.findServedEpoch(record);
+    CommittedEpoch last =
+        !ignoresFailingEpochs ? record.committed() : served == null ? null : served.epoch();
+    long lastEpoch = view.getEpochOffset() + record.getCommittedEpoch();
     return last == null
-        ? new Predecessor(view.getFirstViewId(), view.getEpochOffset(), 0, List.of())
-        : new Predecessor(
-            view.getFirstViewId(),
-            view.getEpochOffset() + last.epoch(),
-            last.timeMicros(),
-            last.offsets());
+        ? new Predecessor(view.getFirstViewId(), lastEpoch, 0, List.of())
+        : new Predecessor(view.getFirstViewId(), lastEpoch, last.timeMicros(), last.offsets());
   }
 
   private void removeViews(Set<Long> relationIds, long wallMicros) {

@@ -210,6 +210,7 @@ public final class Proposer {
       case Change.PinEpochs pin -> pin.viewId();
       case Change.PlaceView placement -> placement.viewId();
       case Change.SuspendView suspension -> suspension.viewId();
+      case Change.RenewHistory renewal -> renewal.viewId();
       case Change.AddHolder addition -> addition.writer().viewId();
       case Change.AlterCatalog _,
           Change.RegisterNode _,

@@ -5,6 +5,7 @@ import io.termflow.dataflow.failure.FailedRow;
 import io.termflow.protocol.model.CommittedEpoch;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -40,7 +41,13 @@ public final class RetainedEpochs {
   /** The epochs of its input views that an epoch of a dependent view contains. */
   record Pin(long viewId, long term, long epoch, List<PinnedEpoch> inputs) {}
 
-  record PastEpoch(long viewId, CommittedEpoch epoch, long supersededMicros) {}
+  /**
+   * An epoch of the history, which has no offsets, because subscribers need only its checkpoints.
+   *
+   * @param isRenewed whether a subscriber has renewed it, at {@code supersededMicros}
+   */
+  record PastEpoch(
+      long viewId, CommittedEpoch epoch, long supersededMicros, @Added boolean isRenewed) {}
 
   record Image(
       List<Pin> pins,
@@ -280,13 +287,49 @@ public final class RetainedEpochs {
     failures.remove(view.viewId());
     NavigableMap<Long, PastEpoch> history = histories.get(view.viewId());
     if (history != null && served != null) {
-      history.put(served.epoch().epoch(), new PastEpoch(view.viewId(), served.epoch(), wallMicros));
-      while (history.size() > MAX_HISTORY_COUNT
-          || wallMicros - history.firstEntry().getValue().supersededMicros()
-              > HISTORY_SECONDS * 1_000_000) {
-        history.pollFirstEntry();
+      addToHistory(history, new PastEpoch(view.viewId(), served.epoch(), wallMicros, false));
+      for (Iterator<PastEpoch> epochs = history.values().iterator(); epochs.hasNext(); ) {
+        PastEpoch past = epochs.next();
+        if (wallMicros - past.supersededMicros() > HISTORY_SECONDS * 1_000_000
+            || (history.size() > MAX_HISTORY_COUNT && !past.isRenewed())) {
+          epochs.remove();
+        } else if (!past.isRenewed()) {
+          break;
+        }
       }
     }
+  }
+
+  /** Omits the offsets, and shares what is unchanged since the previous epoch. */
+  private static void addToHistory(NavigableMap<Long, PastEpoch> history, PastEpoch past) {
+    CommittedEpoch epoch = past.epoch();
+    CommittedEpoch previous = history.isEmpty() ? epoch : history.lastEntry().getValue().epoch();
+    history.put(
+        epoch.epoch(),
+        new PastEpoch(
+            past.viewId(),
+            new CommittedEpoch(
+                epoch.term(),
+                epoch.epoch(),
+                epoch.timeMicros(),
+                List.of(),
+                (epoch.checkpoints().equals(previous.checkpoints()) ? previous : epoch)
+                    .checkpoints(),
+                (epoch.owners().equals(previous.owners()) ? previous : epoch).owners()),
+            past.supersededMicros(),
+            past.isRenewed()));
+  }
+
+  /** Restarts the retention of those {@code epochs} that are in the view's history. */
+  boolean renewEpochs(long viewId, List<Long> epochs, long wallMicros) {
+    NavigableMap<Long, PastEpoch> history = histories.get(viewId);
+    if (history != null) {
+      epochs.forEach(
+          epoch ->
+              history.computeIfPresent(
+                  epoch, (_, past) -> new PastEpoch(viewId, past.epoch(), wallMicros, true)));
+    }
+    return history != null;
   }
 
   void removeView(long viewId) {
@@ -315,6 +358,6 @@ public final class RetainedEpochs {
     handovers.putAll(image.handovers());
     lostEpochs.putAll(image.lostEpochs());
     image.subscribedViewIds().forEach(this::startHistory);
-    image.history().forEach(past -> getHistory(past.viewId()).put(past.epoch().epoch(), past));
+    image.history().forEach(past -> addToHistory(getHistory(past.viewId()), past));
   }
 }

@@ -61,6 +61,7 @@ final class TermDriver {
   private @Nullable ResetStatus unfinishedReset;
   private boolean isStopped;
   private long urgentCommitEndMillis;
+  private long pauseEndMillis = Long.MIN_VALUE;
   private long commitMicros;
   private Map<Long, Integer> partitionCounts = Map.of();
   private long partitionCountsVersion;
@@ -93,6 +94,9 @@ final class TermDriver {
   }
 
   private @Nullable EpochPlan planEpoch(@Nullable EpochPlan openEpoch) {
+    if (isPaused()) {
+      return null;
+    }
     ViewRecord view = requireNonNull(context.state().findView(initialView.viewId()));
     boolean isFirstEpoch =
         openEpoch == null && view.getCommittedEpoch() == initialView.getCommittedEpoch();
@@ -106,7 +110,16 @@ final class TermDriver {
   }
 
   boolean canOpenEpoch() {
-    return controller.canOpenEpoch();
+    return !isPaused() && controller.canOpenEpoch();
+  }
+
+  /** Open epochs still commit. */
+  void pauseEpochs(long durationMillis) {
+    pauseEndMillis = context.clock().getMillis() + durationMillis;
+  }
+
+  private boolean isPaused() {
+    return context.clock().getMillis() < pauseEndMillis;
   }
 
   long getTerm() {

@@ -240,6 +240,16 @@ public final class ViewRegistry implements Membership.Listener {
     }
   }
 
+  public void pauseViews(CatalogMessage.PauseViews request) {
+    for (long viewId : request.viewIds()) {
+      ViewSupervisor supervisor = supervisors.get(viewId);
+      TermDriver driver = supervisor == null ? null : supervisor.findActiveDriver();
+      if (driver != null) {
+        driver.pauseEpochs(request.durationMillis());
+      }
+    }
+  }
+
   public MoveState changeParallelism(ChangeParallelism request) {
     ClusterState.checkParallelism(request.parallelism());
     long viewId = context.state().getCatalog().getView(request.viewId()).id();

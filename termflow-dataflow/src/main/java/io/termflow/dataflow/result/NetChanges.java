@@ -32,6 +32,13 @@ public final class NetChanges {
     }
   }
 
+  /** Frees the values of the rows that have canceled. */
+  public void collectGarbage() {
+    for (boolean isFinished = false; !isFinished; ) {
+      isFinished = state.collectGarbage();
+    }
+  }
+
   public long getMemoryBytes() {
     return state.getStateBytes();
   }

@@ -182,6 +182,11 @@ public final class StateStore {
     finishTables();
   }
 
+  /** Frees a part of the values that no row refers to; returns true when none is left. */
+  public boolean collectGarbage() {
+    return pool.collectGarbage();
+  }
+
   /** Does a part of the checkpoint; returns true when {@link #takeDelta} may be called. */
   public boolean runCheckpointStep() {
     return chain.writeStep() && pool.collectGarbage();

@@ -47,7 +47,9 @@ public sealed interface BackupRecord {
       @Added List<Relation.Index> indexes,
       @Added boolean skipsFailingRows,
       @Added long stateLimitBytes,
-      @Added @Nullable String comment)
+      @Added @Nullable String comment,
+      @Added boolean hasDependencyIds,
+      @Added List<Long> dependencyIds)
       implements BackupRecord {}
 
   @StoredName("SavedRole")

@@ -101,6 +101,14 @@ public final class CatalogVersion {
     return relationsById.get(relationId);
   }
 
+  public boolean hasViewOrSuccessor(Relation.View view) {
+    return relations.stream()
+        .anyMatch(
+            relation ->
+                relation instanceof Relation.View other
+                    && other.getFirstViewId() == view.getFirstViewId());
+  }
+
   /** Returns the relations on which {@code view} depends. */
   public List<Relation> listDependencies(Relation view) {
     return view.listDependencyIds().stream().map(this::getRelation).toList();

@@ -197,7 +197,9 @@ final class BackupExecutor {
                 relation instanceof Relation.View indexed ? indexed.indexes() : List.of(),
                 relation instanceof Relation.View materialized && materialized.skipsFailingRows(),
                 relation instanceof Relation.View limited ? limited.stateLimitBytes() : 0,
-                relation.comment()));
+                relation.comment(),
+                /* hasDependencyIds= */ true,
+                view.dependencyIds()));
       }
     }
   }

@@ -172,20 +172,19 @@ final class CatalogExecutor {
           .replaceView(create.replaced(), view, create.parallelism());
       return Result.fromTag(CREATE_VIEW);
     }
+    List<String> unboundedStates = Planner.findUnboundedState(plan, this::getRelation);
     CatalogChanged created = createRelation(view, create.parallelism(), create.isIfNotExists());
     if (created != null) {
-      session
-          .services
-          .catalogCache()
-          .addCreatedView(created.version(), view.withId(created.relationId()));
-      for (String state : Planner.findUnboundedState(plan, this::getRelation)) {
+      Relation.View createdView = view.withId(created.relationId());
+      session.services.catalogCache().addCreatedView(created.version(), createdView);
+      for (String state : unboundedStates) {
         session.client.sendNotice(
             "materialized view \""
                 + create.name()
                 + "\" has state that can grow without bound: "
                 + state);
       }
-      awaitNewView(create.name(), created);
+      awaitNewView(createdView, created.version());
     }
     return Result.fromTag(CREATE_VIEW);
   }
@@ -299,9 +298,16 @@ final class CatalogExecutor {
   }
 
   Result analyzeView(Relation.View view) {
-    return createExplainResult(
-        new ViewAnalysis(execution, view)
-            .annotateLines(Planner.explainPlan(view.plan(), this::getRelation)));
+    try {
+      return createExplainResult(
+          new ViewAnalysis(execution, view)
+              .annotateLines(Planner.explainPlan(view.plan(), this::getRelation)));
+    } catch (TermflowException failure) {
+      if (failure.getSqlState() == SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE) {
+        checkViewIsUnchanged(view.id());
+      }
+      throw failure;
+    }
   }
 
   Result explainView(DataflowPlan plan) {
@@ -368,19 +374,27 @@ final class CatalogExecutor {
   }
 
   /** As in PostgreSQL, a CREATE that is canceled or fails on its data leaves no view behind. */
-  private void awaitNewView(String name, CatalogChanged created) {
-    List<Long> viewIds = List.of(created.relationId());
+  private void awaitNewView(Relation.View created, long catalogVersion) {
+    String name = created.name();
+    List<Long> viewIds = List.of(created.id());
     session.client.flush();
     try {
-      ViewWaiter.awaitViews(
-          cluster,
-          session.services.catalogCache().getAtLeast(created.version(), execution.cancellation),
-          viewIds,
-          execution.cancellation);
+      CatalogVersion catalog =
+          session.services.catalogCache().getAtLeast(catalogVersion, execution.cancellation);
+      if (catalog.findRelation(created.id()) != null) {
+        ViewWaiter.awaitViews(cluster, catalog, viewIds, execution.cancellation);
+      }
       ViewEpoch view =
-          EpochClient.findView(
-              cluster.getEpochs(viewIds, execution.cancellation), created.relationId());
+          EpochClient.findView(cluster.getEpochs(viewIds, execution.cancellation), created.id());
       if (view == null) {
+        // A successor was created later, and has caught up before its switch.
+        if (session
+            .services
+            .catalogCache()
+            .getCurrent(execution.cancellation)
+            .hasViewOrSuccessor(created)) {
+          return;
+        }
         throw new TermflowException(
             SqlState.UNDEFINED_TABLE, "materialized view \"" + name + "\" was dropped");
       }
@@ -397,19 +411,21 @@ final class CatalogExecutor {
       }
       warnOfRemovedRows(name, requireNonNull(view.committed()));
     } catch (TermflowException failure) {
-      if (failure.getSqlState().isRetryable()) {
-        throw new TermflowException(
-            SqlState.STATEMENT_COMPLETION_UNKNOWN,
-            "materialized view \""
-                + name
-                + "\" was created, but may not have caught up: "
-                + failure.getMessage(),
-            failure);
-      }
-      if (failure.getSqlState() != SqlState.UNDEFINED_TABLE) {
-        cluster.changeCatalog(new DropRelations(viewIds, false));
+      if (failure.getSqlState().isRetryable() || !tryDropView(created.id())) {
+        throw UnknownOutcomes.createError(
+            "materialized view \"" + name + "\" was created, but may not have caught up", failure);
       }
       throw failure;
+    }
+  }
+
+  /** Returns false if the view may remain, for example because it has gained a dependent. */
+  private boolean tryDropView(long viewId) {
+    try {
+      cluster.changeCatalog(new DropRelations(List.of(viewId), false));
+      return true;
+    } catch (TermflowException failure) {
+      return failure.getSqlState() == SqlState.UNDEFINED_TABLE;
     }
   }
 }

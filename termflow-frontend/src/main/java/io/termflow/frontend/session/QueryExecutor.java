@@ -70,7 +70,7 @@ final class QueryExecutor {
   }
 
   Result executeSelect() {
-    return new Result(Result.SELECT_TAG, query.columns(), computeResult(), null);
+    return new Result(Result.SELECT_TAG, query.columns(), computeResultOrRebind(), null);
   }
 
   Result executeCopyTo(CopyOptions options) {
@@ -100,7 +100,20 @@ final class QueryExecutor {
 
   /** Returns batches without weights. */
   BatchSource computeRows() {
-    return computeResult().openSource();
+    return computeResultOrRebind().openSource();
+  }
+
+  /** A relation that has disappeared since the binding may have a successor with its name. */
+  private ResultRows computeResultOrRebind() {
+    try {
+      return computeResult();
+    } catch (TermflowException failure) {
+      throw failure.getSqlState() == SqlState.UNDEFINED_TABLE
+              && session.services.catalogCache().getCurrent(execution.cancellation).getVersion()
+                  != execution.plan.catalog().getVersion()
+          ? new TermflowException(SqlState.STALE_CATALOG, failure.getMessage(), failure)
+          : failure;
+    }
   }
 
   private ResultRows computeResult() {

@@ -262,7 +262,8 @@ final class RestoreExecutor {
                 saved.query(),
                 saved.timeZone(),
                 saved.isMaterialized(),
-                bindings)
+                bindings,
+                listDependencyIds(saved))
             .createRelation(SessionCatalog.createForRestore(catalog, session.getSettings()))
             .withComments(saved.comment(), saved.columns());
     if (view instanceof Relation.View materialized) {
@@ -280,19 +281,23 @@ final class RestoreExecutor {
               + saved.name()
               + "\" yields other column types than in the backup");
     }
-    // A view's id is above those of its inputs. Backups of release 1c89524 have no view ids.
-    for (Map.Entry<Long, Relation.Table> table : tables.entrySet()) {
-      if (saved.id() != 0
-          && table.getKey() > saved.id()
-          && view.listDependencyIds().contains(table.getValue().id())) {
-        throw new TermflowException(
-            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-            "its query names table \""
-                + table.getValue().name()
-                + "\", which was created after the view");
-      }
-    }
     return view;
+  }
+
+  /**
+   * Returns the new ids of the relations that the view can read. Older backups do not list them,
+   * but a view's id is above those of its inputs. Those of release 1c89524 have no view ids either.
+   */
+  private List<Long> listDependencyIds(BackupRecord.SavedView saved) {
+    if (saved.hasDependencyIds()) {
+      return saved.dependencyIds().stream().map(this::getNewId).toList();
+    }
+    return Stream.concat(
+            tables.keySet().stream()
+                .filter(id -> saved.id() == 0 || id < saved.id())
+                .map(this::getNewId),
+            views.keySet().stream())
+        .toList();
   }
 
   /** Returns 0, which no relation has, for a view that was not restored. */

@@ -286,15 +286,12 @@ public final class Session implements AutoCloseable {
             ReturningClause.describeColumns(execution.plan.binding().statement().returning()));
       }
       finishEarlierWrites(node, execution.plan.binding().statement());
+      WriteId writeId = pendingWriteId.peekId();
       try {
         return UnknownOutcomes.applyStatement(
             node, () -> StatementDispatcher.dispatchOrDefer(execution));
       } catch (TermflowException failure) {
-        boolean isRepeatable =
-            failure.getSqlState() == SqlState.STALE_CATALOG
-                || (node instanceof StatementNode.Query
-                    && failure.getSqlState() == SqlState.UNDEFINED_TABLE);
-        if (!isRepeatable
+        if (failure.getSqlState() != SqlState.STALE_CATALOG
             || statement.readsClientData()
             || services.catalogCache().getCurrent(cancellation).getVersion()
                 == execution.plan.catalog().getVersion()) {

@@ -1,5 +1,7 @@
 package io.termflow.frontend.session;
 
+import static java.util.Objects.requireNonNull;
+
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
@@ -9,10 +11,13 @@ import io.termflow.core.batch.Vector;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.dataflow.result.NetChanges;
+import io.termflow.dataflow.state.Partitioner;
 import io.termflow.frontend.copy.CopyEncoder;
 import io.termflow.frontend.security.Privileges;
 import io.termflow.protocol.message.ChangeMessage.AwaitNextEpoch;
 import io.termflow.protocol.message.ChangeMessage.EpochSteps;
+import io.termflow.protocol.message.ChangeMessage.RenewEpochs;
+import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.EpochStep;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.WorkerEndpoint;
@@ -22,7 +27,10 @@ import io.termflow.sql.binder.CopyOptions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -32,12 +40,23 @@ import java.util.stream.Stream;
  * slow client holds nothing on a worker.
  */
 final class SubscribeExecutor {
+  /** With the time for which a client may block, this stays below the retention of an epoch. */
+  private static final long RENEWAL_INTERVAL_MILLIS = 20_000;
+
+  /** The rows of a pass, and the reads that add to them, must fit a statement's memory. */
+  private static final int PASS_MEMORY_DIVISOR = 4;
+
   private final Execution execution;
   private final ClientChannel client;
   private final BoundStatement.Subscribe subscribe;
   private final List<DataType> viewTypes;
   private final ScanSpec scan;
   private final CopyEncoder encoder;
+
+  /** The epochs of the step that is being sent. */
+  private List<Long> neededEpochs = List.of();
+
+  private long renewalMillis;
 
   SubscribeExecutor(Execution execution, BoundStatement.Subscribe subscribe) {
     this.execution = execution;
@@ -70,7 +89,7 @@ final class SubscribeExecutor {
       throw createReplacedError();
     }
     execution.checkPlanDefects(subscribe.view());
-    EpochSteps next = awaitStep(sentEpoch);
+    EpochSteps next = awaitStep(sentEpoch, /* hasSentHeader= */ false);
     client.beginCopyOut(
         subscribe.options().format() == CopyOptions.Format.BINARY, 2 + viewTypes.size());
     client.sendCopyData(encoder::writeHeader);
@@ -79,7 +98,7 @@ final class SubscribeExecutor {
         sentEpoch = sendStep(step, next.workers()) ? step.to().epoch() : sentEpoch;
       }
       client.flush();
-      next = awaitStep(sentEpoch);
+      next = awaitStep(sentEpoch, /* hasSentHeader= */ true);
     }
   }
 
@@ -92,22 +111,25 @@ final class SubscribeExecutor {
   }
 
   /** A subscription has no end, so its role is checked again before each step is sent. */
-  private EpochSteps awaitStep(long fromEpoch) {
+  private EpochSteps awaitStep(long fromEpoch, boolean hasSentHeader) {
     EpochSteps steps;
     try {
       steps =
           execution.cluster.callCoordinator(
               new AwaitNextEpoch(subscribe.view().id(), fromEpoch), execution.cancellation);
     } catch (TermflowException failure) {
-      throw failure.getSqlState() == SqlState.UNDEFINED_TABLE
-              && execution
-                      .session
-                      .services
-                      .catalogCache()
-                      .getCurrent(execution.cancellation)
-                      .findRelation(subscribe.view().name())
-                  instanceof Relation.View view
-              && view.getFirstViewId() == subscribe.view().getFirstViewId()
+      if (failure.getSqlState() != SqlState.UNDEFINED_TABLE) {
+        throw failure;
+      }
+      if (!hasSentHeader) {
+        throw new TermflowException(SqlState.STALE_CATALOG, failure.getMessage(), failure);
+      }
+      throw execution
+              .session
+              .services
+              .catalogCache()
+              .getCurrent(execution.cancellation)
+              .hasViewOrSuccessor(subscribe.view())
           ? createReplacedError()
           : failure;
     }
@@ -120,12 +142,18 @@ final class SubscribeExecutor {
   /** Returns false if nothing was sent, because no worker can serve the step now. */
   private boolean sendStep(EpochStep step, List<WorkerEndpoint> workers) {
     long epoch = subscribe.view().getEpochOffset() + step.to().epoch();
-    ChangeReader reader =
-        execution.cluster.createChangeReader(step, workers, scan, execution.memory);
+    neededEpochs =
+        Stream.of(step.from(), step.to())
+            .filter(Objects::nonNull)
+            .map(CommittedEpoch::epoch)
+            .toList();
+    renewalMillis = execution.cluster.getMonotonicMillis();
+    Supplier<ChangeReader> readers =
+        () -> execution.cluster.createChangeReader(step, workers, scan, execution.memory);
     try {
       if (step.from() == null) {
-        sendSnapshot(epoch, reader);
-      } else if (!sendChanges(epoch, reader)) {
+        sendSnapshot(epoch, readers.get());
+      } else if (!sendChanges(epoch, step, readers)) {
         return false;
       }
     } finally {
@@ -147,25 +175,85 @@ final class SubscribeExecutor {
     }
   }
 
-  private boolean sendChanges(long epoch, ChangeReader reader) {
-    if (reader.isFinished()) {
+  /**
+   * A row that has moved to another task, or within one, cancels only when both of its versions
+   * have been read. If such rows exceed the memory, each of several passes adds up a share of all
+   * rows.
+   */
+  private boolean sendChanges(long epoch, EpochStep step, Supplier<ChangeReader> readers) {
+    if (readers.get().isFinished()) {
       return true;
     }
-    NetChanges changes = new NetChanges(viewTypes);
-    try {
-      while (!reader.isFinished()) {
-        execution.cluster.readChanges(reader, execution.cancellation).forEach(changes::addBatch);
+    long stateBytes =
+        Math.max(
+            requireNonNull(step.from()).estimateTaskBytes(0, 1), step.to().estimateTaskBytes(0, 1));
+    int estimatedCount =
+        Math.toIntExact(2 + stateBytes / (execution.memory.getLimitBytes() / PASS_MEMORY_DIVISOR));
+    NetChanges changes = null;
+    // The result's rows can be larger than the state from which they are computed.
+    Iterator<Integer> passCounts = List.of(1, estimatedCount, 4 * estimatedCount).iterator();
+    while (changes == null) {
+      try {
+        changes = readNetChanges(readers, passCounts.next());
+      } catch (TermflowException failure) {
+        if (failure.getSqlState() == SqlState.SERIALIZATION_FAILURE) {
+          return false;
+        }
+        if (failure.getSqlState() != SqlState.OUT_OF_MEMORY || !passCounts.hasNext()) {
+          throw failure;
+        }
         execution.memory.releaseAll();
-        execution.memory.reserveBytes(changes.getMemoryBytes());
       }
-    } catch (TermflowException failure) {
-      if (failure.getSqlState() == SqlState.SERIALIZATION_FAILURE) {
-        return false;
-      }
-      throw failure;
     }
     changes.emitBatches(batch -> sendBatch(epoch, batch));
     return true;
+  }
+
+  private NetChanges readNetChanges(Supplier<ChangeReader> readers, int passCount) {
+    if (passCount == 1) {
+      return readPass(readers.get(), 0, 1, 0);
+    }
+    NetChanges total = new NetChanges(viewTypes);
+    for (int pass = 0; pass < passCount; pass++) {
+      readPass(readers.get(), pass, passCount, total.getMemoryBytes()).emitBatches(total::addBatch);
+    }
+    return total;
+  }
+
+  /** {@code retainedBytes} is the size of the changes of the earlier passes. */
+  private NetChanges readPass(ChangeReader reader, int pass, int passCount, long retainedBytes) {
+    NetChanges changes = new NetChanges(viewTypes);
+    execution.memory.releaseAll();
+    execution.memory.reserveBytes(retainedBytes);
+    while (!reader.isFinished()) {
+      renewEpochs();
+      for (Batch batch : execution.cluster.readChanges(reader, execution.cancellation)) {
+        changes.addBatch(passCount == 1 ? batch : selectRows(batch, pass, passCount));
+      }
+      changes.collectGarbage();
+      execution.memory.releaseAll();
+      execution.memory.reserveBytes(retainedBytes + changes.getMemoryBytes());
+    }
+    return changes;
+  }
+
+  /** Equal rows belong to the same pass. */
+  private Batch selectRows(Batch batch, int pass, int passCount) {
+    long[] hashes = Partitioner.hashRows(batch, scan.columns());
+    int[] rows =
+        IntStream.range(0, batch.rowCount())
+            .filter(row -> Math.floorMod(hashes[row], passCount) == pass)
+            .toArray();
+    return batch.gather(rows, rows.length);
+  }
+
+  /** Keeps the step's epochs retained for as long as it takes to send it. */
+  private void renewEpochs() {
+    if (execution.cluster.getMonotonicMillis() - renewalMillis >= RENEWAL_INTERVAL_MILLIS) {
+      renewalMillis = execution.cluster.getMonotonicMillis();
+      execution.cluster.callCoordinator(
+          new RenewEpochs(subscribe.view().id(), neededEpochs), execution.cancellation);
+    }
   }
 
   private void sendBatch(long epoch, Batch batch) {
@@ -182,7 +270,10 @@ final class SubscribeExecutor {
         new ArrayList<>(List.of(new LongVector(epochs, null), new LongVector(weights, null)));
     columns.addAll(batch.columns());
     Batch rows = new Batch(batch.rowCount(), columns, null);
-    IntStream.range(0, rows.rowCount())
-        .forEach(row -> client.sendCopyData(output -> encoder.writeRow(rows, row, output)));
+    for (int index = 0; index < rows.rowCount(); index++) {
+      int row = index;
+      renewEpochs();
+      client.sendCopyData(output -> encoder.writeRow(rows, row, output));
+    }
   }
 }

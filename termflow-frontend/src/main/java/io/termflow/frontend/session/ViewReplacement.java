@@ -26,8 +26,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs CREATE OR REPLACE MATERIALIZED VIEW. The new definition, and a copy of every dependent view,
@@ -38,6 +40,12 @@ import java.util.stream.Stream;
  */
 final class ViewReplacement {
   private static final long MAX_FINAL_WAIT_MILLIS = 250;
+  private static final long MIN_PAUSE_MILLIS = 2000;
+
+  /** If the replacements do not catch up, the old views are paused for this share of the time. */
+  private static final int PAUSE_DUTY_DIVISOR = 5;
+
+  private static final long POLL_NANOS = 10_000_000;
 
   private final CatalogCache catalogCache;
   private final Cancellation cancellation;
@@ -136,7 +144,6 @@ final class ViewReplacement {
     try {
       createReplacement(replaced, definition, parallelism);
       oldViews.stream().skip(1).forEach(view -> createReplacement(view, bindStoredView(view), 0));
-      awaitReplacements();
       Map<Long, Long> ids = new LinkedHashMap<>();
       Map<Long, List<ViewProperty>> properties = new LinkedHashMap<>();
       replacements.forEach(
@@ -145,7 +152,8 @@ final class ViewReplacement {
             properties.put(
                 id, id == replaced.id() ? keptProperties : List.of(ViewProperty.values()));
           });
-      cluster.changeCatalog(new CatalogMessage.ReplaceViews(ids, properties), List.of(replaced));
+      switchViews(
+          new CatalogMessage.ReplaceViews(ids, properties, /* requiresCatchUp= */ true), replaced);
     } catch (TermflowException failure) {
       Relation first = replacements.get(replaced.id());
       if (first != null) {
@@ -169,6 +177,69 @@ final class ViewReplacement {
         .forEach(
             index ->
                 noticeSink.accept("index \"" + index.name() + "\" is dropped with its column"));
+  }
+
+  /** Under continuous input, the replacements reach the old views only while those are paused. */
+  private void switchViews(CatalogMessage.ReplaceViews change, Relation.View replaced) {
+    List<Long> oldIds = List.copyOf(replacements.keySet());
+    long nextPauseMillis = Long.MIN_VALUE;
+    try {
+      while (true) {
+        long waitMillis = awaitReplacements();
+        if (haveAllCaughtUp() && trySwitch(change, replaced)) {
+          return;
+        }
+        if (cluster.getMonotonicMillis() >= nextPauseMillis) {
+          long pauseMillis = Math.max(MIN_PAUSE_MILLIS, 4 * waitMillis);
+          nextPauseMillis = cluster.getMonotonicMillis() + PAUSE_DUTY_DIVISOR * pauseMillis;
+          cluster.callCoordinator(new CatalogMessage.PauseViews(oldIds, pauseMillis), cancellation);
+        } else {
+          // No request waits for an epoch's time.
+          LockSupport.parkNanos(POLL_NANOS);
+        }
+      }
+    } catch (TermflowException failure) {
+      if (nextPauseMillis != Long.MIN_VALUE && !failure.getSqlState().isRetryable()) {
+        cluster.callCoordinator(new CatalogMessage.PauseViews(oldIds, 0), new Cancellation());
+      }
+      throw failure;
+    }
+  }
+
+  private boolean trySwitch(CatalogMessage.ReplaceViews change, Relation.View replaced) {
+    try {
+      cluster.changeCatalog(change, List.of(replaced));
+      return true;
+    } catch (TermflowException failure) {
+      if (failure.getSqlState() == SqlState.REPLACEMENT_BEHIND) {
+        return false;
+      }
+      throw failure;
+    }
+  }
+
+  /** Saves the coordinator a rejected change. The switch itself reports a dropped view. */
+  private boolean haveAllCaughtUp() {
+    Epochs epochs =
+        cluster.getEpochs(
+            Stream.concat(
+                    replacements.keySet().stream(),
+                    replacements.values().stream().map(Relation::id))
+                .toList(),
+            cancellation);
+    return replacements.entrySet().stream()
+        .noneMatch(
+            entry ->
+                EpochClient.findView(epochs, entry.getValue().id()) instanceof ViewEpoch replacement
+                    && isBehind(replacement, EpochClient.findView(epochs, entry.getKey())));
+  }
+
+  private static boolean isBehind(ViewEpoch replacement, @Nullable ViewEpoch replaced) {
+    CommittedEpoch last = replaced == null ? null : replaced.committed();
+    return replacement.committed() == null
+        || (last != null
+            && new Predecessor(0, last.epoch(), last.timeMicros(), last.offsets())
+                .isAheadOf(replacement.committed()));
   }
 
   /**
@@ -302,13 +373,14 @@ final class ViewReplacement {
         : rebound;
   }
 
-  private void awaitReplacements() {
+  /** Returns the duration of the last wait. */
+  private long awaitReplacements() {
     List<Long> ids =
         replacements.values().stream()
             .filter(Relation.View.class::isInstance)
             .map(Relation::id)
             .toList();
-    // Input arrives during each wait. Readers wait for what remains after the last one.
+    // Input arrives during each wait. The old views are paused for what remains.
     long waitMillis = Long.MAX_VALUE;
     for (boolean isConverging = true; isConverging; ) {
       long startMillis = cluster.getMonotonicMillis();
@@ -335,18 +407,14 @@ final class ViewReplacement {
             checkRemovedRows(replaced, requireNonNull(epoch.committed()).offsets());
           }
         });
+    return waitMillis;
   }
 
   /** Returns whether a replacement that a suspended input holds back is as recent as its view. */
   private boolean hasCaughtUp(ViewEpoch replacement, long replacedId) {
     ViewEpoch replaced =
         EpochClient.findView(cluster.getEpochs(List.of(replacedId), cancellation), replacedId);
-    CommittedEpoch last = replaced == null ? null : replaced.committed();
-    return replacement.state() != ViewState.SUSPENDED
-        && replacement.committed() != null
-        && (last == null
-            || !new Predecessor(replacedId, last.epoch(), last.timeMicros(), last.offsets())
-                .isAheadOf(replacement.committed()));
+    return replacement.state() != ViewState.SUSPENDED && !isBehind(replacement, replaced);
   }
 
   /** {@code newRanges} start at the first offsets that the replacement reads. */

@@ -83,7 +83,7 @@ final class BackupFormatTest {
                 List.of(),
                 false,
                 0,
-                null),
+                null, false, List.of()),
             new BackupRecord.SavedRole(
                 new SqlRole(
                     1,

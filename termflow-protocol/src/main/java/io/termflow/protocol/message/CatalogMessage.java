@@ -142,15 +142,26 @@ public sealed interface CatalogMessage extends Message {
    * the ids of the replaced views.
    *
    * @param keptProperties what each replacement takes from its view as that is at the switch
+   * @param requiresCatchUp whether each replacement must have reached the epoch that its view
+   *     serves; false in older logs
    */
   @StoredName("ReplaceViews")
   record ReplaceViews(
-      Map<Long, Long> replacementIds, @Added Map<Long, List<ViewProperty>> keptProperties)
+      Map<Long, Long> replacementIds,
+      @Added Map<Long, List<ViewProperty>> keptProperties,
+      @Added boolean requiresCatchUp)
       implements CatalogChange {
     public boolean keepsProperty(long viewId, ViewProperty property) {
       return keptProperties.getOrDefault(viewId, List.of()).contains(property);
     }
   }
+
+  /**
+   * The views start no epoch for {@code durationMillis}, so that their replacements can reach them.
+   * A reset or a change of leader ends the pause.
+   */
+  record PauseViews(List<Long> viewIds, long durationMillis)
+      implements CatalogMessage, Request<Done> {}
 
   /** What a statement can alter in a view, apart from its name and comments. */
   enum ViewProperty {

@@ -22,6 +22,9 @@ public sealed interface ChangeMessage extends Message {
   record AwaitNextEpoch(long viewId, long fromEpoch)
       implements ChangeMessage, Request<EpochSteps> {}
 
+  /** Restarts the retention of {@code epochs}, which a subscriber is still reading. */
+  record RenewEpochs(long viewId, List<Long> epochs) implements ChangeMessage, Request<Done> {}
+
   /**
    * Without {@code steps}, the request should be repeated.
    *

@@ -62,10 +62,7 @@ final class BindContext {
   private final Set<PlanDefect> avoidedDefects = EnumSet.noneOf(PlanDefect.class);
 
   /** Those of the stored view whose query text is being bound; null for a client's own text. */
-  private @Nullable List<InputBinding> inputBindings;
-
-  /** The plain view whose query text is being bound. */
-  private Relation.@Nullable PlainView expandedView;
+  private @Nullable StoredNames storedNames;
 
   BindContext(
       Catalog catalog,
@@ -164,13 +161,10 @@ final class BindContext {
                 ((StatementNode.Query) SqlParser.parseStatements(view.query()).getFirst()).query());
     FunctionResolver outerResolver = resolver;
     resolver = new FunctionResolver(ZoneId.of(view.timeZone()), zone);
-    List<InputBinding> outerBindings = inputBindings;
-    Relation.PlainView outerView = expandedView;
-    inputBindings = view.inputBindings();
-    expandedView = view;
+    StoredNames outerNames = storedNames;
+    storedNames = new StoredNames(view.name(), view.inputBindings(), view.inputIds());
     LogicalPlan plan = QueryBinder.bindQuery(query, Environment.createRoot(this)).plan();
-    inputBindings = outerBindings;
-    expandedView = outerView;
+    storedNames = outerNames;
     resolver = outerResolver;
     if (!view.hasColumnKinds(plan.getColumns().stream().map(Column::type).toList())) {
       throw createError(
@@ -208,15 +202,15 @@ final class BindContext {
     return catalog.findRelation(name.getQualifier(), name.getName());
   }
 
-  void setInputBindings(@Nullable List<InputBinding> bindings) {
-    inputBindings = bindings;
+  void setStoredNames(@Nullable StoredNames names) {
+    storedNames = names;
   }
 
   /** Returns null if {@code name} has its current meaning. */
   @Nullable InputBinding findInputBinding(QualifiedName name) {
-    if (inputBindings != null
+    if (storedNames != null
         && (name.getQualifier() == null || name.getQualifier().equals(Catalog.USER_SCHEMA))) {
-      for (InputBinding binding : inputBindings) {
+      for (InputBinding binding : storedNames.bindings()) {
         if (binding.name().equals(name.getName())) {
           return binding;
         }
@@ -242,13 +236,19 @@ final class BindContext {
       throw createError(
           SqlState.UNDEFINED_TABLE, "relation " + quoteName(name) + " does not exist");
     }
-    if (expandedView != null
+    if (storedNames != null
         && relation.id() > 0
-        && !expandedView.inputIds().contains(relation.id())) {
+        && !storedNames.dependencyIds().contains(relation.id())) {
+      // A later relation can hide the system table that the view reads.
+      Relation hidden =
+          name.getQualifier() == null ? catalog.findRelation("pg_catalog", name.getName()) : null;
+      if (hidden != null) {
+        return hidden;
+      }
       throw createError(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "view "
-              + quoteName(expandedView.name())
+              + quoteName(storedNames.viewName())
               + " was created on another relation named "
               + quoteName(name)
               + "; create it again");
@@ -300,7 +300,7 @@ final class BindContext {
 
   Expression resolveCall(String name, List<Expression> arguments) {
     // Release 1c89524 had no type json, and stored views in which such a literal means jsonb.
-    if (inputBindings != null
+    if (storedNames != null
         && JSON_PATH_OPERATORS.contains(name)
         && arguments.size() == 2
         && isUntyped(arguments.getFirst())) {

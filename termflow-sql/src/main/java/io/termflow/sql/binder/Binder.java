@@ -4,7 +4,6 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
-import io.termflow.protocol.model.InputBinding;
 import io.termflow.sql.ast.FromNode;
 import io.termflow.sql.ast.QueryNode;
 import io.termflow.sql.ast.StatementNode;
@@ -22,9 +21,9 @@ import org.jspecify.annotations.Nullable;
 public final class Binder {
   private final BindContext context;
 
-  private Binder(BindContext context, @Nullable List<InputBinding> inputBindings) {
+  private Binder(BindContext context, @Nullable StoredNames storedNames) {
     this.context = context;
-    context.setInputBindings(inputBindings);
+    context.setStoredNames(storedNames);
   }
 
   /**
@@ -52,12 +51,12 @@ public final class Binder {
     return bindStatement(statement, parameterTypes, inlinedValues, null, catalog, zone);
   }
 
-  /** {@code inputBindings} is null unless {@code statement} is the text of a stored view. */
+  /** {@code storedNames} is null unless {@code statement} is the text of a stored view. */
   static Binding bindStatement(
       StatementNode statement,
       List<DataType> parameterTypes,
       Map<Integer, Value> inlinedValues,
-      @Nullable List<InputBinding> inputBindings,
+      @Nullable StoredNames storedNames,
       Catalog catalog,
       ZoneId zone) {
     Set<QueryNode.CommonTable> sharedTables = Collections.newSetFromMap(new IdentityHashMap<>());
@@ -69,7 +68,7 @@ public final class Binder {
             new StatementParameters(parameterTypes, inlinedValues),
             sharedTables,
             viewQueries);
-    BoundStatement bound = new Binder(context, inputBindings).bindNode(statement);
+    BoundStatement bound = new Binder(context, storedNames).bindNode(statement);
     if (context.getParameters().hasUntypedParameter() || !sharedTables.isEmpty()) {
       // The first pass inferred the parameter types and counted the references to WITH queries.
       context =
@@ -79,7 +78,7 @@ public final class Binder {
               new StatementParameters(context.getParameters().getParameterTypes(), inlinedValues),
               sharedTables,
               viewQueries);
-      bound = new Binder(context, inputBindings).bindNode(statement);
+      bound = new Binder(context, storedNames).bindNode(statement);
     }
     return new Binding(
         bound,

@@ -15,14 +15,19 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** What it takes to bind a stored view again. */
+/**
+ * What it takes to bind a stored view again.
+ *
+ * @param dependencyIds the user relations that a name without an input binding can mean
+ */
 public record ViewDefinition(
     String name,
     List<Relation.ColumnDefinition> columns,
     String query,
     String timeZone,
     boolean isMaterialized,
-    List<InputBinding> inputBindings) {
+    List<InputBinding> inputBindings,
+    List<Long> dependencyIds) {
   public static ViewDefinition fromView(Relation relation) {
     return switch (relation) {
       case Relation.View view ->
@@ -32,7 +37,8 @@ public record ViewDefinition(
               view.query(),
               view.plan().timeZone(),
               true,
-              view.inputBindings());
+              view.inputBindings(),
+              view.listDependencyIds());
       case Relation.PlainView view ->
           new ViewDefinition(
               view.name(),
@@ -40,13 +46,15 @@ public record ViewDefinition(
               view.query(),
               view.timeZone(),
               false,
-              view.inputBindings());
+              view.inputBindings(),
+              view.listDependencyIds());
       case Relation.Table table -> throw new IllegalArgumentException(table.name() + " is a table");
     };
   }
 
   public ViewDefinition withInputBindings(List<InputBinding> bindings) {
-    return new ViewDefinition(name, columns, query, timeZone, isMaterialized, bindings);
+    return new ViewDefinition(
+        name, columns, query, timeZone, isMaterialized, bindings, dependencyIds);
   }
 
   /** Returns the view with id 0, the stored column names, and the types that its query has now. */
@@ -77,9 +85,6 @@ public record ViewDefinition(
       rebound = fromView(view).createRelation(catalog);
     } catch (TermflowException failure) {
       return failure.getMessage();
-    }
-    if (!view.listDependencyIds().containsAll(rebound.listDependencyIds())) {
-      return "its query names another relation than the view reads";
     }
     if (!rebound.hasColumnKinds(view.getColumnTypes())) {
       return "its query yields other column types than the view has";
@@ -169,6 +174,11 @@ public record ViewDefinition(
 
   private Binding createBinding(StatementNode node, Catalog catalog) {
     return Binder.bindStatement(
-        node, List.of(), Map.of(), inputBindings, catalog, ZoneId.of(timeZone));
+        node,
+        List.of(),
+        Map.of(),
+        new StoredNames(name, inputBindings, dependencyIds),
+        catalog,
+        ZoneId.of(timeZone));
   }
 }

@@ -60,11 +60,28 @@ final class History {
   /** Every epoch of the views that others read, also those that no client has received. */
   private final Map<Long, Map<Long, CommittedEpoch>> upstreamCommits = new HashMap<>();
 
+  private final Map<Long, Map<Long, CommittedEpoch>> subscribedCommits = new HashMap<>();
+
   void addUpstreamView(long viewId) {
     upstreamCommits.put(viewId, new HashMap<>());
   }
 
+  /** Records the view's commits from now on, for {@link #addOffsets}. */
+  void addSubscriber(long viewId) {
+    subscribedCommits.putIfAbsent(viewId, new HashMap<>());
+  }
+
+  /** Returns {@code epoch} with its offsets, which a subscriber's past epochs lack. */
+  CommittedEpoch addOffsets(long viewId, CommittedEpoch epoch) {
+    return epoch.offsets().isEmpty()
+        ? subscribedCommits.get(viewId).getOrDefault(epoch.epoch(), epoch)
+        : epoch;
+  }
+
   void addCommit(long viewId, CommittedEpoch epoch, boolean hasFailingRows) {
+    if (subscribedCommits.containsKey(viewId)) {
+      subscribedCommits.get(viewId).put(epoch.epoch(), epoch);
+    }
     List<Commit> commits = failureBoundaries.computeIfAbsent(viewId, _ -> new ArrayList<>());
     if (commits.size() > 1
         && commits.subList(commits.size() - 2, commits.size()).stream()

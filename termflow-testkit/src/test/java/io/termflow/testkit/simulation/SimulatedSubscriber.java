@@ -37,6 +37,7 @@ final class SimulatedSubscriber {
     this.views = views;
     this.history = history;
     this.view = view;
+    history.addSubscriber(view.id());
     rows = new NetChanges(view.definition().getColumnTypes());
   }
 
@@ -53,7 +54,7 @@ final class SimulatedSubscriber {
           } else {
             EpochStep step = response.steps().getFirst();
             readParts(
-                step.to(),
+                history.addOffsets(view.id(), step.to()),
                 new ChangeReader(
                     views, step, view.createScan(), _ -> true, MemoryAccount.UNLIMITED));
           }
