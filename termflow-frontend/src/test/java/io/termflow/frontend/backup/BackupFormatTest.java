@@ -83,7 +83,9 @@ final class BackupFormatTest {
                 List.of(),
                 false,
                 0,
-                null, false, List.of()),
+                null,
+                false,
+                List.of()),
             new BackupRecord.SavedRole(
                 new SqlRole(
                     1,
