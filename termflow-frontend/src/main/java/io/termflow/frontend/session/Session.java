@@ -286,7 +286,6 @@ public final class Session implements AutoCloseable {
             ReturningClause.describeColumns(execution.plan.binding().statement().returning()));
       }
       finishEarlierWrites(node, execution.plan.binding().statement());
-      WriteId writeId = pendingWriteId.peekId();
       try {
         return UnknownOutcomes.applyStatement(
             node, () -> StatementDispatcher.dispatchOrDefer(execution));
