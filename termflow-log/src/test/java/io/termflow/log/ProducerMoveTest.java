@@ -94,11 +94,18 @@ final class ProducerMoveTest {
     LogClient reader = log.createClient();
     String readerName = log.cluster.getMachines().getLast().getName();
     log.await(reader.getOffsets(List.of(TABLE)));
-    log.cluster.getNetwork().setLinkBytesPerSecond(readerName, 20_000);
+
     for (int attempt = 0; attempt < 5; attempt++) {
       log.cluster.runFor(50);
       assertFalse(writes.isDone());
-      List<PartitionRange> ranges = log.await(reader.takeSnapshot(List.of(TABLE))).ranges();
+      // The second group answers later than the first.
+      log.servers
+          .subList(3, 6)
+          .forEach(server -> log.cluster.getNetwork().blockLink(readerName, server.getName()));
+      var snapshot = reader.takeSnapshot(List.of(TABLE));
+      log.cluster.runFor(50);
+      log.cluster.getNetwork().healPartitions();
+      List<PartitionRange> ranges = log.await(snapshot).ranges();
       long lead = ranges.get(0).endOffset() - ranges.get(1).endOffset();
       assertTrue(lead == 0 || lead == 1, "the snapshot has " + ranges);
     }
