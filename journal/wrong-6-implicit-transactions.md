@@ -15,8 +15,7 @@ pgJDBC reported them as failed. `SET LOCAL termflow.write_id; INSERT` in one que
   with the write id, because the response can be lost. After an error, a binary search with dry runs finds the failing statement.
 - `RETURNING` and queries need a dry run, whose result the commit checks. After a conflict the statements run again, up to 200 times,
   as long as the client has seen nothing.
-- A write id covers the following writes to its table. Statements beyond those of a repeat's original are a new write, so a
-  client that repeats one write and continues in the same pipeline loses nothing.
+- A write id belongs to one statement; see [LOSS-28](loss-28-write-after-repeat.md).
 
 **Rejected.** Running each batch as a block would have refused schema scripts and batches on two tables, made a batch of
 updates quadratic, and returned `40001` to programs that never saw it.

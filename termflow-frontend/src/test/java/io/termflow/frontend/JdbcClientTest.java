@@ -289,6 +289,7 @@ class JdbcClientTest {
             "SELECT 1 FROM u WHERE repeat('a', a::int)" + like,
             "SELECT split_part(repeat('a', 4 * a::int), repeat('a', 1000000) || 'b', 1) FROM u",
             "SELECT strpos(repeat('a', 4 * a::int), repeat('a', 1000000) || 'b') FROM u",
+            "SELECT repeat('a', 10 * a::int) ~ '(a{1,100}){1,9}b' FROM u",
             "SELECT btrim(repeat('a', 4 * a::int), repeat('b', 1000000) || 'a') FROM u",
             "INSERT INTO t (a) VALUES (1) RETURNING repeat('a', 1000000 + a)" + like,
             "SELECT sum(power(i + 0.5, 200.5)) FROM generate_series(1, 8000) i")) {

@@ -83,24 +83,55 @@ final class TransactionTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"simple", "extended"})
-  void writeIdCoversTheLaterWritesOfItsQuery(String mode) throws SQLException {
+  void writeIdBelongsToTheFirstWriteOfItsQuery(String mode) throws SQLException {
     useQueryMode(mode);
     for (int attempt = 0; attempt < 2; attempt++) {
       assertEquals(
           "0;1", execute("SET LOCAL termflow.write_id = 'p:1'; INSERT INTO events VALUES (1)"));
       assertEquals("", execute("SHOW termflow.write_id"));
     }
-    for (int attempt = 0; attempt < 2; attempt++) {
+    execute("INSERT INTO items VALUES (1, 0), (2, 0)");
+    for (int id = 10; id < 12; id++) {
       assertEquals(
-          "0;1;2;0:4",
+          "0;2;1",
           execute(
-              "SET termflow.write_id = 'p:2'; INSERT INTO events VALUES (2); INSERT INTO events SELECT id + 2 FROM generate_series(1, 2) id; SHOW termflow.last_write"));
+              "SET termflow.write_id = 'p:2'; INSERT INTO events SELECT generate_series(2, 3); INSERT INTO events VALUES ("
+                  + id
+                  + ")"));
       assertEquals(
-          "0;2;2;1;0",
+          "0;2;1",
           execute(
-              "SET termflow.write_id = 'p:2'; INSERT INTO items VALUES (1, 0), (2, 0); UPDATE items SET amount = 1 WHERE amount = 0; DELETE FROM items WHERE id = 1; DELETE FROM items WHERE id = 1"));
+              "SET termflow.write_id = 'p:2'; UPDATE items SET amount = amount + 1 WHERE amount = 0; INSERT INTO items VALUES ("
+                  + id
+                  + ", 0)"));
     }
-    assertEquals("1,2,3,4;2|1", execute("SELECT id FROM events ORDER BY id; TABLE items"));
+    assertFails(
+        "23505",
+        "SET termflow.write_id = 'p:3'; DELETE FROM items WHERE id = 1; DELETE FROM items WHERE id = 10; INSERT INTO items VALUES (2, 0)");
+    assertFails(
+        "22023",
+        "INSERT INTO events VALUES (9); SET termflow.write_id = 'p:1'; INSERT INTO items VALUES (9, 0)");
+    assertEquals(
+        "1,2,3,10,11;1|1,2|1,10|0,11|0",
+        execute("SELECT id FROM events ORDER BY id; SELECT * FROM items ORDER BY id"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"events", "items"})
+  void concurrentRepeatsKeepTheirLaterWrites(String table) throws Exception {
+    String query =
+        "SET termflow.write_id = 'p:%2$d'; INSERT INTO %1$s VALUES (%2$d); INSERT INTO %1$s VALUES (%3$d)";
+    try (ExecutorService clients = Executors.newCachedThreadPool()) {
+      for (int sequence = 1; sequence <= 30; sequence++) {
+        String otherQuery = query.formatted(table, sequence, 100 + sequence);
+        Future<String> result = clients.submit(() -> executeWithRetry(other, otherQuery));
+        assertEquals(
+            "0;1;1",
+            executeWithRetry(connection, query.formatted(table, sequence, 200 + sequence)));
+        assertEquals("0;1;1", result.get());
+      }
+    }
+    assertEquals("90|90", execute("SELECT count(*), count(DISTINCT id) FROM " + table));
   }
 
   @ParameterizedTest
@@ -332,6 +363,15 @@ final class TransactionTest {
       }
     }
     return String.join(";", results);
+  }
+
+  private static String executeWithRetry(Connection target, String sql) throws SQLException {
+    try {
+      return execute(target, sql);
+    } catch (SQLException failure) {
+      assertEquals("40001", failure.getSQLState(), failure.getMessage());
+      return execute(target, sql);
+    }
   }
 
   private static String formatRows(ResultSet rows) throws SQLException {

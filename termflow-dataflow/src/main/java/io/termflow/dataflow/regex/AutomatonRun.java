@@ -1,5 +1,6 @@
 package io.termflow.dataflow.regex;
 
+import io.termflow.core.budget.CancellationScope;
 import io.termflow.dataflow.regex.Automaton.State;
 import java.util.function.IntPredicate;
 
@@ -9,6 +10,8 @@ import java.util.function.IntPredicate;
  * meet, the one that was added first continues.
  */
 final class AutomatonRun {
+  private static final int STEPS_PER_CHECK = 1024;
+
   static final int NO_ORIGIN = -1;
 
   private final Automaton automaton;
@@ -23,6 +26,7 @@ final class AutomatonRun {
   private int[] previousStates;
   private int[] previousOrigins;
   private int pathCount;
+  private int readCount;
   private int stepCount = 1;
   private int index;
   private int acceptedOrigin = NO_ORIGIN;
@@ -76,6 +80,9 @@ final class AutomatonRun {
 
   /** Consumes the next code point in the automaton's direction. */
   void readCodePoint() {
+    if (++readCount % STEPS_PER_CHECK == 0) {
+      CancellationScope.checkCurrent();
+    }
     int codePoint = automaton.isBackward ? text.codePointBefore(index) : text.codePointAt(index);
     index +=
         automaton.isBackward ? -Character.charCount(codePoint) : Character.charCount(codePoint);

@@ -104,7 +104,9 @@ final class DeferredOutcomes {
   /** Completes the statements with the counts that the commit has reported, by step. */
   void completeOutcomes(Map<Integer, Long> rowCounts) {
     for (Outcome outcome : unresolved) {
-      outcome.rowCount = rowCounts.getOrDefault(outcome.stepIndex, outcome.rowCount);
+      if (!outcome.isCountConstant) {
+        outcome.rowCount = rowCounts.getOrDefault(outcome.stepIndex, outcome.rowCount);
+      }
       outcome.isResolved = true;
     }
     unresolved.clear();
@@ -116,7 +118,7 @@ final class DeferredOutcomes {
     firstFailure = null;
   }
 
-  private void resolveOutcomes() {
+  void resolveOutcomes() {
     if (unresolved.isEmpty()) {
       return;
     }
@@ -148,6 +150,9 @@ final class DeferredOutcomes {
     TermflowException failure = tryPredictCounts(failedCount);
     if (failure == null) {
       return;
+    }
+    if (writes.exceedsLogMemory(failure)) {
+      throw new TransactionLimitException(failure);
     }
     while (failure.getSqlState().isDataError() && failedCount - successCount > 1) {
       int middle = (successCount + failedCount) >>> 1;

@@ -7,15 +7,12 @@ import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.memory.MemoryPool;
 import io.termflow.frontend.security.Privileges;
-import io.termflow.protocol.message.LogMessage.ProducerPosition;
 import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.model.Relation;
 import io.termflow.sql.ast.UtilityStatement;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -32,9 +29,6 @@ public final class ImplicitTransaction {
 
   /** In the order of their latest statements, in which they commit. */
   private final SequencedMap<Long, PendingWrites> writesByTable = new LinkedHashMap<>();
-
-  /** By table, how many statements the write id of its writes covers. */
-  private final Map<Long, Integer> coveredCounts = new HashMap<>();
 
   private MemoryPool.@Nullable Reservation memory;
   private @Nullable Start start;
@@ -56,25 +50,47 @@ public final class ImplicitTransaction {
   }
 
   /**
-   * Commits the earlier writes if a statement on {@code table} cannot be part of the same write.
+   * Commits the earlier writes if a statement on {@code table} cannot be part of the same write. A
+   * write id belongs to one statement, so the following ones share its write only if it is not a
+   * repeat.
    */
   void prepareWrite(Relation.Table table, @Nullable WriteId writeId, boolean hasReturning) {
     PendingWrites writes = findWrites(table.id());
-    if (writes != null
-        && (writeId != null
-            || (writes.getWriteId() != null
-                && (hasReturning
-                    || writes.getStatementCount()
-                        >= coveredCounts.computeIfAbsent(
-                            table.id(), _ -> countCoveredStatements(writes)))))) {
+    if (writes == null) {
+      return;
+    }
+    if (writes.getStatementCount() == 1 && writes.findOriginal() != null) {
+      // The commit would report the row count of all statements of the original.
+      writes.checkOutcomes();
+      commitEarly();
+    } else if (writeId != null || (writes.getWriteId() != null && hasReturning)) {
       commitEarly();
     }
   }
 
-  /** A statement that the original of a repeat did not have is a new write. */
-  private static int countCoveredStatements(PendingWrites writes) {
-    ProducerPosition original = writes.findOriginal();
-    return original == null ? Integer.MAX_VALUE : original.outcomes().size();
+  /**
+   * Precedes a statement that a failed write cannot undo, but that needs no rows and removes none.
+   */
+  void prepareIndependentStatement() {
+    // Once their results are sent, a conflict could no longer run such writes again.
+    if (writesByTable.values().stream().anyMatch(PendingWrites::hasChangedRows)) {
+      commitEarly();
+    } else {
+      session.batch.releaseResponses();
+    }
+  }
+
+  /**
+   * Determines the outcomes of all statements. If the log cannot compute them in one dry run, the
+   * writes commit.
+   */
+  public void resolveOutcomes() {
+    try {
+      writesByTable.values().forEach(PendingWrites::resolveOutcomes);
+    } catch (TransactionLimitException excess) {
+      commitWrites();
+      isSplit = true;
+    }
   }
 
   /** The rows of a repeat are already stored, so a query cannot add them to the table's. */
@@ -85,6 +101,10 @@ public final class ImplicitTransaction {
             .anyMatch(writes -> writes != null && writes.getWriteId() != null)) {
       commitEarly();
     }
+  }
+
+  void checkOutcomes() {
+    writesByTable.values().forEach(PendingWrites::checkOutcomes);
   }
 
   PendingWrites beginWrite(Relation.Table table, @Nullable WriteId writeId) {
@@ -128,6 +148,9 @@ public final class ImplicitTransaction {
       return null;
     }
     session.batch.releaseResponses();
+    if (isEmpty()) {
+      return null;
+    }
     PendingWrites writes = writesByTable.firstEntry().getValue();
     writes.convertToBlock();
     memory = null;
@@ -166,6 +189,7 @@ public final class ImplicitTransaction {
                 failure);
       }
       committedNames.add(table.name());
+      isSplit |= writes.hasCommittedInParts();
     }
     discardWrites();
     if (!session.isInTransaction()) {
@@ -206,7 +230,7 @@ public final class ImplicitTransaction {
 
   void discardWrites() {
     writesByTable.clear();
-    coveredCounts.clear();
+
     if (memory != null) {
       memory.close();
       memory = null;

@@ -206,7 +206,19 @@ final class KeySteps {
             new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), !scanStepIndexes.isEmpty());
     offsetsByStep.forEach(
         (stepIndex, offsets) -> addEarlierStep(selection, stepIndex, offsets, keys));
-    selection.rows().addAll(rows.listRows(startOffset, endOffset));
+    return addSteps(selection, start, end);
+  }
+
+  /** Selects only the steps {@code [start, end)}. */
+  Selection selectRange(int start, int end) {
+    return addSteps(
+        new Selection(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), false), start, end);
+  }
+
+  private Selection addSteps(Selection selection, int start, int end) {
+    selection
+        .rows()
+        .addAll(rows.listRows(steps.get(start).rowOffset(), steps.get(end - 1).getEndOffset()));
     for (int stepIndex = start; stepIndex < end; stepIndex++) {
       selection.requests().add(steps.get(stepIndex).request());
       selection.stepIndexes().add(stepIndex);

@@ -27,9 +27,11 @@ import io.termflow.protocol.message.LogMessage.StepReport;
 import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.message.LogMessage.WriteResult;
 import io.termflow.protocol.model.Relation;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +70,7 @@ final class PendingWrites {
   private boolean isImplicit;
 
   private int statementCount;
+  private int committedCount;
   private long byteCount;
   private long stepBytes;
   private long dryRunStepCount;
@@ -190,9 +193,12 @@ final class PendingWrites {
       returned =
           new ReturnedRows(
               executeDryRun(statementCount - 1, statementCount, StepReport.NONE, true).returned());
-    } catch (TransactionLimitException excess) {
+    } catch (TermflowException failure) {
+      if (!(failure instanceof TransactionLimitException) && !exceedsLogMemory(failure)) {
+        throw failure;
+      }
       restorePosition(start);
-      throw excess;
+      throw new TransactionLimitException(failure);
     }
     MutationStep request =
         new MutationStep(
@@ -208,14 +214,39 @@ final class PendingWrites {
     outcomes.checkOutcomes();
   }
 
+  /**
+   * Determines the outcomes. Throws only if that exceeds a limit, or the write id cannot be looked
+   * up.
+   */
+  void resolveOutcomes() {
+    outcomes.resolveOutcomes();
+  }
+
   /** Throws the error that a commit would report now, without determining any outcome. */
   void checkCommit() {
     WriteCommitter.checkName(services.catalogCache().getCached(), requireNonNull(table), boundName);
+    long latestSequence =
+        writeId == null
+            ? -1
+            : services.cluster().getSequences(table).getOrDefault(writeId.producer(), -1L);
+    if (writeId != null && latestSequence > writeId.sequence()) {
+      throw new TermflowException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "write_id \""
+              + writeId.producer()
+              + ":"
+              + writeId.sequence()
+              + "\" is older than the producer's latest sequence "
+              + latestSequence
+              + " for table \""
+              + table.name()
+              + "\"");
+    }
     if (steps != null) {
       try {
         executeDryRun(0, statementCount, StepReport.NONE, false);
       } catch (TermflowException failure) {
-        if (findOriginal() == null) {
+        if (!exceedsLogMemory(failure) && findOriginal() == null) {
           throw failure;
         }
       }
@@ -237,9 +268,14 @@ final class PendingWrites {
             && !isSingle
             && (writeId != null || outcomes.hasUnknownCounts());
     List<StatementOutcome> recorded =
-        isSingle || reportsCounts ? List.of() : outcomes.getRecorded();
+        new ArrayList<>(isSingle || reportsCounts ? List.of() : outcomes.getRecorded());
+    boolean hasNonce = isImplicit && !isSingle && writeId != null;
+    if (hasNonce) {
+      recorded.add(
+          new StatementOutcome(ThreadLocalRandom.current().nextLong(Long.MAX_VALUE), null));
+    }
     KeySteps.Selection selection =
-        steps == null ? null : steps.selectAll(statementCount, !reportsCounts || writeId == null);
+        steps == null ? null : steps.selectAll(statementCount, !hasNonce);
     Mutation mutation;
     if (!reportsCounts && recorded.isEmpty() && !hasChangedRows()) {
       mutation = new InsertRows(rows.listAllRows(), null, timeZone);
@@ -257,21 +293,110 @@ final class PendingWrites {
               recorded,
               reportsCounts ? StepReport.ROW_COUNTS : StepReport.NONE);
     }
-    WriteResult result =
-        PendingTables.isProvisional(requireNonNull(table))
-            ? services.cluster().write(target, mutation, writeId)
-            : WriteCommitter.commitWrite(services, target, boundName, mutation, writeId);
-    Map<Integer, Long> rowCounts = isSingle ? Map.of(0, result.rowCount()) : Map.of();
-    if (reportsCounts) {
-      List<List<Value>> report = requireNonNull(result.returned()).rows();
-      checkOriginalIsComplete(report.size() >= requireNonNull(selection).requests().size());
-      rowCounts = parseRowCounts(selection, report);
-    } else if (isImplicit) {
-      checkOriginalIsComplete(
-          result.rowCount() >= recorded.stream().mapToLong(StatementOutcome::rowCount).sum());
+    WriteResult result;
+    try {
+      result =
+          PendingTables.isProvisional(requireNonNull(table))
+              ? services.cluster().write(target, mutation, writeId)
+              : WriteCommitter.commitWrite(services, target, boundName, mutation, writeId);
+    } catch (TermflowException failure) {
+      if (!exceedsLogMemory(failure)) {
+        throw failure;
+      }
+      return commitInParts();
     }
-    outcomes.completeOutcomes(rowCounts);
+    if (hasNonce) {
+      checkIsNotRepeat(recorded.getLast());
+    }
+    outcomes.completeOutcomes(
+        reportsCounts
+            ? parseRowCounts(requireNonNull(selection), requireNonNull(result.returned()).rows())
+            : isSingle ? Map.of(0, result.rowCount()) : Map.of());
     return result;
+  }
+
+  /**
+   * Returns whether the statements of an implicit transaction may fit in the log leader's memory
+   * one by one, but not together.
+   */
+  boolean exceedsLogMemory(TermflowException failure) {
+    return isImplicit
+        && steps != null
+        && statementCount > 1
+        && failure.getSqlState() == SqlState.OUT_OF_MEMORY;
+  }
+
+  boolean hasCommittedInParts() {
+    return committedCount > 0;
+  }
+
+  /**
+   * Commits consecutive statements together, and halves their number until they fit. The write id
+   * belongs to the first statement.
+   */
+  private WriteResult commitInParts() {
+    Map<Integer, Long> rowCounts = new HashMap<>();
+    int partLength = statementCount / 2;
+    while (true) {
+      WriteId partId = committedCount == 0 ? writeId : null;
+      int end = partId != null ? 1 : Math.min(statementCount, committedCount + partLength);
+      KeySteps.Selection part = requireNonNull(steps).selectRange(committedCount, end);
+      try {
+        WriteResult result =
+            WriteCommitter.commitWrite(
+                services,
+                requireNonNull(table),
+                boundName,
+                new MutationSequence(
+                    part.rows(), part.requests(), List.of(), StepReport.ROW_COUNTS),
+                partId);
+        List<List<Value>> report = requireNonNull(result.returned()).rows();
+        // The original of a repeat can have been a single statement, which stores no report.
+        rowCounts.putAll(
+            report.isEmpty() ? Map.of(0, result.rowCount()) : parseRowCounts(part, report));
+        committedCount = end;
+        if (end == statementCount) {
+          outcomes.completeOutcomes(rowCounts);
+          return result;
+        }
+      } catch (TermflowException failure) {
+        if (!exceedsLogMemory(failure) || end - committedCount == 1) {
+          throw committedCount == 0
+              ? failure
+              : UnknownOutcomes.createError(
+                  "the first "
+                      + committedCount
+                      + " statements on table \""
+                      + boundName
+                      + "\" were applied, and a later one failed",
+                  failure);
+        }
+        partLength = (end - committedCount) / 2;
+      }
+    }
+  }
+
+  /**
+   * The log discards a repeat as a whole, although the write id belongs only to the first
+   * statement. If another write with the id has committed since it was looked up, the stored
+   * outcomes lack {@code nonce}.
+   */
+  private void checkIsNotRepeat(StatementOutcome nonce) {
+    ProducerPosition stored;
+    try {
+      stored = findOriginal();
+      if (stored == null) {
+        throw new TermflowException(SqlState.WRITE_CONFLICT, "its producer has continued");
+      }
+    } catch (TermflowException failure) {
+      throw UnknownOutcomes.createError(
+          "the write to table \"" + boundName + "\" may have been discarded as a repeat", failure);
+    }
+    if (!stored.outcomes().contains(nonce)) {
+      throw new TermflowException(
+          SqlState.WRITE_CONFLICT,
+          "a concurrent write to table \"" + boundName + "\" had the same termflow.write_id");
+    }
   }
 
   /** Returns whether an UPDATE, DELETE or upsert is pending. */
@@ -412,16 +537,6 @@ final class PendingWrites {
       rowCounts.put(selection.stepIndexes().get(index), report.get(index).getFirst().getLong());
     }
     return rowCounts;
-  }
-
-  private void checkOriginalIsComplete(boolean isComplete) {
-    if (!isComplete) {
-      throw new TermflowException(
-          SqlState.INVALID_PARAMETER_VALUE,
-          "termflow.write_id was used concurrently for a write of fewer statements to table \""
-              + requireNonNull(table).name()
-              + "\"; nothing was written");
-    }
   }
 
   private void checkIsCommitted() {

@@ -313,13 +313,14 @@ public final class Session implements AutoCloseable {
       return;
     }
     switch (node) {
-      // These have effects that a failed write cannot undo, but they need no rows and remove none.
-      case StatementNode.CreateTable _,
-          StatementNode.CreatePlainView _,
-          StatementNode.Comment _,
-          UtilityStatement.Deallocate _,
-          UtilityStatement.Rollback _ ->
-          batch.releaseResponses();
+      case StatementNode.CreateTable _, StatementNode.CreatePlainView _, StatementNode.Comment _ ->
+          implicit.prepareIndependentStatement();
+      case UtilityStatement.Deallocate _ -> batch.releaseResponses();
+      // A release could commit writes that exceed a limit, so their error is raised first.
+      case UtilityStatement.Rollback _ -> {
+        implicit.checkOutcomes();
+        batch.releaseResponses();
+      }
       case UtilityStatement.Commit _ -> batch.commitWrites(this);
       case UtilityStatement.Flush _, UtilityStatement.Discard _, UtilityStatement.RoleStatement _ ->
           implicit.commitEarly();

@@ -53,6 +53,7 @@ final class WithheldResponses implements StatementBatch, AutoCloseable {
   /** Its responses are discarded, so a statement that is bound again must not commit again. */
   private @Nullable TermflowException commitFailure;
 
+  private Runnable outcomeResolver = () -> {};
   private boolean canRepeat;
   private boolean isRepeating;
 
@@ -111,6 +112,7 @@ final class WithheldResponses implements StatementBatch, AutoCloseable {
         return;
       }
       canRepeat = !hasEarlierWrites && !session.isInTransaction();
+      outcomeResolver = session.getImplicitTransaction()::resolveOutcomes;
       writer.withholdOutput(this::collectOutput, this::releaseResponses);
     }
     Response response = addResponse();
@@ -154,9 +156,18 @@ final class WithheldResponses implements StatementBatch, AutoCloseable {
   @Override
   public void releaseResponses() {
     checkNotRepeating();
-    if (current == null) {
-      return;
+    if (current != null) {
+      try {
+        outcomeResolver.run();
+      } catch (TermflowException failure) {
+        commitFailure = attributeFailure(failure);
+        throw commitFailure;
+      }
+      sendUntilFailure();
     }
+  }
+
+  private void sendUntilFailure() {
     int successCount = 0;
     try {
       for (Response response : responses) {
@@ -197,7 +208,7 @@ final class WithheldResponses implements StatementBatch, AutoCloseable {
       if (failure instanceof TermflowException error && !dependsOnStatement(error)) {
         sendResponses(0);
       } else {
-        releaseResponses();
+        sendUntilFailure();
       }
       return failure;
     } catch (FatalException fatal) {

@@ -36,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -447,8 +448,10 @@ final class StatementWriter {
   private static List<StatementOutcome> listOutcomes(
       WriteStatement request, KeyedTable.Outcome outcome) {
     if (request.mutation().storesRowCounts()) {
-      return requireNonNull(outcome.returned()).rows().stream()
-          .map(row -> new StatementOutcome(row.getFirst().getLong(), null))
+      return Stream.concat(
+              requireNonNull(outcome.returned()).rows().stream()
+                  .map(row -> new StatementOutcome(row.getFirst().getLong(), null)),
+              request.mutation().listOutcomes().stream())
           .toList();
     }
     return request.isGeneratedId() ? List.of() : request.mutation().listOutcomes();

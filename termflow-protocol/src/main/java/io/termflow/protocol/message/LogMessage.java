@@ -168,7 +168,7 @@ public sealed interface LogMessage extends Message {
   /** What {@link WriteResult#returned} has for a {@link MutationSequence}. */
   enum StepReport {
     NONE,
-    /** A row with the row count of each step. A write stores the counts as its outcomes. */
+    /** A row with the row count of each step. A write stores the counts before its outcomes. */
     ROW_COUNTS,
     /** The rows of the final {@link ReturnRows}, and then a row with the digest of each step. */
     DIGESTS
