@@ -24,6 +24,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -64,6 +65,48 @@ final class SchemaChangeTest {
   void dropTables() {
     client.execute("DROP TABLE IF EXISTS events, keyed, renamed CASCADE");
     client.close();
+  }
+
+  @Test
+  void stateLimitIgnoresDeletedRows() throws SQLException {
+    Map<String, String> queries =
+        Map.of(
+            "memo_copied", "SELECT id, body, ratio FROM memos",
+            "memo_joined",
+                "SELECT body, count(*) FROM memos JOIN memo_tags USING (tag) GROUP BY body",
+            "memo_counted", "SELECT id, body, (SELECT count(*) FROM memos) FROM memos",
+            "memo_indirect", "SELECT id, body FROM all_memos");
+    execute(
+        """
+        CREATE TABLE memos (id int PRIMARY KEY, tag int, body text, ratio float8);
+        CREATE TABLE memo_tags (tag int);
+        INSERT INTO memo_tags VALUES (1), (1);
+        INSERT INTO memos SELECT i, 1, 'old', '-0' FROM generate_series(1, 10) i;
+        CREATE MATERIALIZED VIEW all_memos AS TABLE memos""");
+    for (String name : queries.keySet()) {
+      execute(
+          "CREATE MATERIALIZED VIEW %s WITH (state_limit = '8MB', parallelism = 2) AS %s"
+              .formatted(name, queries.get(name)));
+    }
+    execute(
+        """
+        INSERT INTO memos SELECT i, 1, repeat(md5(i::text), 30) FROM generate_series(100, 20000) i;
+        FLUSH""");
+    String countSuspended =
+        "SELECT count(*) FROM termflow.views WHERE state = 'SUSPENDED' AND view_name LIKE 'memo%'";
+    assertEquals(List.of("4"), QueryLines.queryLines(client, countSuspended, "|"));
+    execute(
+        """
+        DELETE FROM memos WHERE id > 8;
+        UPDATE memos SET body = NULL, ratio = 0 WHERE id < 3;
+        FLUSH""");
+    for (String name : queries.keySet()) {
+      execute("ALTER MATERIALIZED VIEW " + name + " RESET");
+      execute("FLUSH");
+      assertEquals(
+          QueryLines.queryLines(client, queries.get(name) + " ORDER BY 1", "|"),
+          QueryLines.queryLines(client, "SELECT * FROM " + name + " ORDER BY 1", "|"));
+    }
   }
 
   @Test

@@ -27,6 +27,9 @@ final class MemoryDemand {
   /** The state limit that the view exceeded in its last failure, or 0. */
   private long exceededLimitBytes;
 
+  /** Whether an epoch has committed since the limit was exceeded. */
+  private boolean hasCommitted;
+
   private int failedTaskIndex;
   private int failedTaskCount;
   private int failureCount;
@@ -50,12 +53,22 @@ final class MemoryDemand {
   void recordExceededLimit(long limitBytes, long nowMillis) {
     countFailure(nowMillis);
     exceededLimitBytes = limitBytes;
+    hasCommitted = false;
     requiredBytes = 0;
   }
 
   /** Returns whether the view has recently exceeded the state limit that it still has. */
   boolean hasExceededLimit(long limitBytes, long nowMillis) {
     return limitBytes != 0 && limitBytes == exceededLimitBytes && isFailureRecent(nowMillis);
+  }
+
+  /** Returns {@code limitBytes} if the view has exceeded it since its last commit, or 0. */
+  long getExceededLimitBytes(long limitBytes) {
+    return hasCommitted || limitBytes != exceededLimitBytes ? 0 : limitBytes;
+  }
+
+  void handleCommit() {
+    hasCommitted = true;
   }
 
   private void countFailure(long nowMillis) {

@@ -49,8 +49,14 @@ final class TermDriver {
   private final LeaderContext context;
   private final ViewRecord initialView;
 
-  /** Whether all tasks start empty and read the log again, because the checkpoint is lost. */
+  /**
+   * Whether all tasks start empty and read the log again, because the checkpoint is lost or may not
+   * fit.
+   */
   private final boolean isRebuilding;
+
+  /** See {@link Deploy#exceededLimitBytes}. */
+  private final long exceededLimitBytes;
 
   private final TermController controller;
   private final LoadMeter meter;
@@ -73,6 +79,7 @@ final class TermDriver {
       LeaderContext context,
       ViewRecord view,
       boolean isNewTerm,
+      long exceededLimitBytes,
       long progressTimeoutMillis,
       LoadMeter meter,
       StandbyAssignments standbys,
@@ -84,13 +91,27 @@ final class TermDriver {
     this.services = services;
     this.endHandler = endHandler;
     initialView = view;
-    isRebuilding = isNewTerm && CheckpointLocations.needsRebuild(context.state(), view);
+    this.exceededLimitBytes = exceededLimitBytes;
+    isRebuilding =
+        isNewTerm
+            && (CheckpointLocations.needsRebuild(context.state(), view)
+                || (exceededLimitBytes > 0 && hasOnlyCurrentInput(context, view)));
     unfinishedReset = context.state().findResetInProgress(view.viewId());
     urgentCommitEndMillis =
         context.clock().getMillis() + CoordinatorTiming.URGENT_COMMIT_PERIOD.getMillis();
     controller =
         new TermController(view, progressTimeoutMillis, this::planEpoch, this::getClientEpoch);
     services.getCutPlanner().handleTermStart(view.viewId());
+  }
+
+  /**
+   * Returns whether the view has committed, and reads only keyed tables and views. An empty state
+   * then needs only their current rows, while a restored one also keeps the rows that it retracts.
+   */
+  private static boolean hasOnlyCurrentInput(LeaderContext context, ViewRecord view) {
+    return view.committed() != null
+        && context.state().getCatalog().listInputTables(view.viewId()).stream()
+            .noneMatch(table -> table.primaryKey().isEmpty());
   }
 
   private @Nullable EpochPlan planEpoch(@Nullable EpochPlan openEpoch) {
@@ -409,7 +430,8 @@ final class TermDriver {
         members.stream().map(member -> nodes.getNode(member.nodeId()).toEndpoint()).toList(),
         restored,
         List.copyOf(checkpointWorkers.values()),
-        holders);
+        holders,
+        task.term() == getTerm() ? exceededLimitBytes : 0);
   }
 
   /**

@@ -192,6 +192,7 @@ final class ViewSupervisor {
             context,
             view,
             isNewTerm,
+            demand.getExceededLimitBytes(getStateLimitBytes()),
             failures.getProgressTimeoutMillis(),
             meter,
             standbys,
@@ -293,6 +294,7 @@ final class ViewSupervisor {
   }
 
   void handleCommit() {
+    demand.handleCommit();
     if (move != null && findActiveDriver() != null) {
       move.handleCommit(requireNonNull(getView().committed()));
       if (!move.areMembersUsable()) {

@@ -32,6 +32,8 @@ public sealed interface TaskMessage extends Message {
    *     are lost: the task starts empty, and its first epoch reads all input up to these offsets
    *     again
    * @param checkpointWorkers those of the restored epoch's holders that are alive
+   * @param exceededLimitBytes the view's state limit if its last attempt exceeded that, or 0. The
+   *     first epoch then applies the net changes of all input, because older prefixes may not fit
    */
   record Deploy(
       TaskId task,
@@ -41,8 +43,21 @@ public sealed interface TaskMessage extends Message {
       List<WorkerEndpoint> members,
       @Nullable CommittedEpoch restoredEpoch,
       List<WorkerEndpoint> checkpointWorkers,
-      HolderPolicy holders)
+      HolderPolicy holders,
+      long exceededLimitBytes)
       implements TaskMessage {
+    public Deploy(
+        TaskId task,
+        String viewName,
+        DataflowPlan plan,
+        List<Relation.Table> tables,
+        List<WorkerEndpoint> members,
+        @Nullable CommittedEpoch restoredEpoch,
+        List<WorkerEndpoint> checkpointWorkers,
+        HolderPolicy holders) {
+      this(task, viewName, plan, tables, members, restoredEpoch, checkpointWorkers, holders, 0);
+    }
+
     public long estimateStateBytes() {
       return restoredEpoch == null
           ? 0
@@ -167,7 +182,7 @@ public sealed interface TaskMessage extends Message {
     CHECKPOINT_UNAVAILABLE,
     /** The task does not fit its worker's memory or disk. */
     CAPACITY,
-    /** From the coordinator itself: all tasks together exceed the view's own limit. */
+    /** This task, or all tasks together, exceed the view's own limit. */
     STATE_LIMIT,
     /** A failure of this worker, such as a disk error: reset, preferably elsewhere. */
     WORKER

@@ -95,7 +95,8 @@ final class SourceReader {
   }
 
   /** {@code fetchNumber} counts the requests. */
-  private record Input(int fetchNumber, int sourceIndex, long byteCount, Iterator<Batch> batches) {}
+  private record Input(
+      int fetchNumber, int sourceIndex, boolean isKeyed, long byteCount, Iterator<Batch> batches) {}
 
   private final EventLoop loop;
   private final LogClient log;
@@ -108,6 +109,9 @@ final class SourceReader {
   private final Consumer<TermflowException> onFailure;
   private final List<Partition> partitions = new ArrayList<>();
   private final Queue<Input> inputs = new ArrayDeque<>();
+
+  /** Set until the end of the first epoch after the view exceeded its state limit. */
+  private @Nullable NetInput netInput;
 
   private long epochStartMillis;
 
@@ -137,6 +141,10 @@ final class SourceReader {
     sourceCount = sources.size();
     this.deployment = deployment;
     this.mode = mode;
+    netInput =
+        deployment.exceededLimitBytes() == 0
+            ? null
+            : new NetInput(services.memory().getBufferPool()::createSpace);
     partitionCounts = new int[deployment.tables().size()];
     addPartitions(Map.of());
   }
@@ -204,6 +212,12 @@ final class SourceReader {
   boolean feedProgram(TaskProgram program, boolean areViewsFinished) {
     Input input = inputs.peek();
     if (input == null) {
+      if (isEpochFetched && netInput != null) {
+        if (!netInput.isEmpty()) {
+          return netInput.feedProgram(program);
+        }
+        netInput = null;
+      }
       if (!isEpochFetched
           || !areViewsFinished
           || finishedSourceCount == sourceCount
@@ -222,7 +236,11 @@ final class SourceReader {
       memory.releaseInput(inputs.remove().byteCount());
       fetchAhead();
     }
-    program.addInput(input.sourceIndex(), batch);
+    if (netInput != null && input.isKeyed()) {
+      netInput.addBatch(input.sourceIndex(), batch);
+    } else {
+      program.addInput(input.sourceIndex(), batch);
+    }
     return true;
   }
 
@@ -257,6 +275,9 @@ final class SourceReader {
     isClosed = true;
     memory.close();
     inputs.clear();
+    if (netInput != null) {
+      netInput.close();
+    }
   }
 
   private void fetchAhead() {
@@ -268,7 +289,8 @@ final class SourceReader {
                 || !memory.canFetchAhead()))) {
       return;
     }
-    boolean isOverdue = loop.getMonotonicMillis() - epochStartMillis >= epochMillis;
+    boolean isOverdue =
+        netInput == null && loop.getMonotonicMillis() - epochStartMillis >= epochMillis;
     List<Partition> unfinished = new ArrayList<>();
     List<PartitionRead> reads = new ArrayList<>();
     // The log fills a response in order, so rotating the partitions shares it between them.
@@ -336,7 +358,11 @@ final class SourceReader {
           responseBytes += byteCount;
           inputs.add(
               new Input(
-                  fetchCount, partition.sourceIndexes.get(scan), byteCount, batches.iterator()));
+                  fetchCount,
+                  partition.sourceIndexes.get(scan),
+                  partition.hasPrimaryKey,
+                  byteCount,
+                  batches.iterator()));
         }
       }
     }

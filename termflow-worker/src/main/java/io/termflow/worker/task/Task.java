@@ -2,6 +2,7 @@ package io.termflow.worker.task;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.core.budget.ByteSizes;
 import io.termflow.dataflow.failure.FailureReport;
 import io.termflow.dataflow.state.StateDelta;
 import io.termflow.dataflow.task.TaskProgram;
@@ -15,6 +16,7 @@ import io.termflow.protocol.message.TaskMessage.FailureKind;
 import io.termflow.protocol.message.TaskMessage.HolderPolicy;
 import io.termflow.protocol.message.TaskMessage.RunningTask;
 import io.termflow.protocol.message.TaskMessage.TaskFailed;
+import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.runtime.MemoryShares;
 import io.termflow.worker.channel.TaskChannels;
@@ -341,6 +343,18 @@ final class Task implements Scheduler.Job {
       finishEpoch(barrier);
       return true;
     }
+    if (isFarOverLimit(barrier)) {
+      failTask(
+          FailureKind.STATE_LIMIT,
+          new TermflowException(
+              SqlState.OUT_OF_MEMORY,
+              "the view's state of over %s exceeds its state_limit of %s"
+                  .formatted(
+                      ByteSizes.formatSize(program.getStateBytes()),
+                      ByteSizes.formatSize(deployment.exceededLimitBytes()))),
+          null);
+      return false;
+    }
     if (checkpoints.countPendingBytes() > services.memory().getMaxUploadBytes()) {
       return false;
     }
@@ -354,6 +368,17 @@ final class Task implements Scheduler.Job {
         || viewSources.feedProgram(program)
         || sources.feedProgram(program, viewSources.isFinished())
         || program.isEpochComplete();
+  }
+
+  /**
+   * The first epoch after an exceeded limit has no time limit, so this bounds its state. The
+   * coordinator applies the exact limit to the finished epoch.
+   */
+  private boolean isFarOverLimit(Barrier barrier) {
+    CommittedEpoch restored = deployment.restoredEpoch();
+    return deployment.exceededLimitBytes() > 0
+        && barrier.epoch() == (restored == null ? 1 : restored.epoch() + 1)
+        && state.getProgram().getStateBytes() / 2 > deployment.exceededLimitBytes();
   }
 
   private boolean beginEpoch() {
