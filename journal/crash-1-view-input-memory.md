@@ -34,4 +34,5 @@ dependents whose input is unavailable.
 
 ## Tests
 
-`worker_loss_exhausts_other_workers_heaps.py`, `ViewInputMemoryTest` and `dependents_are_exact_with_divided_parts.py`.
+`worker_loss_exhausts_other_workers_heaps.py`, `ViewInputMemoryTest`. `dependents_are_exact_with_divided_parts.py`
+checks the results of divided parts; it also passes without the fix.

@@ -31,7 +31,9 @@ Each attempt reads the view's keyed tables and input views again, and holds the 
 those tables in spillable memory. A new coordinator leader makes one ordinary attempt first.
 
 A view that also reads an append-only table keeps its committed state. Its attempt still counts that
-state together with the rows that replace it.
+state together with the rows that replace it, so it stays suspended if those two exceed the limit
+(`state_limit_counts_replaced_rows.py`, an expected failure). Starting it empty would read its whole log at
+each attempt, and would fail for good if retention has removed any of it.
 
 ## Tests
 

@@ -90,7 +90,7 @@ final class SchemaChangeTest {
     }
     execute(
         """
-        INSERT INTO memos SELECT i, 1, repeat(md5(i::text), 30) FROM generate_series(100, 20000) i;
+        INSERT INTO memos SELECT i, 1, md5(i::text) FROM generate_series(100, 300000) i;
         FLUSH""");
     String countSuspended =
         "SELECT count(*) FROM termflow.views WHERE state = 'SUSPENDED' AND view_name LIKE 'memo%'";
