@@ -30,6 +30,10 @@ import java.util.List;
 /** Starts a log server: one loop that orders the writes, and several that serve connections. */
 public final class LogNode {
   private static final int MAX_REQUEST_LOOP_COUNT = 6;
+
+  /** The caches of filters together use this part of the heap. */
+  private static final int FILTER_MEMORY_DIVISOR = 12;
+
   private static final long MARKER_INTERVAL_MILLIS = 1000;
 
   private LogNode() {}
@@ -118,12 +122,15 @@ public final class LogNode {
       ConsensusGroup.Factory consensus,
       LogReplica replica,
       LogLimits limits) {
-    FilterRegistry filters = new FilterRegistry();
+
     BacklogCache backlog = new BacklogCache(limits.cacheBytes() / 2);
     Budget budget = environment.getMemoryBudget();
     budget.createReservation("block_caches").setReservedBytes(limits.getBlockCacheBytes());
     List<NodeEnvironment.Acceptor> acceptors = new ArrayList<>();
     int loopCount = Math.clamp(environment.getProcessorCount() / 2, 2, MAX_REQUEST_LOOP_COUNT);
+    long filterBytes = environment.getMemoryBytes() / FILTER_MEMORY_DIVISOR;
+    FilterRegistry filters =
+        new FilterRegistry(filterBytes / (1 + loopCount * FetchService.SCANNER_COUNT));
     for (int index = 0; index < loopCount; index++) {
       EventLoop requestLoop = environment.createEventLoop("log-request-" + index);
       acceptors.add(

@@ -92,13 +92,12 @@ final class RequestHandler implements Connection.Handler {
               .thenCompose(
                   _ ->
                       fetchPartitions(
-                          fetch.reads(), loop.getMonotonicMillis() + MAX_OFFSET_WAIT_MILLIS))
+                          connection,
+                          fetch.reads(),
+                          loop.getMonotonicMillis() + MAX_OFFSET_WAIT_MILLIS))
               .thenApply(
-                  fetched -> {
-                    fetches.getMemory().trackResponse(connection);
-                    return new FetchedPartitions(
-                        fetched.partitions(), replica.getReadPenaltyMillis());
-                  });
+                  fetched ->
+                      new FetchedPartitions(fetched.partitions(), replica.getReadPenaltyMillis()));
       case WriteStatement write -> writeStatement(connection, write);
       case MoveProducer move -> replica.commitAtLeader(loop, leader -> leader.moveProducer(move));
       case TransferLeadership(Address successor) ->
@@ -154,7 +153,7 @@ final class RequestHandler implements Connection.Handler {
   }
 
   private CompletableFuture<FetchedPartitions> fetchPartitions(
-      List<PartitionRead> reads, long deadlineMillis) {
+      Connection connection, List<PartitionRead> reads, long deadlineMillis) {
     if (!replica.canServeReads()) {
       throw new TermflowException(
           SqlState.CANNOT_CONNECT_NOW,
@@ -162,17 +161,17 @@ final class RequestHandler implements Connection.Handler {
     }
 
     try {
-      return fetches.fetchPartitions(reads);
+      return fetches.fetchPartitions(connection, reads);
     } catch (ReadPlan.BeyondEndException _) {
       if (!replica.isLeader() && loop.getMonotonicMillis() < deadlineMillis) {
         CompletableFuture<Message> delay = new CompletableFuture<>();
         loop.schedule(OFFSET_POLL_MILLIS, () -> delay.complete(Message.DONE));
-        return delay.thenCompose(_ -> fetchPartitions(reads, deadlineMillis));
+        return delay.thenCompose(_ -> fetchPartitions(connection, reads, deadlineMillis));
       }
       // Another replica may be ahead, so only the leader can rule that the offset does not exist.
       return replica
           .callLeader(loop, LogLeader::appendBarrier)
-          .thenCompose(_ -> fetches.fetchPartitions(reads));
+          .thenCompose(_ -> fetches.fetchPartitions(connection, reads));
     }
   }
 

@@ -9,6 +9,8 @@ import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
+import io.termflow.log.block.BlockScanner;
+import io.termflow.log.client.RemoteLogClient;
 import io.termflow.log.limits.LogLimits;
 import io.termflow.protocol.message.LogMessage.PartitionRead;
 import io.termflow.protocol.model.Relation;
@@ -16,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -103,6 +106,59 @@ class ScanTest {
               .toList()
               .equals(SimulatedLog.listRows(log.fetchAll(read))));
     }
+  }
+
+  @Test
+  void manyScansOfOneBlockShareItsRows() {
+    Random random = new Random(1);
+    SimulatedLog log = new SimulatedLog(1, 1, LogLimits.createDefault(1 << 30));
+    log.insertRows(TABLE, 0, 7000);
+    List<List<Value>> rows = SimulatedLog.createRows(0, 7000);
+    List<Condition> conditions = Stream.generate(() -> createCondition(random)).limit(700).toList();
+    List<List<Integer>> columns =
+        Stream.generate(() -> random.ints(random.nextInt(4), 0, 3).boxed().toList())
+            .limit(700)
+            .toList();
+    List<PartitionRead> reads =
+        List.of(
+            new PartitionRead(
+                1,
+                0,
+                100,
+                7000,
+                IntStream.range(0, 700)
+                    .mapToObj(
+                        scan ->
+                            SimulatedLog.createScan(
+                                columns.get(scan), conditions.get(scan).expression()))
+                    .toList()));
+    assertTrue(
+        BlockScanner.countBytes(
+                log.await(((RemoteLogClient) log.client).fetchEncoded(reads)).getFirst())
+            < 100_000);
+    var data = log.await(log.client.fetch(reads)).getFirst();
+    assertTrue(data.nextOffset() > 4000);
+    for (int scan = 0; scan < 700; scan++) {
+      List<Integer> scanColumns = columns.get(scan);
+      assertTrue(
+          rows.subList(100, (int) data.nextOffset()).stream()
+              .filter(conditions.get(scan).model())
+              .map(row -> scanColumns.stream().map(row::get).toList())
+              .toList()
+              .equals(SimulatedLog.listRows(data.batches().get(scan))),
+          "scan " + scan);
+    }
+  }
+
+  @Test
+  void evaluatesALongChainOfConjuncts() {
+    SimulatedLog log = new SimulatedLog(1, 1);
+    log.insertRows(TABLE, 0, 20);
+    Expression id = new Expression.Column(0, DataType.BIGINT);
+    Expression filter =
+        Expressions.joinConjuncts(
+            IntStream.range(5, 50_000).mapToObj(value -> compare("<>", id, value)).toList());
+    assertEquals(5, SimulatedLog.listRows(log.fetchAll(createRead(0, filter))).size());
   }
 
   @Test

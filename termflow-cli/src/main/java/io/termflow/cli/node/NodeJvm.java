@@ -117,6 +117,9 @@ public final class NodeJvm {
                 ProcessInspector.NODE_OPTION + config.nodeId(),
                 "-XX:+UseCompactObjectHeaders",
                 "-XX:-UsePerfData",
+                // Twice the stack on which a frontend plans, so that any thread can traverse a
+                // plan.
+                "-Xss16m",
                 // A worker fails the task that exhausts its heap despite the reservations, and a
                 // frontend the statement. Both halt on errors elsewhere.
                 "-XX:"

@@ -3,6 +3,7 @@ package io.termflow.core.codec;
 import io.termflow.core.batch.ShortBytes;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.BufferOverflowException;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 
@@ -15,10 +16,17 @@ public final class ByteWriter {
   static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
+  private final int maxLength;
   private byte[] buffer;
   private int length;
 
   public ByteWriter(int capacity) {
+    this(capacity, Integer.MAX_VALUE);
+  }
+
+  /** Throws {@link BufferOverflowException} instead of growing for more than {@code maxLength}. */
+  public ByteWriter(int capacity, int maxLength) {
+    this.maxLength = maxLength;
     buffer = new byte[capacity];
   }
 
@@ -44,6 +52,9 @@ public final class ByteWriter {
     int position = length;
     length = Math.addExact(length, byteCount);
     if (length > buffer.length) {
+      if (length > maxLength) {
+        throw new BufferOverflowException();
+      }
       buffer = Arrays.copyOf(buffer, Math.max(length, buffer.length * 2));
     }
     return position;

@@ -27,6 +27,11 @@ public interface Operator {
   /** Processes 1 to {@link Batch#TARGET_ROW_COUNT} rows of input {@code inputIndex}. */
   void addInput(int inputIndex, Batch batch);
 
+  /** Returns whether the time of {@link #addInput} depends on expressions that can be slow. */
+  default boolean hasSlowExpressions() {
+    return false;
+  }
+
   /** Called once per epoch, after the last batch of all inputs. */
   default void finishInputs() {}
 

@@ -7,6 +7,8 @@ import io.termflow.core.batch.Vector;
 import io.termflow.dataflow.expression.CompiledExpression;
 import io.termflow.dataflow.expression.CompiledPredicate;
 import io.termflow.dataflow.expression.ExpressionCompiler;
+import io.termflow.dataflow.expression.ExpressionCosts;
+import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.PlanNode;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -18,7 +20,17 @@ public final class StatelessOperators {
 
   /** Transforms each batch by itself. */
   private abstract static class Transformation implements Operator {
+    private final boolean hasSlowExpressions;
     long timeMicros;
+
+    Transformation(List<Expression> expressions) {
+      hasSlowExpressions = !ExpressionCosts.areFast(expressions);
+    }
+
+    @Override
+    public boolean hasSlowExpressions() {
+      return hasSlowExpressions;
+    }
 
     @Override
     public void beginEpoch(long epoch, long epochTimeMicros) {
@@ -38,7 +50,7 @@ public final class StatelessOperators {
     CompiledPredicate predicate =
         ExpressionCompiler.compilePredicate(node.predicate(), ZoneId.of(context.timeZone()));
     FailureSite failures = context.failures().createSite(node.input());
-    return new Transformation() {
+    return new Transformation(List.of(node.predicate())) {
       @Override
       public void addInput(int inputIndex, Batch batch) {
         context.emitBatch(
@@ -51,7 +63,7 @@ public final class StatelessOperators {
     List<CompiledExpression> expressions =
         node.expressions().stream().map(context::compileExpression).toList();
     FailureSite failures = context.failures().createSite(node.input());
-    return new Transformation() {
+    return new Transformation(node.expressions()) {
       @Override
       public void addInput(int inputIndex, Batch batch) {
         context.emitBatch(failures.applyToValidRows(batch, this::projectRows));

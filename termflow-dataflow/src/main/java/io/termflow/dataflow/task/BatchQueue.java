@@ -2,6 +2,7 @@ package io.termflow.dataflow.task;
 
 import io.termflow.core.batch.Batch;
 import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The batches between a producer and an operator, which it splits to the size that operators take.
@@ -17,10 +18,13 @@ final class BatchQueue {
   private int maxRowCount = Batch.TARGET_ROW_COUNT;
 
   /** Requires a batch. */
-  Batch takeBatch() {
+  Batch takeBatch(@Nullable InputLimit limit) {
     Batch batch = batches.getFirst();
     int startRow = nextRow;
     nextRow = Math.min(batch.rowCount(), startRow + maxRowCount);
+    if (limit != null) {
+      nextRow = limit.admitRows(batch, startRow, nextRow);
+    }
     Batch slice =
         startRow == 0 && nextRow == batch.rowCount() ? batch : batch.slice(startRow, nextRow);
     if (nextRow == batch.rowCount()) {

@@ -4,12 +4,14 @@ import io.termflow.core.batch.Batch;
 import io.termflow.dataflow.operator.Operator;
 import io.termflow.dataflow.value.BatchTooLargeException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Feeds one operator from its input queues, while its consumer keeps up. */
 final class OperatorDriver {
   final Operator operator;
   final BatchQueue output;
   private final List<BatchQueue> inputs;
+  private final @Nullable InputLimit limit;
   private boolean areInputsFinished;
   private int nextInputIndex;
   long busyNanos;
@@ -18,6 +20,7 @@ final class OperatorDriver {
     this.operator = operator;
     this.inputs = inputs;
     this.output = output;
+    limit = operator.hasSlowExpressions() ? new InputLimit() : null;
   }
 
   void beginEpoch(long epoch, long timeMicros) {
@@ -51,7 +54,11 @@ final class OperatorDriver {
       if (!input.batches.isEmpty()) {
         long startNanos = System.nanoTime();
         feedBatch(inputIndex, input);
-        busyNanos += System.nanoTime() - startNanos;
+        long elapsedNanos = System.nanoTime() - startNanos;
+        busyNanos += elapsedNanos;
+        if (limit != null) {
+          limit.recordCall(elapsedNanos);
+        }
         return true;
       }
       areAllFinished &= input.isFinished;
@@ -66,7 +73,7 @@ final class OperatorDriver {
   }
 
   private void feedBatch(int inputIndex, BatchQueue input) {
-    Batch batch = input.takeBatch();
+    Batch batch = input.takeBatch(limit);
     try {
       operator.addInput(inputIndex, batch);
     } catch (BatchTooLargeException failure) {

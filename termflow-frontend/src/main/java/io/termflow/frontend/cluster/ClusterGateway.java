@@ -4,6 +4,8 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.budget.Budget;
+import io.termflow.core.codec.ByteWriter;
+import io.termflow.core.codec.RecordCodec;
 import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.frontend.memory.MemoryPool;
 import io.termflow.log.client.LogClient;
@@ -36,10 +38,12 @@ import io.termflow.protocol.read.LeasedEpochs;
 import io.termflow.protocol.read.ViewReader;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.ConnectionPool;
+import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.CoordinatorList;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.protocol.runtime.NodeEnvironment;
+import java.nio.BufferOverflowException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +52,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -136,12 +141,28 @@ public final class ClusterGateway {
    */
   public CatalogChanged changeCatalog(
       CatalogChange change, List<? extends Relation> boundRelations) {
+    checkEncodedSize(change);
     return callCoordinator(
         new ChangeCatalog(
             environment.getSeedSource().nextLong(),
             change,
             boundRelations.stream().map(InputBinding::fromRelation).distinct().toList()),
         new Cancellation());
+  }
+
+  /** The coordinator refuses such a change too, but only after it has decoded all of it. */
+  private static void checkEncodedSize(CatalogChange change) {
+    try {
+      RecordCodec.write(
+          new ByteWriter(256, ConsensusGroup.MAX_ENTRY_BYTES), CatalogChange.class, change);
+    } catch (BufferOverflowException overflow) {
+      throw new TermflowException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the definition and its plan exceed the limit of "
+              + ConsensusGroup.MAX_ENTRY_BYTES
+              + " bytes; use fewer columns, joins or aggregates",
+          overflow);
+    }
   }
 
   public Epochs getEpochs(List<Long> viewIds, Cancellation cancellation) {
@@ -269,7 +290,21 @@ public final class ClusterGateway {
   }
 
   public PartitionData fetch(PartitionRead read, Cancellation cancellation) {
-    return callLog(log -> log.fetch(List.of(read)), cancellation).getFirst();
+    return fetch(read, _ -> {}, cancellation);
+  }
+
+  /** {@code admission} runs on the loop as soon as the response arrives, and throws to drop it. */
+  public PartitionData fetch(
+      PartitionRead read, Consumer<PartitionData> admission, Cancellation cancellation) {
+    return callLog(
+        log ->
+            log.fetch(List.of(read))
+                .thenApply(
+                    partitions -> {
+                      admission.accept(partitions.getFirst());
+                      return partitions.getFirst();
+                    }),
+        cancellation);
   }
 
   public List<PartitionRange> getOffsets(List<Relation.Table> tables, Cancellation cancellation) {

@@ -59,6 +59,10 @@ public final class QueryRunner {
     this.nowMicros = nowMicros;
   }
 
+  MemoryPool.Reservation getMemory() {
+    return memory;
+  }
+
   /** Returns the result in its final order, in batches without weights. */
   public BatchSource runQuery(QueryPlan query, List<BatchSource> sources) {
     List<Expression> projection = query.getScanProjection();

@@ -8,32 +8,44 @@ import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.cluster.ClusterGateway;
 import io.termflow.frontend.cluster.RowRetainer;
+import io.termflow.frontend.memory.MemoryPool;
+import io.termflow.log.client.DecodingList;
 import io.termflow.protocol.message.LogMessage.PartitionData;
 import io.termflow.protocol.message.LogMessage.PartitionRead;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Streams the logged rows of a table from the log, one partition after another. */
 public final class TableSource implements BatchSource {
+  /** A response is held with its decoded batch, and with what the query computes from that. */
+  private static final int RESPONSE_COPY_COUNT = 3;
+
   private final ClusterGateway cluster;
   private final Cancellation cancellation;
   private final Relation.Table table;
   private final ScanSpec scan;
   private final Deque<PartitionRange> remainingRanges;
-  private final Deque<Batch> fetchedBatches = new ArrayDeque<>();
+  private final MemoryPool.Reservation memory;
+  private Iterator<Batch> fetchedBatches = Collections.emptyIterator();
+  private final AtomicLong reservedBytes = new AtomicLong();
 
   private TableSource(
       ClusterGateway cluster,
       Cancellation cancellation,
+      MemoryPool.Reservation memory,
       Relation.Table table,
       ScanSpec scan,
       List<PartitionRange> ranges) {
     this.cluster = cluster;
+    this.memory = memory;
     this.cancellation = cancellation;
     this.table = table;
     this.scan = scan;
@@ -59,7 +71,8 @@ public final class TableSource implements BatchSource {
     ScanSpec logScan =
         new ScanSpec(
             columns, isFilterDeferred ? null : scan.filter(), List.of(), -1, scan.timeZone());
-    BatchSource rows = new TableSource(cluster, cancellation, table, logScan, ranges);
+    BatchSource rows =
+        new TableSource(cluster, cancellation, runner.getMemory(), table, logScan, ranges);
     if (isMutable) {
       try (RowRetainer _ = cluster.retainRows(ranges)) {
         rows =
@@ -74,12 +87,14 @@ public final class TableSource implements BatchSource {
   public static BatchSource openLog(
       ClusterGateway cluster,
       Cancellation cancellation,
+      MemoryPool.Reservation memory,
       Relation.Table table,
       PartitionRange range) {
     List<Integer> columns = IntStream.range(0, table.columns().size()).boxed().toList();
     return new TableSource(
         cluster,
         cancellation,
+        memory,
         table,
         new ScanSpec(columns, null, List.of(), -1, "Z"),
         List.of(range));
@@ -87,17 +102,33 @@ public final class TableSource implements BatchSource {
 
   @Override
   public @Nullable Batch readBatch() {
-    while (fetchedBatches.isEmpty() && !remainingRanges.isEmpty()) {
-      PartitionRange range = remainingRanges.removeFirst();
+    while (!fetchedBatches.hasNext()) {
+      fetchedBatches = Collections.emptyIterator();
+
+      PartitionRange range = remainingRanges.pollFirst();
+      if (range == null) {
+        memory.reserveBytes(-reservedBytes.getAndSet(0));
+        return null;
+      }
       if (range.startOffset() < range.endOffset()) {
         PartitionData data = fetchRange(range);
-        fetchedBatches.addAll(data.batches().getFirst());
+        fetchedBatches = data.batches().getFirst().iterator();
         remainingRanges.addFirst(
             new PartitionRange(
                 range.relationId(), range.partition(), data.nextOffset(), range.endOffset()));
       }
     }
-    return fetchedBatches.poll();
+    return fetchedBatches.next();
+  }
+
+  /**
+   * Runs on arrival, because responses accumulate while many statements wait for a processor. The
+   * reservation lasts until the next response, because operators keep their last batch.
+   */
+  private void reserveResponse(PartitionData data) {
+    long byteCount = RESPONSE_COPY_COUNT * DecodingList.estimateBytes(data.batches().getFirst());
+    memory.reserveBytes(byteCount - reservedBytes.get());
+    reservedBytes.set(byteCount);
   }
 
   private PartitionData fetchRange(PartitionRange range) {
@@ -110,6 +141,7 @@ public final class TableSource implements BatchSource {
               range.endOffset(),
               List.of(scan),
               table.listMissingValues()),
+          this::reserveResponse,
           cancellation);
     } catch (TermflowException failure) {
       if (failure.getSqlState() == SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE) {

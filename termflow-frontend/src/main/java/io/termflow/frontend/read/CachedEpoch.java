@@ -3,13 +3,16 @@ package io.termflow.frontend.read;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.BytesVector;
 import io.termflow.core.batch.Vector;
+import io.termflow.core.budget.HeapSizes;
 import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.frontend.query.BatchSource;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.read.ViewReader.TaskRows;
+import io.termflow.sql.optimizer.PreparedQuery;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -51,6 +54,10 @@ public final class CachedEpoch {
   private final long epoch;
   private final ResultCache.Usage usage;
   private final Map<ResultKey, ResultRows> results = new ConcurrentHashMap<>();
+
+  /** The plans that {@link #results} keep reachable. The first result of each pays for it. */
+  private final Set<PreparedQuery> queries = ConcurrentHashMap.newKeySet();
+
   private final AtomicReferenceArray<@Nullable List<Batch>> wholeTasks;
   private final AtomicInteger taskScanCount = new AtomicInteger();
 
@@ -96,10 +103,16 @@ public final class CachedEpoch {
     }
     if (retainedBytes > MAX_RESULT_BYTES
         || encodedBytes > MAX_RESULT_BYTES
-        || !tryReserveBytes(ENTRY_BYTES + key.estimateBytes() + retainedBytes + encodedBytes)) {
+        || !tryReserveBytes(
+            ENTRY_BYTES
+                + (queries.contains(key.query()) ? 0 : HeapSizes.estimateBytes(key.query()))
+                + key.estimateBytes()
+                + retainedBytes
+                + encodedBytes)) {
       return new ResultRows(batches);
     }
     ResultRows rows = new ResultRows(batches, encodedBytes);
+    queries.add(key.query());
     results.put(key, rows);
     return rows;
   }

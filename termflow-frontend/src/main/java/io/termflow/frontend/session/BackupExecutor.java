@@ -312,7 +312,8 @@ final class BackupExecutor {
 
   /** Returns the number of rows sent. */
   private long sendRange(Relation.Table table, PartitionRange range) {
-    BatchSource source = TableSource.openLog(cluster, execution.cancellation, table, range);
+    BatchSource source =
+        TableSource.openLog(cluster, execution.cancellation, execution.memory, table, range);
     long rowCount = 0;
     for (Batch batch = source.readBatch(); batch != null; batch = source.readBatch()) {
       // The rows of a stream all have weight 1.
@@ -331,7 +332,8 @@ final class BackupExecutor {
     long windowBytes = Math.min(MAX_WINDOW_BYTES, execution.memory.getLimitBytes() / 4);
     execution.memory.reserveBytes(windowBytes);
     var window = new ChangeWindow(table, windowBytes, this::sendRecord);
-    BatchSource source = TableSource.openLog(cluster, execution.cancellation, table, range);
+    BatchSource source =
+        TableSource.openLog(cluster, execution.cancellation, execution.memory, table, range);
     long rowCount = 0;
     for (Batch batch = source.readBatch(); batch != null; batch = source.readBatch()) {
       window.addChanges(batch);

@@ -28,16 +28,18 @@ public record Services(
     return create(cluster, Budget.createMemoryBudget("the frontend", memoryBytes), null);
   }
 
-  /** {@code budget} bounds the result cache and the memory of all running statements. */
+  /** {@code budget} bounds the caches and the memory of all running statements. */
   public static Services create(
       ClusterGateway cluster, Budget budget, @Nullable ClientSecurity security) {
     long cacheBytes = Math.min(budget.getCapacityBytes() / 10, MAX_CACHE_BYTES);
     budget.createReservation("result_cache").reserveBytes(cacheBytes);
+    long statementBytes = Math.min(budget.getCapacityBytes() / 20, MAX_CACHE_BYTES);
+    budget.createReservation("statement_cache").reserveBytes(statementBytes);
     CatalogCache catalogCache = new CatalogCache(cluster);
     return new Services(
         cluster,
         catalogCache,
-        new StatementCache(),
+        new StatementCache(statementBytes),
         new ResultCache(cacheBytes, cluster::getMonotonicMillis),
         new MemoryPool(budget),
         new TaskPrograms(),

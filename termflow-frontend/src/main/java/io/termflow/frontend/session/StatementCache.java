@@ -1,6 +1,9 @@
 package io.termflow.frontend.session;
 
+import io.termflow.core.budget.HeapSizes;
+import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.compatibility.ClientQueries;
+import io.termflow.protocol.model.Relation;
 import io.termflow.sql.ast.StatementNode;
 import io.termflow.sql.ast.UtilityStatement;
 import io.termflow.sql.parser.SqlParser;
@@ -12,10 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** The syntax trees and latest plans of short query strings, shared by all sessions. */
 final class StatementCache {
   private static final int MAX_SQL_LENGTH = 2048;
-  private static final int MAX_ENTRY_COUNT = 8192;
-
-  /** Bounds the sum of {@link Binding#expandedLength} over the cached plans. */
-  private static final long MAX_EXPANDED_LENGTH = 2 << 20;
+  private static final int ENTRY_BYTES = 256;
 
   /** One statement of a query string. */
   static final class ParsedStatement {
@@ -34,28 +34,59 @@ final class StatementCache {
 
   private final Map<String, List<ParsedStatement>> entries = new ConcurrentHashMap<>();
   private long latestCatalogVersion = Long.MIN_VALUE;
-  private long expandedLength;
+  private final long capacityBytes;
+  private long treeBytes;
+  private long planBytes;
+
+  /** The syntax trees can use a quarter of {@code capacityBytes}, and the plans the rest. */
+  StatementCache(long capacityBytes) {
+    this.capacityBytes = capacityBytes;
+  }
 
   /**
    * Makes {@code plan} the latest one of {@code statement}. A plan keeps its whole catalog
    * reachable, so the first plan for a newer catalog discards all others.
    */
-  synchronized void storePlan(ParsedStatement statement, StatementPlan plan) {
+  void storePlan(ParsedStatement statement, StatementPlan plan) {
+    if (statement.isCacheable) {
+      // The relations belong to the catalog.
+      storePlan(
+          statement,
+          plan,
+          HeapSizes.estimateBytes(
+              plan, part -> part instanceof CatalogVersion || part instanceof Relation));
+    }
+  }
+
+  private synchronized void storePlan(
+      ParsedStatement statement, StatementPlan plan, long byteCount) {
     long catalogVersion = plan.catalog().getVersion();
-    long planLength = plan.binding().expandedLength();
-    if (catalogVersion < latestCatalogVersion || !statement.isCacheable) {
+    long limitBytes = capacityBytes - capacityBytes / 4;
+    if (catalogVersion < latestCatalogVersion || byteCount > limitBytes) {
       return;
     }
-    if (catalogVersion > latestCatalogVersion
-        || expandedLength + planLength > MAX_EXPANDED_LENGTH) {
-      entries
-          .values()
-          .forEach(statements -> statements.forEach(cached -> cached.latestPlan = null));
+    if (catalogVersion > latestCatalogVersion || planBytes + byteCount > limitBytes) {
+      discardPlans();
       latestCatalogVersion = catalogVersion;
-      expandedLength = 0;
     }
-    expandedLength += planLength;
+    planBytes += byteCount;
     statement.latestPlan = plan;
+  }
+
+  private void discardPlans() {
+    entries.values().forEach(statements -> statements.forEach(cached -> cached.latestPlan = null));
+    planBytes = 0;
+  }
+
+  private synchronized void storeStatements(
+      String sql, List<ParsedStatement> statements, long byteCount) {
+    if (treeBytes + byteCount > capacityBytes / 4) {
+      discardPlans();
+      entries.clear();
+      treeBytes = 0;
+    }
+    treeBytes += byteCount;
+    entries.put(sql, statements);
   }
 
   /** Returns at least one statement. */
@@ -74,10 +105,8 @@ final class StatementCache {
     if (sql.length() <= MAX_SQL_LENGTH
         && nodes.stream().noneMatch(UtilityStatement.RoleStatement.class::isInstance)
         && !(statements.getFirst().node instanceof UtilityStatement.SetVariable)) {
-      if (entries.size() >= MAX_ENTRY_COUNT) {
-        entries.clear();
-      }
-      entries.put(sql, statements);
+      storeStatements(
+          sql, statements, ENTRY_BYTES + 2L * sql.length() + HeapSizes.estimateBytes(nodes));
     }
     return statements;
   }

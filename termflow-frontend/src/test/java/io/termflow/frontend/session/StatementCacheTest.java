@@ -1,7 +1,9 @@
 package io.termflow.frontend.session;
 
 import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNotSame;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.frontend.cluster.CatalogVersion;
@@ -15,10 +17,10 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class StatementCacheTest {
-  private final StatementCache cache = new StatementCache();
+  private final StatementCache cache = new StatementCache(4 << 20);
 
   private StatementCache.ParsedStatement storePlan(
-      int number, long catalogVersion, long expandedLength) {
+      int number, long catalogVersion, int textLength) {
     StatementCache.ParsedStatement statement = cache.parseStatements("SELECT " + number).getFirst();
     cache.storePlan(
         statement,
@@ -27,11 +29,11 @@ class StatementCacheTest {
             List.of(),
             ZoneOffset.UTC,
             new Binding(
-                new BoundStatement.Skipped("SELECT", ""),
+                new BoundStatement.Skipped("SELECT", "x".repeat(textLength)),
                 List.of(),
                 List.of(),
                 false,
-                expandedLength,
+                0,
                 Set.of()),
             null,
             Map.of()));
@@ -50,12 +52,22 @@ class StatementCacheTest {
   }
 
   @Test
-  void plansOfLongPlainViewsAreBounded() {
+  void largePlansAreBounded() {
     List<StatementCache.ParsedStatement> statements = new ArrayList<>();
     for (int number = 0; number < 1000; number++) {
       statements.add(storePlan(number, 1, 100_000));
     }
     assertNotNull(statements.getLast().latestPlan);
     assertTrue(statements.stream().filter(statement -> statement.latestPlan != null).count() <= 20);
+  }
+
+  @Test
+  void syntaxTreesAreBounded() {
+    var first = cache.parseStatements("SELECT 0");
+    assertSame(first, cache.parseStatements("SELECT 0"));
+    for (int number = 0; number < 200; number++) {
+      cache.parseStatements("SELECT " + number + ",a".repeat(1000));
+    }
+    assertNotSame(first, cache.parseStatements("SELECT 0"));
   }
 }

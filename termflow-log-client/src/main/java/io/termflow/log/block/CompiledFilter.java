@@ -5,6 +5,7 @@ import io.termflow.core.batch.Vector;
 import io.termflow.core.codec.EncodedVector;
 import io.termflow.dataflow.expression.CompiledPredicate;
 import io.termflow.dataflow.expression.ExpressionCompiler;
+import io.termflow.dataflow.expression.ExpressionCosts;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
 import java.time.ZoneId;
@@ -29,8 +30,10 @@ final class CompiledFilter {
       Long filterId, int[] columns, CompiledPredicate predicate, boolean isEquality) {}
 
   private final List<Conjunct> conjuncts = new ArrayList<>();
+  private final int callCount;
 
   CompiledFilter(@Nullable Expression filter, String timeZone, FilterRegistry registry) {
+    callCount = filter == null ? 0 : ExpressionCosts.countCalls(filter);
     if (filter == null) {
       return;
     }
@@ -58,8 +61,18 @@ final class CompiledFilter {
    */
   Selection selectRows(Block block, int startRow, int endRow, ScanBuffers buffers) {
     if (endRow - startRow == block.getRowCount()) {
-      return selectShared(block, conjuncts.size() - 1, buffers);
+      return selectShared(block, buffers);
     }
+    return selectBlockRows(block, startRow, endRow, buffers);
+  }
+
+  /** Returns the number of calls that the filter evaluates for a row, at most. */
+  int getCallCount() {
+    return callCount;
+  }
+
+  /** Like {@link #selectRows}, but the result's source is {@code block}, and is not remembered. */
+  Selection selectBlockRows(Block block, int startRow, int endRow, ScanBuffers buffers) {
     Selection selection =
         new Selection(block, Arrays.copyOfRange(ScanBuffers.ASCENDING_ROWS, startRow, endRow));
     for (Conjunct conjunct : conjuncts) {
@@ -68,14 +81,19 @@ final class CompiledFilter {
     return selection;
   }
 
-  private Selection selectShared(Block block, int lastConjunct, ScanBuffers buffers) {
-    if (lastConjunct < 0) {
-      return new Selection(block, null);
+  /** Continues from the longest prefix of the chain whose result the block remembers. */
+  private Selection selectShared(Block block, ScanBuffers buffers) {
+    Selection selection = new Selection(block, null);
+    int prefixLength = conjuncts.size();
+    for (; prefixLength > 0; prefixLength--) {
+      if (block.getSelection(conjuncts.get(prefixLength - 1).filterId())
+          instanceof Selection known) {
+        selection = known;
+        break;
+      }
     }
-    Conjunct conjunct = conjuncts.get(lastConjunct);
-    Selection selection = block.getSelection(conjunct.filterId());
-    if (selection == null) {
-      Selection candidates = selectShared(block, lastConjunct - 1, buffers);
+    for (Conjunct conjunct : conjuncts.subList(prefixLength, conjuncts.size())) {
+      Selection candidates = selection;
       Selection narrowed = narrowRows(candidates, conjunct, buffers);
       selection = conjunct.isEquality() ? block.shareRows(narrowed) : narrowed;
       block.putSelection(

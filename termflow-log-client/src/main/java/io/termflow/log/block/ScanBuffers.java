@@ -11,6 +11,8 @@ final class ScanBuffers {
   /** A merged block is smaller than the largest batch of a statement. */
   private static final int MAX_BLOCK_ROW_COUNT = EncodedBatches.MAX_ROW_COUNT;
 
+  private static final int MAX_RETAINED_BYTES = 4 << 20;
+
   /** The numbers 0, 1, 2 and so on, which select a whole block. */
   static final int[] ASCENDING_ROWS = IntStream.range(0, MAX_BLOCK_ROW_COUNT).toArray();
 
@@ -24,6 +26,12 @@ final class ScanBuffers {
   static int[] getRows(Selection selection) {
     int[] rows = selection.rows();
     return rows == null ? ASCENDING_ROWS : rows;
+  }
+
+  /** Returns whether a large row or a wide filter has made these buffers too large to keep. */
+  boolean isOversized() {
+    return outputBytes.getBuffer().length > MAX_RETAINED_BYTES
+        || (long) inputValues.size() * MAX_BLOCK_ROW_COUNT * Long.BYTES > MAX_RETAINED_BYTES;
   }
 
   /** Returns the array for column {@code index} of a predicate's input. */

@@ -5,8 +5,10 @@ import io.termflow.core.batch.LongVector;
 import io.termflow.core.batch.Vector;
 import io.termflow.core.codec.EncodedVector;
 import io.termflow.protocol.message.LogMessage.EncodedBatch;
+import io.termflow.protocol.message.LogMessage.SharedRows;
 import java.util.AbstractList;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,14 +29,37 @@ public final class DecodingList extends AbstractList<Batch> {
 
   private long encodedBytes;
 
+  /** The rows of the only batch that belong to this list; null for all rows of all batches. */
+  private @Nullable BitSet rowMask;
+
+  /**
+   * Lists what scan {@code scanIndex}, which reads {@code columnIndexes}, selects of {@code
+   * shared}.
+   */
+  DecodingList(SharedRows shared, int scanIndex, List<Integer> columnIndexes) {
+    EncodedBatch rows = shared.rows();
+    EncodedBatch batch =
+        new EncodedBatch(
+            rows.rowCount(),
+            columnIndexes.stream().map(rows.columns()::get).toList(),
+            rows.weights());
+    rowMask = BitSet.valueOf(shared.rowMasks().get(scanIndex));
+    addSlices(batch, rowMask.cardinality());
+    encodedBytes = Math.ceilDiv(EncodedBatches.countBytes(rows), shared.rowMasks().size());
+  }
+
   DecodingList(List<EncodedBatch> batches) {
     for (EncodedBatch batch : batches) {
       for (byte[] column : batch.columns()) {
         encodedBytes += column.length;
       }
-      for (int row = 0; row < batch.rowCount(); row += Batch.TARGET_ROW_COUNT) {
-        slices.add(new Slice(batch, row, Math.min(Batch.TARGET_ROW_COUNT, batch.rowCount() - row)));
-      }
+      addSlices(batch, batch.rowCount());
+    }
+  }
+
+  private void addSlices(EncodedBatch batch, int rowCount) {
+    for (int row = 0; row < rowCount; row += Batch.TARGET_ROW_COUNT) {
+      slices.add(new Slice(batch, row, Math.min(Batch.TARGET_ROW_COUNT, rowCount - row)));
     }
   }
 
@@ -57,9 +82,13 @@ public final class DecodingList extends AbstractList<Batch> {
       }
       openBatch = batch;
     }
+    int[] rows =
+        rowMask == null
+            ? null
+            : rowMask.stream().skip(slice.startRow()).limit(slice.rowCount()).toArray();
     List<Vector> vectors = new ArrayList<>(columns.size());
     for (EncodedVector column : columns) {
-      vectors.add(decodeSlice(column, slice));
+      vectors.add(decodeSlice(column, slice, rows));
     }
     byte[] weights = batch.weights();
     return new Batch(
@@ -67,7 +96,7 @@ public final class DecodingList extends AbstractList<Batch> {
         vectors,
         weights == null
             ? null
-            : ((LongVector) decodeSlice(new EncodedVector(weights, batch.rowCount()), slice))
+            : ((LongVector) decodeSlice(new EncodedVector(weights, batch.rowCount()), slice, rows))
                 .values());
   }
 
@@ -76,7 +105,10 @@ public final class DecodingList extends AbstractList<Batch> {
     return slices.size();
   }
 
-  private static Vector decodeSlice(EncodedVector column, Slice slice) {
-    return column.readRows(slice.startRow(), slice.rowCount(), new long[slice.rowCount()]);
+  private static Vector decodeSlice(EncodedVector column, Slice slice, int @Nullable [] rows) {
+    long[] values = new long[slice.rowCount()];
+    return rows == null
+        ? column.readRows(slice.startRow(), slice.rowCount(), values)
+        : column.gatherRows(rows, slice.rowCount(), values);
   }
 }

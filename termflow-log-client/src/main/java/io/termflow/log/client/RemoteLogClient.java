@@ -215,7 +215,7 @@ public final class RemoteLogClient implements LogClient {
             fetched -> {
               List<PartitionData> partitions = new ArrayList<>(reads.size());
               for (EncodedPartitionData data : fetched) {
-                partitions.add(decodePartition(data));
+                partitions.add(decodePartition(data, reads.get(partitions.size())));
               }
               return partitions;
             });
@@ -460,10 +460,13 @@ public final class RemoteLogClient implements LogClient {
         0);
   }
 
-  private static PartitionData decodePartition(EncodedPartitionData data) {
+  private static PartitionData decodePartition(EncodedPartitionData data, PartitionRead read) {
     List<List<Batch>> batchesByScan = new ArrayList<>(data.batches().size());
-    for (List<EncodedBatch> encoded : data.batches()) {
-      batchesByScan.add(new DecodingList(encoded));
+    for (int scan = 0; scan < data.batches().size(); scan++) {
+      batchesByScan.add(
+          data.sharedRows() == null
+              ? new DecodingList(data.batches().get(scan))
+              : new DecodingList(data.sharedRows(), scan, read.scans().get(scan).columns()));
     }
     return new PartitionData(
         data.startOffset(),

@@ -35,6 +35,7 @@ public final class HostCache {
   private static final long RETRY_TIMEOUT_MILLIS = 25;
   private static final long IDLE_TIMEOUT_MILLIS = 5_000;
   private static final long MAX_RESPONSE_BYTES = 4 << 20;
+  private static final long FILTER_CACHE_BYTES = 8 << 20;
   static final CachedPartitions MISS = new CachedPartitions(null);
 
   private final EventLoop loop;
@@ -103,12 +104,17 @@ public final class HostCache {
 
   private CachedPartitions scanPartitions(List<PartitionRead> reads, List<CachedPartition> cached) {
     if (scanner == null) {
-      scanner = new BlockScanner(new FilterRegistry());
+      scanner = new BlockScanner(new FilterRegistry(FILTER_CACHE_BYTES));
     }
     List<EncodedPartitionData> data = new ArrayList<>(reads.size());
+    long byteCount = 0;
     for (int index = 0; index < reads.size(); index++) {
+      if (byteCount >= BlockScanner.FULL_RESPONSE_BYTES) {
+        return MISS;
+      }
       data.add(
           cached.get(index).scanRows(reads.get(index), scanner, MAX_RESPONSE_BYTES / reads.size()));
+      byteCount += BlockScanner.countBytes(data.getLast());
     }
     return new CachedPartitions(data);
   }

@@ -1,9 +1,8 @@
 package io.termflow.log.host;
 
-import io.termflow.log.client.EncodedBatches;
+import io.termflow.log.block.BlockScanner;
 import io.termflow.log.client.FetchInterceptor;
 import io.termflow.protocol.message.LogMessage.CachedPartitions;
-import io.termflow.protocol.message.LogMessage.EncodedBatch;
 import io.termflow.protocol.message.LogMessage.EncodedPartitionData;
 import io.termflow.protocol.message.LogMessage.FetchCached;
 import io.termflow.protocol.message.LogMessage.PartitionRate;
@@ -159,9 +158,7 @@ public final class HostCacheClient implements FetchInterceptor {
   }
 
   private static void recordRead(GroupUsage usage, PartitionRead read, EncodedPartitionData data) {
-    for (List<EncodedBatch> batches : data.batches()) {
-      usage.fetchedBytes += EncodedBatches.countBytes(batches);
-    }
+    usage.fetchedBytes += BlockScanner.countBytes(data);
     PartitionUsage partition =
         usage.partitions.computeIfAbsent(
             new PartitionKey(read), _ -> new PartitionUsage(data.endOffset()));

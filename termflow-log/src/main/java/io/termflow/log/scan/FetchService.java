@@ -1,5 +1,7 @@
 package io.termflow.log.scan;
 
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.log.block.BlockScanner;
 import io.termflow.log.block.FilterRegistry;
@@ -10,23 +12,33 @@ import io.termflow.log.storage.PartitionId;
 import io.termflow.protocol.message.LogMessage.EncodedPartitionData;
 import io.termflow.protocol.message.LogMessage.FetchedPartitions;
 import io.termflow.protocol.message.LogMessage.PartitionRead;
+import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * Serves the fetches of one event loop. Cached rows are scanned on the loop. A fetch that needs the
  * disk is read and scanned on another thread, only a few at a time, so a backlog delays neither the
- * readers at the tail nor the journal.
+ * readers at the tail nor the journal. So is a fetch that had to wait for {@link ResponseMemory}.
  */
 public final class FetchService {
 
   private static final long MAX_SCANNED_ROW_COUNT = 1 << 20;
   private static final long MAX_DISK_BYTES = 8 << 20;
   private static final int DISK_SCANNER_COUNT = 2;
+  private static final long SOCKET_POLL_MILLIS = 1;
+  public static final int SCANNER_COUNT = DISK_SCANNER_COUNT + 1;
+
+  /** It keeps no plan, which would hold evicted blocks in memory. */
+  private record WaitingFetch(
+      Connection connection,
+      List<PartitionRead> reads,
+      CompletableFuture<FetchedPartitions> response) {}
 
   private final EventLoop loop;
   private final LogState state;
@@ -34,7 +46,8 @@ public final class FetchService {
   private final ResponseMemory memory;
   private final BlockScanner cacheScanner;
   private final Deque<BlockScanner> idleDiskScanners = new ArrayDeque<>();
-  private final Deque<CompletableFuture<BlockScanner>> waitingFetches = new ArrayDeque<>();
+  private final Deque<WaitingFetch> waitingFetches = new ArrayDeque<>();
+  private boolean isPollScheduled;
 
   public FetchService(
       EventLoop loop,
@@ -55,19 +68,23 @@ public final class FetchService {
   /**
    * Throws {@link ReadPlan.BeyondEndException} if a read names an offset that is not applied here.
    */
-  public CompletableFuture<FetchedPartitions> fetchPartitions(List<PartitionRead> reads) {
+  public CompletableFuture<FetchedPartitions> fetchPartitions(
+      Connection connection, List<PartitionRead> reads) {
     List<ReadPlan> plans = planReads(reads);
+    boolean needsDisk = false;
     for (ReadPlan plan : plans) {
-      if (plan.store() != null) {
-        return fetchFromDisk(reads);
-      }
+      needsDisk |= plan.store() != null;
     }
-    return CompletableFuture.completedFuture(
-        scanPlans(reads, plans, cacheScanner, memory.getResponseBytes()));
-  }
-
-  public ResponseMemory getMemory() {
-    return memory;
+    memory.measureSockets(loop.getMonotonicMillis());
+    if (!needsDisk && memory.canRespond(connection)) {
+      FetchedPartitions fetched = scanPlans(reads, plans, cacheScanner, memory.getResponseBytes());
+      memory.trackResponse(connection);
+      return CompletableFuture.completedFuture(fetched);
+    }
+    WaitingFetch fetch = new WaitingFetch(connection, reads, new CompletableFuture<>());
+    waitingFetches.add(fetch);
+    startWaitingFetches();
+    return fetch.response();
   }
 
   private List<ReadPlan> planReads(List<PartitionRead> reads) {
@@ -78,31 +95,55 @@ public final class FetchService {
     return plans;
   }
 
-  /** A waiting fetch keeps no plan, which would hold evicted blocks in memory. */
-  private CompletableFuture<FetchedPartitions> fetchFromDisk(List<PartitionRead> reads) {
-    CompletableFuture<BlockScanner> acquired = new CompletableFuture<>();
-    waitingFetches.add(acquired);
-    assignScanner();
-    return acquired.thenCompose(
-        scanner -> {
-          long responseBytes = memory.getResponseBytes();
-          return loop.runBlocking(() -> scanPlans(reads, planReads(reads), scanner, responseBytes))
-              .whenComplete(
-                  (_, _) -> {
-                    idleDiskScanners.push(scanner);
-                    assignScanner();
-                  });
-        });
+  private void startWaitingFetches() {
+    memory.measureSockets(loop.getMonotonicMillis());
+    for (Iterator<WaitingFetch> fetches = waitingFetches.iterator();
+        fetches.hasNext() && !idleDiskScanners.isEmpty(); ) {
+      WaitingFetch fetch = fetches.next();
+      if (!fetch.connection().isOpen()) {
+        fetches.remove();
+        fetch
+            .response()
+            .completeExceptionally(
+                new TermflowException(
+                    SqlState.CONNECTION_FAILURE, "the reader has closed its connection"));
+      } else if (memory.canRespond(fetch.connection())) {
+        fetches.remove();
+        startFetch(fetch, idleDiskScanners.pop());
+      }
+    }
+    if (!waitingFetches.isEmpty() && !idleDiskScanners.isEmpty() && !isPollScheduled) {
+      isPollScheduled = true;
+      loop.schedule(
+          SOCKET_POLL_MILLIS,
+          () -> {
+            isPollScheduled = false;
+            startWaitingFetches();
+          });
+    }
+  }
+
+  private void startFetch(WaitingFetch fetch, BlockScanner scanner) {
+    long responseBytes = memory.getResponseBytes();
+    var _ =
+        loop.runBlocking(
+                () -> scanPlans(fetch.reads(), planReads(fetch.reads()), scanner, responseBytes))
+            .whenCompleteAsync(
+                (fetched, failure) -> {
+                  idleDiskScanners.push(scanner);
+                  if (failure == null) {
+                    memory.trackResponse(fetch.connection());
+                    fetch.response().complete(fetched);
+                  } else {
+                    fetch.response().completeExceptionally(failure);
+                  }
+                  startWaitingFetches();
+                },
+                loop);
   }
 
   private static PartitionId getPartitionId(PartitionRead read) {
     return new PartitionId(read.tableId(), read.partition());
-  }
-
-  private void assignScanner() {
-    if (!waitingFetches.isEmpty() && !idleDiskScanners.isEmpty()) {
-      waitingFetches.remove().complete(idleDiskScanners.pop());
-    }
   }
 
   /**
@@ -115,6 +156,7 @@ public final class FetchService {
       totalRowCount += (double) plan.getRowCount();
     }
     List<EncodedPartitionData> partitions = new ArrayList<>(plans.size());
+    long byteCount = 0;
     for (int index = 0; index < plans.size(); index++) {
       ReadPlan plan = plans.get(index);
       double share = (double) plan.getRowCount() / totalRowCount;
@@ -124,11 +166,14 @@ public final class FetchService {
       partitions.add(
           scanner.scanBlocks(
               plan.getRange(),
-              backlog.loadBlocks(
-                  getPartitionId(reads.get(index)), plan, (long) (share * MAX_DISK_BYTES)),
+              byteCount >= BlockScanner.FULL_RESPONSE_BYTES
+                  ? List.of()
+                  : backlog.loadBlocks(
+                      getPartitionId(reads.get(index)), plan, (long) (share * MAX_DISK_BYTES)),
               reads.get(index),
               Math.max(Batch.TARGET_ROW_COUNT, (long) (share * MAX_SCANNED_ROW_COUNT)),
               maxBytes));
+      byteCount += BlockScanner.countBytes(partitions.getLast());
     }
     return new FetchedPartitions(partitions, 0);
   }

@@ -4,6 +4,7 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Value;
+import io.termflow.dataflow.expression.ExpressionCosts;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.log.block.Block;
 import io.termflow.log.client.EncodedBatches;
@@ -261,11 +262,23 @@ public final class KeyedTable {
     }
   }
 
+  private static boolean areFast(@Nullable Expression filter, List<Expression> newValues) {
+    return ExpressionCosts.areFast(
+        Stream.concat(Stream.ofNullable(filter), newValues.stream()).toList());
+  }
+
   private boolean canRunOnEventLoop(Mutation mutation, long inputRowCount) {
     return switch (mutation) {
-      case InsertRows _, InsertEncodedRows _, MergeRows _ -> inputRowCount <= MAX_QUICK_ROW_COUNT;
-      case UpdateRows update -> KeyLookup.findKeys(table, update.filter()) != null;
-      case DeleteRows delete -> KeyLookup.findKeys(table, delete.filter()) != null;
+      case InsertEncodedRows _, MergeRows _ -> inputRowCount <= MAX_QUICK_ROW_COUNT;
+      case InsertRows insert ->
+          inputRowCount <= MAX_QUICK_ROW_COUNT
+              && (insert.onConflict() == null
+                  || areFast(insert.onConflict().filter(), insert.onConflict().newValues()));
+      case UpdateRows update ->
+          areFast(update.filter(), update.newValues())
+              && KeyLookup.findKeys(table, update.filter()) != null;
+      case DeleteRows delete ->
+          areFast(delete.filter(), List.of()) && KeyLookup.findKeys(table, delete.filter()) != null;
       case RecordWriteId _ -> true;
       case TruncateRows _ -> false;
       case ReturnRows returning -> canRunOnEventLoop(returning.mutation(), inputRowCount);

@@ -377,7 +377,16 @@ public sealed interface LogMessage extends Message {
       boolean isStatementEnd,
       long endOffset,
       List<List<EncodedBatch>> batches,
-      long scannedBytes) {}
+      long scannedBytes,
+      @Nullable SharedRows sharedRows) {}
+
+  /**
+   * Replaces the batches of a read whose scans would repeat too much of one block.
+   *
+   * @param rows has all columns of the table; those that no scan needs are empty
+   * @param rowMasks by scan, a {@link java.util.BitSet} of the selected rows
+   */
+  record SharedRows(EncodedBatch rows, List<byte[]> rowMasks) {}
 
   /** To the worker that caches a log group for the sender's host. */
   record FetchCached(List<PartitionRead> reads) implements LogMessage, Request<CachedPartitions> {}

@@ -26,6 +26,7 @@ import io.termflow.sql.logical.LogicalPlan.Union;
 import io.termflow.sql.logical.LogicalPlan.Values;
 import io.termflow.sql.logical.LogicalPlan.Window;
 import io.termflow.sql.logical.OrderKey;
+import io.termflow.sql.parser.SqlLimits;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -81,6 +82,7 @@ final class PhysicalPlanner {
           uniqueKey != null ? uniqueKey : IntStream.range(0, columns.size()).boxed().toList();
       node = new PlanNode.Exchange(node, partitionKeys);
     }
+    checkDepth(node);
     return new DataflowPlan(
         scans.listSources(),
         node,
@@ -366,5 +368,17 @@ final class PhysicalPlanner {
         .withNode(
             new PlanNode.TableFunction(input.node(), kind, arguments, function.column().type()))
         .withDefinitions(definitions);
+  }
+
+  private static void checkDepth(PlanNode root) {
+    List<PlanNode> level = List.of(root);
+    for (int depth = 1; !level.isEmpty(); depth++) {
+      if (depth > SqlLimits.MAX_PLAN_DEPTH) {
+        throw SqlLimits.createTooComplex(
+            SqlLimits.MAX_PLAN_DEPTH,
+            "levels of operators; each DISTINCT or ordered aggregate adds some");
+      }
+      level = level.stream().flatMap(node -> node.getInputs().stream()).toList();
+    }
   }
 }

@@ -1,6 +1,7 @@
 package io.termflow.sql.optimizer;
 
 import io.termflow.core.type.DataType;
+import io.termflow.dataflow.expression.ExpressionCosts;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.ColumnLists;
 import io.termflow.dataflow.plan.DataflowPlan;
@@ -17,10 +18,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Collects the sources of one plan, and decides which filters and limits they apply. */
 final class ScanPlanner {
+  /** Bounds the time of a source's filter per row. An IN list is one call. */
+  private static final int MAX_PUSHED_CALL_COUNT = 1024;
+
   private final PlannerContext context;
   private final boolean sharesSources;
   private final List<DataflowPlan.Source> sources = new ArrayList<>();
@@ -40,8 +46,15 @@ final class ScanPlanner {
    * replaces.
    */
   static List<Expression> extractPushedConjuncts(Scan scan, List<Expression> conjuncts) {
+    AtomicInteger callCount = new AtomicInteger();
+    Predicate<Expression> isWithinCallLimit =
+        conjunct ->
+            callCount.addAndGet(ExpressionCosts.countCalls(conjunct)) <= MAX_PUSHED_CALL_COUNT;
     List<Expression> pushed =
-        Lists.extractItems(conjuncts, conjunct -> canPushToSource(hideParameterCalls(conjunct)));
+        Lists.extractItems(
+            conjuncts,
+            conjunct ->
+                canPushToSource(hideParameterCalls(conjunct)) && isWithinCallLimit.test(conjunct));
     if (scan.isAppendOnly()) {
       // The plan keeps these conjuncts; their copies only reduce the rows that are fetched.
       conjuncts.stream()
@@ -52,6 +65,7 @@ final class ScanPlanner {
           .map(
               conjunct -> Expressions.createCall(Expressions.PREFILTER, DataType.BOOLEAN, conjunct))
           .filter(ScanPlanner::canPushToSource)
+          .filter(isWithinCallLimit)
           .forEach(pushed::add);
     }
     return pushed;
@@ -132,7 +146,8 @@ final class ScanPlanner {
   static boolean canPushToSource(Expression conjunct) {
     return !Expressions.containsNow(conjunct)
         && !Expressions.canFail(conjunct)
-        && Expressions.isCheap(conjunct);
+        && Expressions.isCheap(conjunct)
+        && ExpressionCosts.countCalls(conjunct) <= MAX_PUSHED_CALL_COUNT;
   }
 
   /** Treats calls on parameters as the literals that they become when the parameters are bound. */

@@ -18,6 +18,9 @@ public final class SqlLimits {
   /** Levels of the syntax tree. A chain of AND, OR or one set operator counts as one. */
   public static final int MAX_TREE_DEPTH = 256;
 
+  /** Operators on one path of a view's plan, after all rewrites. Nodes traverse it recursively. */
+  public static final int MAX_PLAN_DEPTH = 3000;
+
   /** Columns of a table or query. */
   public static final int MAX_COLUMN_COUNT = 1600;
 

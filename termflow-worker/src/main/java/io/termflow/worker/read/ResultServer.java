@@ -33,11 +33,13 @@ public final class ResultServer {
   private final TaskManager tasks;
   private final CheckpointResults checkpointResults;
   private final Map<Long, OpenCursor> openCursors = new LinkedHashMap<>();
+  private final PageLimiter limiter;
   private long lastCursorId;
 
   public ResultServer(WorkerServices services, TaskManager tasks, CoordinatorClient coordinator) {
     this.services = services;
     this.tasks = tasks;
+    limiter = new PageLimiter(services.loop(), services.scheduler());
     checkpointResults = new CheckpointResults(services, coordinator, tasks::getFreeBytes);
     services.memory().getBudget().addReclaimer(checkpointResults);
   }
@@ -158,7 +160,14 @@ public final class ResultServer {
 
     @Override
     public boolean runStep() {
+      if (!limiter.admitStep(connection, this, byteCount)) {
+        return false;
+      }
       try {
+        if (!connection.isOpen()) {
+          throw new TermflowException(
+              SqlState.CONNECTION_FAILURE, "the reader has closed its connection");
+        }
         Batch batch = cursor.readBatch();
         if (batch == null) {
           cursor.close();
@@ -169,6 +178,9 @@ public final class ResultServer {
       } catch (RuntimeException | StackOverflowError | OutOfMemoryError failure) {
         cursor.close();
         page.completeExceptionally(failure);
+      }
+      if (page.isDone()) {
+        limiter.finishPage(connection, this);
       }
       return !page.isDone();
     }
