@@ -314,9 +314,12 @@ public final class SegmentStore {
       List<SegmentIndex.Location> locations = segment.getLocationsFrom(fromOffset);
       startPosition = locations.getFirst().position();
       endPosition = startPosition;
+      // A repair inserts a segment that replaces the rest of a damaged one.
+      Long nextStart = segmentStarts.higher(segment.getStartOffset());
+      long stopOffset = nextStart == null ? toOffset : Math.min(toOffset, nextStart);
       for (SegmentIndex.Location location : locations) {
         endPosition = location.getEndPosition();
-        if (location.frame().getEnd() >= toOffset || endPosition - startPosition >= maxBytes) {
+        if (location.frame().getEnd() >= stopOffset || endPosition - startPosition >= maxBytes) {
           break;
         }
       }
