@@ -1,5 +1,7 @@
 package io.termflow.log.client;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.termflow.protocol.message.LogMessage.Continuation;
 import io.termflow.protocol.message.LogMessage.MoveProducer;
 import io.termflow.protocol.message.LogMessage.ProducerHandover;
@@ -21,8 +23,13 @@ import org.jspecify.annotations.Nullable;
 final class ProducerRouter {
   private static final int MAX_REMEMBERED_COUNT = 1 << 14;
 
+  /** A change of leader delays the views' commits only briefly. */
+  private static final long FIRST_RETRY_DELAY_MILLIS = 250;
+
   /** An attempt to move delays its write by a second if a view is behind. */
-  private static final long RETRY_DELAY_MILLIS = 30_000;
+  private static final long MAX_RETRY_DELAY_MILLIS = 30_000;
+
+  private static final int BACKOFF_FACTOR = 4;
 
   private record Key(long tableId, String producer) {}
 
@@ -31,6 +38,7 @@ final class ProducerRouter {
   private final LinkedHashMap<Key, ProducerHandover> handovers =
       new LinkedHashMap<>(16, 0.75f, true);
   private final Set<Long> postponedTableIds = new HashSet<>();
+  private final Map<Long, Long> retryDelayMillisByTable = new HashMap<>();
 
   ProducerRouter(EventLoop loop, GroupRouter router) {
     this.loop = loop;
@@ -76,8 +84,13 @@ final class ProducerRouter {
             current -> router.queryLeader(current.getGroup(table.id(), partition), request))
         .thenAccept(
             location -> {
-              if (location.isPostponed() && postponedTableIds.add(table.id())) {
-                loop.schedule(RETRY_DELAY_MILLIS, () -> postponedTableIds.remove(table.id()));
+              if (!location.isPostponed()) {
+                retryDelayMillisByTable.remove(table.id());
+              } else if (postponedTableIds.add(table.id())) {
+                loop.schedule(
+                    retryDelayMillisByTable.merge(table.id(), FIRST_RETRY_DELAY_MILLIS,
+                        (delayMillis, _) -> Math.min(BACKOFF_FACTOR * delayMillis, MAX_RETRY_DELAY_MILLIS)),
+                    () -> postponedTableIds.remove(table.id()));
               }
               ProducerHandover handover = location.handover();
               if (handover != null) {
