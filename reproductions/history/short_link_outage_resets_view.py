@@ -1,4 +1,3 @@
-# Expected failure: PROMISE-1, PROMISE-11
 """Exits 1 if a view loses its term because two of its live workers cannot reach each other for 1.5 s, which 1c89524 survived."""
 import sys, tempfile
 from history_support import *

@@ -133,6 +133,22 @@ class CapacityTest {
   }
 
   @Test
+  void generalOverloadStartsNoMove() {
+    TestCluster cluster = new TestCluster(1, 1, 6, 6, 0);
+    for (int count = 0; count < 12; count++) {
+      cluster.createView(0);
+    }
+    cluster.waitUntilRunning();
+    cluster
+        .findHostedViews("worker-0")
+        .forEach(viewId -> cluster.script.busyMicrosByView.put(viewId, 100_000L));
+    cluster.script.acknowledgementDelayMillis = 250;
+    cluster.script.hasBacklog = _ -> true;
+    cluster.simulation.runFor(120_000);
+    assertEquals(List.of(), cluster.getStatus().resets());
+  }
+
+  @Test
   void returnedWorkerGetsOnlyViewsThatAFailureDisplaced() {
     TestCluster cluster = new TestCluster(1, 1, 5, 5, 30, TestCluster.TWO_TASKS_PER_VIEW);
     Map<Long, Long> terms = cluster.getTerms();

@@ -5,7 +5,10 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.protocol.message.CatalogMessage.Rebalance;
+import io.termflow.protocol.message.MembershipMessage.SilentPeers;
+import io.termflow.protocol.model.WorkerEndpoint;
 import io.termflow.protocol.timing.CoordinatorTiming;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +17,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Eight hosts have three workers each, and three of them also a coordinator. Times are simulated.
@@ -37,19 +42,19 @@ class HostFailureTest {
   }
 
   @Test
-  void silentHostLosesItsViewsSoonerThanOneWorker() {
+  void silentHostLosesItsViews() {
     List<String> workerIds = listWorkerIds("host-4");
     checkViewsLeave(
-        workerIds, 650, () -> workerIds.forEach(id -> cluster.getMachine(id).losePower()));
+        workerIds, 2000, () -> workerIds.forEach(id -> cluster.getMachine(id).losePower()));
   }
 
   @Test
-  void viewsLeaveTheLostLeadersHostRightAfterTheElection() {
+  void viewsLeaveTheLostLeadersHost() {
     String leaderId = cluster.getLeaderName();
     List<String> workerIds = listWorkerIds(cluster.getMachine(leaderId).getConfig().hostId());
     checkViewsLeave(
         workerIds,
-        250,
+        1850,
         () -> {
           workerIds.forEach(id -> cluster.getMachine(id).losePower());
           cluster.getMachine(leaderId).losePower();
@@ -63,7 +68,7 @@ class HostFailureTest {
     Set<Long> hostedViews = findHostedViews(workerIds);
     checkViewsLeave(
         workerIds,
-        1500,
+        2850,
         () -> workerIds.forEach(id -> cluster.simulation.getNetwork().setLossProbability(id, 0.2)));
 
     cluster.simulation.runFor(90_000);
@@ -86,7 +91,7 @@ class HostFailureTest {
     Set<Long> hostedViews = findHostedViews(workerIds);
     checkViewsLeave(
         workerIds,
-        1500,
+        2600,
         () ->
             cluster.script.isStalled =
                 task -> task.term() == 1 && hostedViews.contains(task.viewId()));
@@ -140,6 +145,50 @@ class HostFailureTest {
       listWorkerIds("host-4").forEach(id -> cluster.getMachine(id).setPaused(false));
     }
     assertEquals(initialTerms, cluster.getTerms());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {500, 1000, 1500})
+  void stallOfAWorkerOrHostResetsNothing(long stallMillis) {
+    String leaderId = cluster.getLeaderName();
+    List<String> leaderHostIds =
+        new ArrayList<>(listWorkerIds(cluster.getMachine(leaderId).getConfig().hostId()));
+    leaderHostIds.add(leaderId);
+    for (List<String> nodeIds :
+        List.of(List.of("worker-0"), listWorkerIds("host-4"), leaderHostIds)) {
+      nodeIds.forEach(id -> cluster.getMachine(id).setPaused(true));
+      cluster.simulation.runFor(stallMillis);
+      nodeIds.forEach(id -> cluster.getMachine(id).setPaused(false));
+      cluster.simulation.runFor(3000);
+      assertEquals(Set.of(), cluster.findResetViews(initialTerms), nodeIds::toString);
+    }
+  }
+
+  @Test
+  void separateStallsOfAHostDoNotAddUp() {
+    List<String> workerIds = listWorkerIds("host-4");
+    for (int count = 0; count < 10; count++) {
+      workerIds.forEach(id -> cluster.getMachine(id).setPaused(true));
+      cluster.simulation.runFor(1000);
+      workerIds.forEach(id -> cluster.getMachine(id).setPaused(false));
+      cluster.simulation.runFor(1200);
+    }
+    assertEquals(Set.of(), cluster.findResetViews(initialTerms));
+  }
+
+  @Test
+  void brokenLinkResetsNoViewThatCommits() {
+    cluster.script.acknowledgementDelayMillis = 280;
+    cluster.script.probePeers =
+        request ->
+            CompletableFuture.completedFuture(
+                new SilentPeers(
+                    request.peers().stream()
+                        .filter(peer -> peer.hostId().equals("host-4"))
+                        .map(WorkerEndpoint::nodeId)
+                        .toList()));
+    cluster.simulation.runFor(5000);
+    assertEquals(Set.of(), cluster.findResetViews(initialTerms));
   }
 
   @Test

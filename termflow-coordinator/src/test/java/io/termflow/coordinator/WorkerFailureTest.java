@@ -59,7 +59,7 @@ class WorkerFailureTest {
     cluster.getMachine(frozenId).setPaused(true);
     long detectionMillis = cluster.waitUntil(() -> cluster.getView(viewId).term() == 2);
     assertTrue(
-        detectionMillis > 450 && detectionMillis < 1000, "detected after " + detectionMillis);
+        detectionMillis > 1500 && detectionMillis < 2100, "detected after " + detectionMillis);
     cluster.waitUntilRunning();
 
     Map<Long, Long> terms = cluster.getTerms();
@@ -95,7 +95,7 @@ class WorkerFailureTest {
   @Test
   void cutOffWorkerIsReplaced() {
     simulation.getNetwork().isolateMachine(memberIds.get(1));
-    assertTrue(cluster.waitUntil(() -> cluster.getView(viewId).term() == 2) < 1300);
+    assertTrue(cluster.waitUntil(() -> cluster.getView(viewId).term() == 2) < 2300);
   }
 
   @Test

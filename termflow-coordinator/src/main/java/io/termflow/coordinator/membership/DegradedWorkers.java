@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.termflow.coordinator.state.LeaderLoggers;
 import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.NodeTable;
-import io.termflow.protocol.model.Role;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.Comparator;
@@ -24,9 +23,8 @@ import org.slf4j.Logger;
 /**
  * Finds the workers that answer much more slowly than others, without deciding why. Pings go to the
  * heartbeat thread, so a worker that is busy with its tasks is not slow. A suspect is compared with
- * the workers of other failure domains, so neither overload nor a slow leader degrades anyone.
- * Several processes of one host do not pause together for reasons of their own, so a host is
- * degraded sooner than a single worker.
+ * the workers of other failure domains, so neither overload nor a slow leader degrades anyone. A
+ * whole machine can stall briefly, so a host is degraded no sooner than a single worker.
  */
 public final class DegradedWorkers {
   private static final Logger LOGGER = LeaderLoggers.getLogger(DegradedWorkers.class);
@@ -35,6 +33,9 @@ public final class DegradedWorkers {
 
   /** Each millisecond that others are slow allows a suspect this many. */
   private static final int TOLERANCE_FACTOR = 4;
+
+  /** A process that was found busy, as in a collection, is allowed this many times the delay. */
+  private static final int BUSY_DELAY_FACTOR = 2;
 
   private static final int MIN_SLOW_HOST_WORKER_COUNT = 3;
 
@@ -243,17 +244,14 @@ public final class DegradedWorkers {
                         || getUnexplainedDelayMillis(nodeId)
                             >= CoordinatorTiming.HOST_SUSPICION_DELAY.getMillis() + toleranceMillis)
             .count();
+    List<String> candidateIds = workerIds.stream().filter(nodeId -> !isDegraded(nodeId)).toList();
+    List<String> overdueIds =
+        candidateIds.stream().filter(nodeId -> exceedsDelayLimit(nodeId, toleranceMillis)).toList();
     boolean isHostDegraded =
-        (slowCount >= MIN_SLOW_HOST_WORKER_COUNT && 2 * slowCount >= workerIds.size())
-            || wasLostWithLeader(workerIds);
-    return workerIds.stream()
-        .filter(nodeId -> !isDegraded(nodeId))
-        .filter(
-            nodeId ->
-                isHostDegraded
-                    || getWorkerDelayMillis(nodeId)
-                        >= CoordinatorTiming.SUSPICION_DELAY.getMillis() + toleranceMillis)
-        .toList();
+        slowCount >= MIN_SLOW_HOST_WORKER_COUNT
+            && 2 * slowCount >= workerIds.size()
+            && !overdueIds.isEmpty();
+    return isHostDegraded ? candidateIds : overdueIds;
   }
 
   /** Omits the current ping while the process is known to be busy. */
@@ -262,40 +260,16 @@ public final class DegradedWorkers {
         - (detector.hasBeenBusy(nodeId) ? getProbe(nodeId).getOverdueMillis() : 0);
   }
 
-  /**
-   * The silence before the first ping counts only for a stopped process: two retransmissions of TCP
-   * also take 600 ms.
-   */
-  private long getWorkerDelayMillis(String nodeId) {
+  private boolean exceedsDelayLimit(String nodeId, long toleranceMillis) {
+    long limitMillis = CoordinatorTiming.SUSPICION_DELAY.getMillis();
     long delayMillis = getDelayMillis(nodeId);
-    long currentMillis =
-        detector.hasBeenBusy(nodeId)
-            ? 0
-            : Math.min(delayMillis, getProbe(nodeId).getOverdueMillis());
-    long earlierMillis =
-        detector.isStopped(nodeId) ? CoordinatorTiming.LATE_BARRIER.getMillis() : 0;
-    return Math.max(
-        delayMillis / (busyIds.contains(nodeId) ? TOLERANCE_FACTOR : 1),
-        Math.min(
-            detector.getSilenceMillis(nodeId, clock.getMillis()), currentMillis + earlierMillis));
-  }
-
-  /**
-   * If no node of a coordinator's host has followed the others to this leader, the election has
-   * already waited for it.
-   */
-  private boolean wasLostWithLeader(List<String> workerIds) {
-    if (workerIds.size() < MIN_SLOW_HOST_WORKER_COUNT
-        || membership.isDelayExplained(workerIds.getFirst())) {
-      return false;
+    if (!busyIds.contains(nodeId)) {
+      return delayMillis >= limitMillis + toleranceMillis;
     }
-    String hostId = nodes.getNode(workerIds.getFirst()).getHostId();
-    List<NodeRecord> hostNodes =
-        nodes.getNodes().stream()
-            .filter(node -> node.isAlive() && node.getHostId().equals(hostId))
-            .toList();
-    return hostNodes.stream().noneMatch(node -> membership.hasSession(node.getNodeId()))
-        && hostNodes.stream().anyMatch(node -> node.info().role() == Role.COORDINATOR);
+    return delayMillis >= BUSY_DELAY_FACTOR * limitMillis + TOLERANCE_FACTOR * toleranceMillis
+        || (!detector.hasBeenBusy(nodeId)
+            && Math.min(delayMillis, getProbe(nodeId).getOverdueMillis())
+                >= limitMillis + toleranceMillis);
   }
 
   private void avoidWorker(String nodeId) {
@@ -314,8 +288,7 @@ public final class DegradedWorkers {
 
   /** Returns whether the worker may turn out degraded, so that it should get no new task. */
   public boolean isSlow(String nodeId) {
-    return getDelayMillis(nodeId) * TOLERANCE_FACTOR
-        >= CoordinatorTiming.SUSPICION_DELAY.getMillis();
+    return getDelayMillis(nodeId) >= CoordinatorTiming.SLOW_WORKER_DELAY.getMillis();
   }
 
   /** In a cluster with one host, each worker counts as a domain. */

@@ -8,10 +8,14 @@ final class DelayProbe {
   /** The delay shrinks by 1 ms in this many without an overdue ping. */
   private static final int DECAY_DIVISOR = 8;
 
+  /** After this long without an overdue ping, the next one belongs to another stall. */
+  private static final long RECOVERY_MILLIS = 1000;
+
   private final long roundTripMillis;
   private long delayMillis;
   private long updateMillis;
   private long pingMillis;
+  private long lastOverdueMillis;
   private boolean isAwaiting;
 
   DelayProbe(long roundTripMillis, long nowMillis) {
@@ -59,6 +63,11 @@ final class DelayProbe {
         isAwaiting ? Math.clamp(nowMillis - pingMillis - roundTripMillis, 0, elapsedMillis) : 0;
     delayMillis =
         Math.max(0, delayMillis - (elapsedMillis - overdueMillis) / DECAY_DIVISOR) + overdueMillis;
+    if (overdueMillis > 0) {
+      lastOverdueMillis = nowMillis;
+    } else if (nowMillis - lastOverdueMillis >= RECOVERY_MILLIS) {
+      delayMillis = 0;
+    }
     updateMillis = nowMillis;
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.termflow.protocol.message.MembershipMessage.NodeInfo;
 import io.termflow.protocol.model.ProcessState;
+import io.termflow.protocol.model.Role;
 import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -125,12 +126,6 @@ final class FailureDetector {
     return history != null && history.processState == ProcessState.STOPPED;
   }
 
-  /** Returns the time since the last contact, or 0 without a session. */
-  long getSilenceMillis(String nodeId, long nowMillis) {
-    History history = histories.get(nodeId);
-    return history == null ? 0 : nowMillis - history.lastContactMillis;
-  }
-
   /** Has the node's process inspected until the next contact, even if the node is not late yet. */
   void requestInspection(String nodeId) {
     History history = histories.get(nodeId);
@@ -219,6 +214,10 @@ final class FailureDetector {
     boolean isWidespread = nowMillis < widespreadEndMillis;
     for (History history : lateNodes) {
       long silenceMillis = nowMillis - history.lastContactMillis;
+      if (history.node.role() == Role.WORKER
+          && silenceMillis <= CoordinatorTiming.MIN_WORKER_SILENCE.getMillis()) {
+        continue;
+      }
       if (silenceMillis
           > (isWidespread
               ? CoordinatorTiming.MAX_SILENCE.getMillis()

@@ -33,6 +33,12 @@ public final class BrokenLinks {
     return expiryByPeer.getOrDefault(firstId, Map.of()).containsKey(secondId);
   }
 
+  /** Returns whether the link was last found broken at or after {@code sinceMillis}. */
+  public boolean isBrokenSince(String firstId, String secondId, long sinceMillis) {
+    return expiryByPeer.getOrDefault(firstId, Map.of()).getOrDefault(secondId, Long.MIN_VALUE)
+        >= sinceMillis + CoordinatorTiming.BROKEN_LINK_RETENTION.getMillis();
+  }
+
   public int countLinks(String nodeId) {
     return expiryByPeer.getOrDefault(nodeId, Map.of()).size();
   }

@@ -61,7 +61,10 @@ final class FrontendLinkMonitor {
   private void probeServers(String frontendId, List<NodeRecord> servers) {
     var _ =
         NodeProbes.findUnreachableIds(
-                membership, frontendId, servers, CoordinatorTiming.LINK_TIMEOUT.getMillis())
+                membership,
+                frontendId,
+                servers,
+                CoordinatorTiming.FRONTEND_LINK_TIMEOUT.getMillis())
             .thenAccept(
                 nodeIds -> {
                   probingIds.remove(frontendId);

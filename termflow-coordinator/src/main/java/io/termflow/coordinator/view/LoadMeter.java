@@ -23,6 +23,7 @@ final class LoadMeter {
   private long lastEpochMillis;
   private long freshMicros;
   private long latencyMillis;
+  private boolean hasBacklog;
   private long peakLatencyMillis;
 
   LoadMeter(int taskCount, long nowMillis, long lastEpochMillis, long freshMicros) {
@@ -37,11 +38,7 @@ final class LoadMeter {
    * machines are then saturated, and a task's busy time is mostly its wait for a processor.
    */
   static boolean isClusterSaturated(List<LoadMeter> meters) {
-    long slowCount =
-        meters.stream()
-            .filter(
-                meter -> 2 * meter.latencyMillis > CoordinatorTiming.MIN_EPOCH_INTERVAL.getMillis())
-            .count();
+    long slowCount = meters.stream().filter(LoadMeter::isSlow).count();
     return slowCount > Math.max(MAX_ISOLATED_SLOW_VIEW_COUNT, meters.size() / 2);
   }
 
@@ -74,7 +71,8 @@ final class LoadMeter {
           weight
               * (acknowledgement.busyMicros() / 1000.0 / elapsedMillis - busyFractions[taskIndex]);
     }
-    if (!epoch.hasBacklog() && epoch.plan().freshMicros() != EpochPlan.UNCHANGED) {
+    hasBacklog = epoch.hasBacklog();
+    if (!hasBacklog && epoch.plan().freshMicros() != EpochPlan.UNCHANGED) {
       freshMicros = epoch.plan().freshMicros();
     }
   }
@@ -97,6 +95,16 @@ final class LoadMeter {
 
   double getTotalBusyFraction() {
     return Arrays.stream(busyFractions).sum();
+  }
+
+  /** Returns whether commits take so long that the epochs have become longer. */
+  boolean isSlow() {
+    return 2 * latencyMillis > CoordinatorTiming.MIN_EPOCH_INTERVAL.getMillis();
+  }
+
+  /** Returns whether the last epoch left input unread. */
+  boolean hasBacklog() {
+    return hasBacklog;
   }
 
   /** Returns the smoothed time from a barrier to its commit. */

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Moves tasks off a worker that stays too busy or spills while others have room, one at a time. A
- * move needs a target that stays within its limits, so an overloaded cluster moves nothing.
+ * move needs a target that stays within its limits. A general overload inflates the busy times, and
+ * moves nothing.
  */
 final class OverloadRelief {
 
@@ -34,12 +35,19 @@ final class OverloadRelief {
   private final Map<String, Long> overloadStartMillis = new HashMap<>();
 
   /** Called once a second while the cluster is stable and no view is moving. */
-  @Nullable Move chooseMove(List<ViewSupervisor> runningViews, Placer placer, long nowMillis) {
+  @Nullable Move chooseMove(
+      List<ViewSupervisor> runningViews, Placer placer, ClusterLoad load, long nowMillis) {
     Set<String> workerIds = placer.getTaskCounts().keySet();
-    overloadStartMillis.keySet().removeIf(nodeId -> placer.getUtilization(nodeId, NO_LOAD) <= 1);
-    workerIds.stream()
-        .filter(nodeId -> placer.getUtilization(nodeId, NO_LOAD) > 1)
-        .forEach(nodeId -> overloadStartMillis.putIfAbsent(nodeId, nowMillis));
+    List<String> overloadedIds =
+        load.isOverloaded()
+            ? List.of()
+            : workerIds.stream()
+                .filter(
+                    nodeId ->
+                        placer.getUtilization(nodeId, NO_LOAD) > 1 && !load.hasLagElsewhere(nodeId))
+                .toList();
+    overloadStartMillis.keySet().retainAll(overloadedIds);
+    overloadedIds.forEach(nodeId -> overloadStartMillis.putIfAbsent(nodeId, nowMillis));
     for (PlacedTask task : listMovableTasks(runningViews, placer, nowMillis)) {
       List<String> memberIds = task.supervisor.getView().getMemberIds();
       Map<Boolean, List<String>> idsByFit =

@@ -137,7 +137,7 @@ final class ProgressMonitor {
         lateTerms.stream()
             .filter(
                 driver ->
-                    driver.getBarrierAgeMillis() >= CoordinatorTiming.STALLED_BARRIER.getMillis()
+                    driver.getBarrierAgeMillis() >= CoordinatorTiming.STALLED_HOST.getMillis()
                         && context
                                 .state()
                                 .getChannelHolds()
@@ -201,18 +201,26 @@ final class ProgressMonitor {
         sourceId -> links.checkLinks(sourceId, memberIds, degraded.getReferenceIds()));
   }
 
-  /** Members on the host of {@code reporterId} report first, because a tie moves the other end. */
+  /**
+   * Members on the host of {@code reporterId} report first, because a tie moves the other end. A
+   * record covers all workers of two hosts and outlasts the outage, so it ends a term only if it is
+   * recent and the view has stalled.
+   */
   private void handleBrokenLinks(String reporterId) {
     NodeTable nodes = context.state().getNodes();
     String hostId = nodes.getNode(reporterId).getHostId();
-    for (TermDriver driver : streamTerms().filter(this::isLate).toList()) {
+    long checkIntervalMillis = CoordinatorTiming.LINK_TIMEOUT.getMillis() / 2;
+    long sinceMillis = context.clock().getMillis() - checkIntervalMillis;
+    for (TermDriver driver :
+        streamTerms().filter(term -> term.getBarrierAgeMillis() >= checkIntervalMillis).toList()) {
       List<String> memberIds =
           listMemberIds(driver).stream()
               .sorted(
                   Comparator.comparing(nodeId -> !nodes.getNode(nodeId).getHostId().equals(hostId)))
               .toList();
       for (String sourceId : memberIds) {
-        Predicate<String> isBroken = peerId -> context.brokenLinks().isBroken(sourceId, peerId);
+        Predicate<String> isBroken =
+            peerId -> context.brokenLinks().isBrokenSince(sourceId, peerId, sinceMillis);
         List<String> referenceIds =
             degraded.getReferenceIds().stream().filter(peerId -> !peerId.equals(sourceId)).toList();
         Stream.concat(

@@ -74,6 +74,11 @@ final class TaskMover {
     if (context.state().getNodes().getNodes().stream().anyMatch(NodeRecord::isDraining)) {
       drainWorkers(runningViews);
     }
+    ClusterLoad load =
+        new ClusterLoad(
+            runningViews,
+            placerFactory.get().getTaskCounts().size(),
+            context.loop().getWallMicros());
     Set<String> joinedIds = joinedWorkers.pollTargetIds();
     boolean isRebalancing = context.state().isRebalancing() || !joinedIds.isEmpty();
     if (!isRebalancing) {
@@ -88,7 +93,7 @@ final class TaskMover {
       }
     } else if (joinedWorkers.isClusterStable()
         && moveStartMillis.isEmpty()
-        && overloadRelief.chooseMove(runningViews, placerFactory.get(), nowMillis)
+        && overloadRelief.chooseMove(runningViews, placerFactory.get(), load, nowMillis)
             instanceof OverloadRelief.Move move) {
       moveTasks(
           move.supervisor(),
@@ -96,7 +101,7 @@ final class TaskMover {
           move.avoidedIds(),
           move.supervisor().getView().parallelism());
     }
-    adjustParallelism(runningViews, nowMillis);
+    adjustParallelism(runningViews, load, nowMillis);
   }
 
   /** Returns false while the task counts omit a suspected worker, or a view is in a failover. */
@@ -224,7 +229,8 @@ final class TaskMover {
     moveTasks(supervisor, REBALANCE_CAUSE, sourceIds, view.parallelism());
   }
 
-  private void adjustParallelism(List<ViewSupervisor> runningViews, long nowMillis) {
+  private void adjustParallelism(
+      List<ViewSupervisor> runningViews, ClusterLoad load, long nowMillis) {
     long wallMicros = context.loop().getWallMicros();
     List<ParallelismPolicy.Sample> samples =
         runningViews.stream()
@@ -241,9 +247,7 @@ final class TaskMover {
     ParallelismPolicy.Decision decision =
         parallelismPolicy.decideIncrease(
             samples,
-            isRecovering
-                || LoadMeter.isClusterSaturated(
-                    runningViews.stream().map(ViewSupervisor::getMeter).toList()),
+            isRecovering || load.isOverloaded(),
             placerFactory.get().getTaskCounts().size(),
             nowMillis);
     if (decision == null && !isRecovering && moveStartMillis.isEmpty()) {

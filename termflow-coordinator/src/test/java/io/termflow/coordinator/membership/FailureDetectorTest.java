@@ -60,19 +60,19 @@ class FailureDetectorTest {
   }
 
   @Test
-  void timeoutIsOneSecondForADegradedNode() {
+  void timeoutIsTwoSecondsForADegradedWorker() {
     isDegraded = true;
     addNodes(false);
-    assertEquals(1100, measureDetectionMillis(0));
+    assertEquals(2100, measureDetectionMillis(0));
   }
 
   @Test
   void inspectionOverridesEverySignOfOverload() {
     Map.of(
             ProcessState.STOPPED,
-            1100L,
+            2100L,
             ProcessState.IDLE,
-            1100L,
+            2100L,
             ProcessState.BUSY,
             8100L,
             ProcessState.UNKNOWN,
@@ -94,7 +94,7 @@ class FailureDetectorTest {
     FailureDetector.Inspection inspection = detector.planInspections(600).getFirst();
     detector.recordHeartbeat("a", 0, 600);
     detector.recordInspection(inspection, ProcessState.STOPPED, 650);
-    assertEquals(Map.of(), detector.findFailedNodes(_ -> isDegraded, 1500));
+    assertEquals(Map.of(), detector.findFailedNodes(_ -> isDegraded, 2900));
   }
 
   @Test

@@ -1,7 +1,5 @@
 package io.termflow.log.client;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.termflow.protocol.message.LogMessage.Continuation;
 import io.termflow.protocol.message.LogMessage.MoveProducer;
 import io.termflow.protocol.message.LogMessage.ProducerHandover;
@@ -9,8 +7,10 @@ import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.runtime.EventLoop;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -88,8 +88,11 @@ final class ProducerRouter {
                 retryDelayMillisByTable.remove(table.id());
               } else if (postponedTableIds.add(table.id())) {
                 loop.schedule(
-                    retryDelayMillisByTable.merge(table.id(), FIRST_RETRY_DELAY_MILLIS,
-                        (delayMillis, _) -> Math.min(BACKOFF_FACTOR * delayMillis, MAX_RETRY_DELAY_MILLIS)),
+                    retryDelayMillisByTable.merge(
+                        table.id(),
+                        FIRST_RETRY_DELAY_MILLIS,
+                        (delayMillis, _) ->
+                            Math.min(BACKOFF_FACTOR * delayMillis, MAX_RETRY_DELAY_MILLIS)),
                     () -> postponedTableIds.remove(table.id()));
               }
               ProducerHandover handover = location.handover();

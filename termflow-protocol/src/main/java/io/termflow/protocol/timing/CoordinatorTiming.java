@@ -27,6 +27,9 @@ public enum CoordinatorTiming implements Timing {
    */
   CONFIRMED_SILENCE(1000),
 
+  /** The minimum for a worker: a stall of 1.5 s can begin {@link #PING_DELAY} after a contact. */
+  MIN_WORKER_SILENCE(2000),
+
   /** The silence after which a node is dead without further evidence. */
   SILENCE_TIMEOUT(3000),
 
@@ -123,21 +126,31 @@ public enum CoordinatorTiming implements Timing {
   LATE_BARRIER(200),
   /** The part of a probe's round trip that does not count as delay. */
   PROBE_ROUND_TRIP(50),
-  /** The accumulated delay, beyond that of other workers, from which a worker is degraded. */
-  SUSPICION_DELAY(600),
+  /** The accumulated delay from which a worker gets no new task. */
+  SLOW_WORKER_DELAY(150),
+  /**
+   * The accumulated delay, beyond that of other workers, from which a worker is degraded. A stall
+   * of 1.5 s stays within the 2 s that P4 allows, so it must end no term.
+   */
+  SUSPICION_DELAY(1600),
 
-  /** The same for a host, if most of its workers have this delay. */
+  /** The host of a degraded worker is degraded too, if most of its workers have this delay. */
   HOST_SUSPICION_DELAY(270),
+
+  /** The age of an open barrier from which the members' links to the log are probed. */
+  STALLED_BARRIER(900),
 
   /**
    * A host is degraded if most of its views, and few others, have waited this long for a barrier.
    */
-  STALLED_BARRIER(900),
+  STALLED_HOST(2000),
 
   /** The interval of the pings to a host with a slow worker, which finds packet loss sooner. */
   FAST_PROBE_INTERVAL(10),
   /** For how long two responsive workers may fail to reach each other. */
-  LINK_TIMEOUT(800),
+  LINK_TIMEOUT(2000),
+  /** For how long a frontend may fail to reach a log server. */
+  FRONTEND_LINK_TIMEOUT(800),
   /** For how long new connections fail before a leader or a worker's views move elsewhere. */
   PARTITION_TIMEOUT(400),
   /** For how long a degraded worker gets no tasks and checkpoint copies, after its last delay. */

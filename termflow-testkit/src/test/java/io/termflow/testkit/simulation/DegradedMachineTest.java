@@ -21,6 +21,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 final class DegradedMachineTest {
   private static final int HOST_COUNT = 6;
   private static final int SEED_COUNT = 3;
+  private static final long MAX_OTHER_STALENESS_MILLIS = 2250;
 
   enum Fault {
     SILENT_LOSS,
@@ -45,8 +46,8 @@ final class DegradedMachineTest {
 
   @ParameterizedTest
   @CsvSource({
-    "SILENT_LOSS, 2000",
-    "SILENT_LOSS_WITH_LEADER, 2500",
+    "SILENT_LOSS, 2500",
+    "SILENT_LOSS_WITH_LEADER, 3500",
     "SLOW_DISK, 1000",
     "SLOW_LINK, 3000",
     "PACKET_LOSS, 3000",
@@ -62,9 +63,14 @@ final class DegradedMachineTest {
       List<ViewStatus> before = cluster.listViews();
       List<String> memberIds = before.getLast().taskNodeIds();
       List<String> faultyIds = listHostWorkerIds(memberIds.getFirst());
+      List<Long> otherViewIds =
+          before.stream()
+              .filter(view -> Collections.disjoint(view.taskNodeIds(), faultyIds))
+              .map(ViewStatus::viewId)
+              .toList();
       injectFault(fault, faultyIds, listHostWorkerIds(memberIds.getLast()));
-      worstMillis.add(measureStalenessMillis(5000));
-      laterMillis.add(measureStalenessMillis(15_000));
+      worstMillis.add(measureStalenessMillis(5000, otherViewIds));
+      laterMillis.add(measureStalenessMillis(15_000, otherViewIds));
       List<ViewStatus> after = cluster.listViews();
       for (int index = 0; index < before.size(); index++) {
         if (Collections.disjoint(before.get(index).taskNodeIds(), faultyIds)) {
@@ -134,7 +140,7 @@ final class DegradedMachineTest {
   }
 
   /** Staleness cannot grow faster than time; a new leader's estimate is up to a second too high. */
-  private long measureStalenessMillis(long durationMillis) {
+  private long measureStalenessMillis(long durationMillis, List<Long> otherViewIds) {
     Map<Long, Long> freshMillis = new HashMap<>();
     long maxMillis = 0;
 
@@ -143,12 +149,13 @@ final class DegradedMachineTest {
         cluster.world.runFor(20)) {
       for (ViewStatus view : cluster.listViews()) {
         long nowMillis = cluster.world.getTimeMicros() / 1000;
-        maxMillis =
-            Math.max(
-                maxMillis,
-                nowMillis
-                    - freshMillis.merge(
-                        view.viewId(), nowMillis - view.stalenessMillis(), Math::max));
+        long stalenessMillis =
+            nowMillis
+                - freshMillis.merge(view.viewId(), nowMillis - view.stalenessMillis(), Math::max);
+        assertTrue(
+            stalenessMillis <= MAX_OTHER_STALENESS_MILLIS || !otherViewIds.contains(view.viewId()),
+            () -> "P4: " + view);
+        maxMillis = Math.max(maxMillis, stalenessMillis);
       }
     }
     return maxMillis;

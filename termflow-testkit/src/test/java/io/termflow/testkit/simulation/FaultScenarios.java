@@ -191,12 +191,12 @@ final class FaultScenarios {
     List<ViewStatus> before = listViews();
     List<String> memberIds = new ArrayList<>(before.getFirst().taskNodeIds());
     for (int round = 0; round < 4; round++) {
-      delayLink(view, memberIds, CoordinatorTiming.LINK_TIMEOUT.getMillis() - 100);
+      delayLink(view, memberIds, 1500);
     }
     checkViewsCommit(before.stream().map(ViewStatus::term).toList());
     // These delays can exceed the link timeout, so the withheld batches arrive during a reset.
     for (int round = 0; round < 4; round++) {
-      delayLink(view, memberIds, 1500);
+      delayLink(view, memberIds, 2 * CoordinatorTiming.LINK_TIMEOUT.getMillis());
     }
   }
 
