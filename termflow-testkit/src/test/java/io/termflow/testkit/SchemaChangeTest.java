@@ -63,7 +63,7 @@ final class SchemaChangeTest {
 
   @AfterEach
   void dropTables() {
-    client.execute("DROP TABLE IF EXISTS events, keyed, renamed CASCADE");
+    client.execute("DROP TABLE IF EXISTS events, keyed, renamed, memos, memo_tags CASCADE");
     client.close();
   }
 
