@@ -14,4 +14,6 @@ second check is `40003`. The first check alone would miss a write that a slow lo
 **Cost.** One more look at the catalog version per write, which is a request to the coordinator unless the frontend holds a lease. A write that is
 in flight when the coordinators fail is acknowledged only after the election, and gets `40003` after 30 seconds without one. Renaming a table fails its open blocks.
 
+[WRONG-32](wrong-32-write-during-rename.md) replaced the second check of the name by a fence in the log.
+
 **Tests.** `commit_to_dropped_table_is_acknowledged.py` and `write_in_flight_during_table_rotation.py` in `reproductions/clients/`.

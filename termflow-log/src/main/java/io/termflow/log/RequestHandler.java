@@ -1,5 +1,7 @@
 package io.termflow.log;
 
+import io.termflow.protocol.message.LogMessage.GetWriteFence;
+import io.termflow.protocol.message.LogMessage.FenceWrites;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.log.leader.LogLeader;
@@ -107,6 +109,8 @@ final class RequestHandler implements Connection.Handler {
         yield CompletableFuture.completedFuture(Message.DONE);
       }
       case GetLogOffsets offsets -> replica.callLeader(loop, leader -> leader.getOffsets(offsets));
+      case FenceWrites fence -> replica.commitAtLeader(loop, leader -> leader.fenceWrites(fence));
+      case GetWriteFence(long tableId) -> replica.callLeader(loop, leader -> leader.getWriteFence(tableId));
       case GetLogPositions(GetLogOffsets tables) ->
           replica.callLeader(loop, leader -> leader.getPositions(tables));
       case GetDiskUsage _ -> loop.runBlocking(() -> replica.getDisk().measureUsage());

@@ -1,5 +1,6 @@
 package io.termflow.log;
 
+import io.termflow.core.TermflowException;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -143,6 +144,39 @@ final class PartitionHandoverTest {
     movePartition();
     assertEquals(47, log.await(client.write(table, new DeleteRows(null, "UTC"), null)).rowCount());
     assertRows(table, 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writesWithPreviousTableNamePrecedeFirstReadOrAreRefused(boolean hasKey) {
+    Relation.Table table = SimulatedLog.createTable(TABLE_ID, 1, hasKey, -1);
+    Relation.Table renamed = table.withSchema("renamed", table.columns(), 1);
+    var insert = SimulatedLog.createInsert(table, SimulatedLog.createRows(0, 1));
+    WriteResult original = log.await(client.write(table, insert, new WriteId("p", 1)));
+    List<CompletableFuture<Long>> rowCounts = new ArrayList<>();
+    for (int index = 1; index <= 20; index++) {
+      rowCounts.add(
+          client
+              .write(table, SimulatedLog.createInsert(table, SimulatedLog.createRows(index * 5000L, 250 * index)), null)
+              .handle((result, failure) -> {
+                if (failure == null) {
+                  return result.rowCount();
+                }
+                assertEquals(SqlState.STALE_CATALOG, TermflowException.from(failure).getSqlState());
+                return 0L;
+              }));
+    }
+
+    long endOffset = log.await(client.getOffsets(List.of(renamed))).getFirst().endOffset();
+    assertEquals(1 + rowCounts.stream().mapToLong(log::await).sum(), endOffset);
+
+    expectPartition();
+    movePartition();
+    log.restartAfterPowerLoss();
+    assertEquals(original, log.await(client.write(table, insert, new WriteId("p", 1))));
+    var lateInsert = SimulatedLog.createInsert(table, SimulatedLog.createRows(1, 1));
+    assertEquals(SqlState.STALE_CATALOG, log.awaitError(client.write(table, lateInsert, new WriteId("p", 2))));
+    assertEquals(endOffset + 1, log.await(client.write(renamed, lateInsert, new WriteId("p", 2))).endOffset());
   }
 
   private PartitionGeneration expectPartition() {

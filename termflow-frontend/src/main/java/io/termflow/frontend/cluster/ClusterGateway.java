@@ -267,6 +267,11 @@ public final class ClusterGateway {
     return startLogCall(log -> log.write(table, mutation, writeId));
   }
 
+  /** See {@link LogClient#isWriteFenced}. */
+  public boolean isWriteFenced(Relation.Table table, int partition) {
+    return callLog(log -> log.isWriteFenced(table, partition), new Cancellation());
+  }
+
   public int getLogGroupCount(Relation.Table table) {
     return callLog(log -> log.getGroupCount(table), new Cancellation());
   }

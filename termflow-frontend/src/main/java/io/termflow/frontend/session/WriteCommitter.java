@@ -2,7 +2,6 @@ package io.termflow.frontend.session;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
-import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.protocol.message.LogMessage.Mutation;
 import io.termflow.protocol.message.LogMessage.WriteId;
@@ -11,9 +10,9 @@ import io.termflow.protocol.model.Relation;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Acknowledges a write only if its table still has its name once the write is durable. A session
- * that renames a table, reads it and drops it has then seen every acknowledged row. The log does
- * not know names, and learns of a drop late.
+ * Orders a write with the renames of its table. The first use of a new name fences the writes with
+ * the old one in the log, so a session that renames a table, reads it and drops it has seen every
+ * row that the log applies.
  */
 final class WriteCommitter {
   private WriteCommitter() {}
@@ -31,19 +30,27 @@ final class WriteCommitter {
     checkName(services.catalogCache().getCached(), table, boundName);
     WriteResult result = services.cluster().write(table, mutation, writeId);
     try {
-      checkName(services.catalogCache().getCurrent(new Cancellation()), table, boundName);
+      services.catalogCache().refreshIfReachable();
+      // The log learns of a drop late. Only a fence proves that the write preceded it.
+      if (services.catalogCache().getCached().findRelation(table.id()) == null
+          && !services.cluster().isWriteFenced(table, result.partition())) {
+        throw createMissingTableError(boundName);
+      }
     } catch (TermflowException failure) {
       throw UnknownOutcomes.createError(
-          "the write was applied, but may have followed a rename or drop of its table", failure);
+          "the write was applied, but may have followed a drop of its table", failure);
     }
     return result;
+  }
+
+  private static TermflowException createMissingTableError(String name) {
+    return new TermflowException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist");
   }
 
   static void checkName(CatalogVersion catalog, Relation.Table table, String boundName) {
     Relation named = catalog.findRelation(boundName);
     if (named == null && catalog.findRelation(table.id()) == null) {
-      throw new TermflowException(
-          SqlState.UNDEFINED_TABLE, "relation \"" + boundName + "\" does not exist");
+      throw createMissingTableError(boundName);
     }
     if (named == null || named.id() != table.id()) {
       throw new TermflowException(

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Access to the log from one event loop. It finds the log servers, and changes replica and retries
  * by itself; a call fails with a retryable error only after about 30 seconds without a server.
+ *
+ * <p>Once a client has written or queried a renamed table, a write with one of the table's previous
+ * names has either preceded that call, or fails with {@code STALE_CATALOG}.
  */
 public interface LogClient {
   /**
@@ -60,6 +63,14 @@ public interface LogClient {
    * acknowledged before.
    */
   CompletableFuture<Map<String, Long>> getSequences(Relation.Table table);
+
+  /**
+   * Returns whether the group of {@code partition} has fenced the writes to {@code table}, because a
+   * client has used a later name of it. The table can be dropped.
+   */
+  default CompletableFuture<Boolean> isWriteFenced(Relation.Table table, int partition) {
+    return CompletableFuture.completedFuture(false);
+  }
 
   /** Returns the number of log groups at the creation of {@code table}. */
   default CompletableFuture<Integer> getGroupCount(Relation.Table table) {

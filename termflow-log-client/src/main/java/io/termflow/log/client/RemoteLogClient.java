@@ -1,5 +1,9 @@
 package io.termflow.log.client;
 
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import io.termflow.protocol.message.LogMessage.GetWriteFence;
+import io.termflow.protocol.message.LogMessage.FenceWrites;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.SqlState;
@@ -58,6 +62,7 @@ public final class RemoteLogClient implements LogClient {
 
   private static final long SNAPSHOT_PAUSE_MILLIS = 1_500;
   private static final int MAX_SNAPSHOT_QUERY_COUNT = 20;
+  private static final int MAX_CACHED_FENCE_COUNT = 4096;
 
   private record Write(
       LogServers layout, Relation.Table table, Mutation withoutRows, List<EncodedBatch> payload) {}
@@ -66,6 +71,7 @@ public final class RemoteLogClient implements LogClient {
   private final GroupRouter router;
   private final PartitionSelector selector;
   private final ProducerRouter producers;
+  private final SequencedSet<FenceWrites> completedFences = new LinkedHashSet<>();
 
   /**
    * The next id of each generated producer that has no write in progress. There are only as many
@@ -111,8 +117,8 @@ public final class RemoteLogClient implements LogClient {
                   + "; use several statements"));
     }
 
-    return router
-        .findLayout(List.of(table))
+    return fenceWrites(List.of(table))
+        .thenCompose(_ -> router.findLayout(List.of(table)))
         .thenCompose(
             layout -> {
               var write = new Write(layout, table, removeRows(mutation), payload);
@@ -223,17 +229,12 @@ public final class RemoteLogClient implements LogClient {
 
   @Override
   public CompletableFuture<List<PartitionRange>> getOffsets(List<Relation.Table> tables) {
-    return routeQuery(
-        tables,
-        layout ->
-            router
-                .queryLeaders(createOffsetRequest(tables), listGroups(tables, layout))
-                .thenApply(
-                    responses ->
-                        mergeOffsets(
-                            tables,
-                            layout,
-                            group -> requireNonNull(responses.get(group)).ranges())));
+    return routeQuery(tables, layout -> queryOffsets(createOffsetRequest(tables), tables, layout));
+  }
+
+  private CompletableFuture<List<PartitionRange>> queryOffsets(Request<LogOffsets> request, List<Relation.Table> tables, LogServers layout) {
+    return router.queryLeaders(request, listGroups(tables, layout))
+        .thenApply(responses -> mergeOffsets(tables, layout, group -> requireNonNull(responses.get(group)).ranges()));
   }
 
   @Override
@@ -365,7 +366,45 @@ public final class RemoteLogClient implements LogClient {
 
   private <T> CompletableFuture<T> routeQuery(
       List<Relation.Table> tables, Function<LogServers, CompletableFuture<T>> query) {
-    return router.findLayout(tables).thenCompose(_ -> router.routeOperation(query));
+    return fenceWrites(tables)
+        .thenCompose(_ -> router.findLayout(tables))
+        .thenCompose(_ -> router.routeOperation(query));
+  }
+
+  /** A Kafka table needs no fence, because its reader does not find it by name. */
+  private CompletableFuture<?> fenceWrites(List<Relation.Table> tables) {
+    List<CompletableFuture<?>> calls = new ArrayList<>();
+    for (Relation.Table table : tables) {
+      if (table.renameCount() > 0 && table.kafka() == null) {
+        calls.add(fenceTable(table));
+      }
+    }
+    return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new));
+  }
+
+  private CompletableFuture<?> fenceTable(Relation.Table table) {
+    var request = new FenceWrites(table.id(), table.partitionCount(), table.renameCount());
+    if (completedFences.contains(request)) {
+      return CompletableFuture.completedFuture(Message.DONE);
+    }
+    List<Relation.Table> tables = List.of(table);
+    // The offsets reveal a partition that has left its group without the fence.
+    return router
+        .findLayout(tables)
+        .thenCompose(_ -> router.routeOperation(layout -> queryOffsets(request, tables, layout)))
+        .thenRun(
+            () -> {
+              completedFences.add(request);
+              if (completedFences.size() > MAX_CACHED_FENCE_COUNT) {
+                completedFences.removeFirst();
+              }
+            });
+  }
+
+  @Override
+  public CompletableFuture<Boolean> isWriteFenced(Relation.Table table, int partition) {
+    return routeQuery(List.of(table), layout -> router.queryLeader(layout.getGroup(table.id(), partition), new GetWriteFence(table.id())))
+        .thenApply(fence -> fence.renameCount() > table.renameCount());
   }
 
   /** Fails if a partition moved meanwhile, because its producers may be in no response. */

@@ -100,11 +100,11 @@ final class WriteCall extends RetriedCall<WriteResponse> {
   }
 
   /**
-   * An unanswered attempt can still succeed, unless the server has recorded a refusal of the id.
+   * An unanswered attempt can still succeed, unless the server has recorded a refusal of the id, or a fence.
    */
   @Override
   TermflowException describeFailure(TermflowException failure) {
-    return isOutcomeUnknown && (!isGeneratedId || failure.getSqlState().isRetryable())
+    return isOutcomeUnknown && failure.getSqlState() != SqlState.STALE_CATALOG && (!isGeneratedId || failure.getSqlState().isRetryable())
         ? new TermflowException(
             SqlState.STATEMENT_COMPLETION_UNKNOWN,
             "the write to table \""

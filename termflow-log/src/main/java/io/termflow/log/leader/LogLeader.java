@@ -1,5 +1,7 @@
 package io.termflow.log.leader;
 
+import io.termflow.protocol.message.LogMessage.WriteFence;
+import io.termflow.protocol.message.LogMessage.FenceWrites;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.log.limits.LogLimits;
@@ -156,6 +158,21 @@ public final class LogLeader {
 
   public CompletableFuture<LogOffsets> getOffsets(GetLogOffsets request) {
     return confirmLeadership().thenApply(_ -> new LogOffsets(listRanges(request)));
+  }
+
+  /** The statements that started before the fence was applied can still commit. */
+  public CompletableFuture<LogOffsets> fenceWrites(FenceWrites request) {
+    CompletableFuture<Done> fenced =
+        state.getWriteFence(request.tableId()) >= request.renameCount()
+            ? CompletableFuture.completedFuture(Message.DONE)
+            : appender.submitCommand(new LogCommand.FenceTable(request.tableId(), request.renameCount()));
+    return fenced
+        .thenCompose(_ -> writer.awaitStatements(request.tableId()))
+        .thenCompose(_ -> getOffsets(new GetLogOffsets(List.of(request.tableId()), List.of(request.partitionCount()))));
+  }
+
+  public CompletableFuture<WriteFence> getWriteFence(long tableId) {
+    return confirmLeadership().thenApply(_ -> new WriteFence(state.getWriteFence(tableId)));
   }
 
   public CompletableFuture<LogPositions> getPositions(GetLogOffsets tables) {

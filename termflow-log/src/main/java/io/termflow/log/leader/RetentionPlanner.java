@@ -1,5 +1,6 @@
 package io.termflow.log.leader;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.TermflowException;
@@ -124,6 +125,7 @@ final class RetentionPlanner {
                       partition.sealTail();
                     }
                   });
+              List<Long> fencedTableIds = state.listFencedTableIds();
               return loop.runBlocking(
                   () -> {
                     Set<LogCommand> commands = new LinkedHashSet<>();
@@ -148,8 +150,8 @@ final class RetentionPlanner {
                             commands.add(new LogCommand.DropTable(bounds.id().tableId()));
                           }
                         });
-                    state.getSeals().listSeals().stream()
-                        .map(seal -> seal.partition().tableId())
+                    Stream.concat(fencedTableIds.stream(), state.getSeals().listSeals().stream()
+                        .map(seal -> seal.partition().tableId()))
                         .filter(id -> id <= retention.lastRelationId() && !tables.containsKey(id))
                         .forEach(id -> commands.add(new LogCommand.DropTable(id)));
                     return List.copyOf(commands);

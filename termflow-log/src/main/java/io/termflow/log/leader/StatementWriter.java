@@ -1,5 +1,7 @@
 package io.termflow.log.leader;
 
+import io.termflow.protocol.message.Message;
+import java.util.LinkedHashMap;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.SqlState;
@@ -70,6 +72,9 @@ final class StatementWriter {
   private final Compactor compactor;
   private final Map<Long, TableQueue> tableQueues = new HashMap<>();
 
+  /** The statements in progress. */
+  private final Map<CompletableFuture<?>, Long> tableIdsByResult = new LinkedHashMap<>();
+
   StatementWriter(
       EventLoop loop,
       LogState state,
@@ -104,10 +109,25 @@ final class StatementWriter {
               byteCount);
           reservedBytes.addAndGet(byteCount);
         };
-    return CompletableFuture.completedFuture(statement)
-        .thenCompose(_ -> startStatement(statement, diskReservation))
-        .whenComplete((_, _) -> diskSpace.releaseBytes(reservedBytes.get()))
+    CompletableFuture<WriteResult> result = CompletableFuture.completedFuture(statement)
+        .thenCompose(_ -> startStatement(statement, diskReservation));
+    tableIdsByResult.put(result, statement.getTable().id());
+    return result
+        .whenComplete((_, _) -> {
+          tableIdsByResult.remove(result);
+          diskSpace.releaseBytes(reservedBytes.get());
+        })
         .exceptionallyCompose(failure -> recordRefusal(statement, TermflowException.from(failure)));
+  }
+
+  /** Completes when the table's statements that are in progress now have succeeded or failed. */
+  CompletableFuture<Done> awaitStatements(long tableId) {
+    return CompletableFuture.allOf(
+            tableIdsByResult.entrySet().stream()
+                .filter(entry -> entry.getValue() == tableId)
+                .map(Map.Entry::getKey)
+                .toArray(CompletableFuture<?>[]::new))
+        .handle((_, _) -> Message.DONE);
   }
 
   void removeTable(long tableId) {
@@ -146,6 +166,7 @@ final class StatementWriter {
       throw refusal;
     }
     checkContinuation(statement);
+    checkWriteFence(statement);
     if (state.getUnwrittenBytes() > MAX_UNWRITTEN_BYTES) {
       throw new TermflowException(
           SqlState.CANNOT_CONNECT_NOW,
@@ -246,6 +267,16 @@ final class StatementWriter {
               + ", not "
               + continuation.previousSequence()
               + ", because another writer has continued it");
+    }
+  }
+
+  /** A dry run is exempt, because it changes nothing. */
+  private void checkWriteFence(Statement statement) {
+    Relation.Table table = statement.getTable();
+    if (table.renameCount() < state.getWriteFence(table.id())
+        && !statement.request().mutation().isDryRun()) {
+      throw new TermflowException(
+          SqlState.STALE_CATALOG, "table \"" + table.name() + "\" was renamed during the write");
     }
   }
 

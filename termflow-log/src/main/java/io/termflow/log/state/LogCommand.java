@@ -83,6 +83,10 @@ public sealed interface LogCommand {
   @StoredName("DropTable")
   record DropTable(long tableId) implements LogCommand {}
 
+  /** From now on, leaders start no statement whose table has a lower {@code renameCount}. */
+  @StoredName("FenceTable")
+  record FenceTable(long tableId, long renameCount) implements LogCommand {}
+
   /** Ignores the partition's later statements, unless it has a newer generation in this group. */
   @StoredName("SealGeneration")
   record SealGeneration(PartitionId partition, int generation) implements LogCommand {}

@@ -54,13 +54,15 @@ public final class LogState {
       Map<Long, List<byte[]>> pieces,
       List<Long> droppedTableIds,
       @Added List<RowFileTable.RowFile> rowFiles,
-      @Added List<LogCommand.SealGeneration> seals) {}
+      @Added List<LogCommand.SealGeneration> seals,
+      @Added Map<Long, Long> writeFences) {}
 
   private final SegmentStores stores;
   private final BlockCache cache;
   private final RowFileTable rowFiles = new RowFileTable();
   private final Map<Long, List<byte[]>> pieces = new TreeMap<>();
   private final LinkedHashSet<Long> droppedTableIds = new LinkedHashSet<>();
+  private final Map<Long, Long> writeFences = new TreeMap<>();
   private volatile NavigableMap<PartitionId, Partition> partitions = new ConcurrentSkipListMap<>();
   private volatile PartitionSeals seals = new PartitionSeals(List.of());
   private ProducerTable producers = new ProducerTable();
@@ -92,6 +94,16 @@ public final class LogState {
 
   public ProducerTable getProducers() {
     return producers;
+  }
+
+  /** Returns the lowest rename count that a new statement on the table can have. */
+  public long getWriteFence(long tableId) {
+    return writeFences.getOrDefault(tableId, 0L);
+  }
+
+  /** Returns the tables that have a write fence and are not dropped. */
+  public List<Long> listFencedTableIds() {
+    return writeFences.keySet().stream().filter(tableId -> !isDropped(tableId)).toList();
   }
 
   public long getUnwrittenBytes() {
@@ -168,6 +180,7 @@ public final class LogState {
       }
       case TrimPartition trim -> trimPartition(trim);
       case DropTable drop -> dropTable(drop.tableId());
+      case LogCommand.FenceTable fence -> writeFences.merge(fence.tableId(), fence.renameCount(), Math::max);
       case LogCommand.SealGeneration seal -> sealGeneration(seal);
       case LogCommand.MergeWrites merge -> merge.writes().forEach(producers::mergeWrite);
       case LogCommand.AdoptGeneration adoption -> adoptGeneration(adoption.bounds());
@@ -203,7 +216,7 @@ public final class LogState {
                 pieces,
                 List.copyOf(droppedTableIds),
                 List.copyOf(rowFiles.getFiles()),
-                seals.listSeals()),
+                seals.listSeals(), writeFences),
             1 << 12);
     return stores
         .submitChange(() -> current.forEach(partition -> partition.getStore().syncFiles()))
@@ -228,6 +241,8 @@ public final class LogState {
               rowFiles.replaceFiles(snapshot.rowFiles());
               producers = new ProducerTable();
               snapshot.writes().forEach(producers::recordWrite);
+              writeFences.clear();
+              writeFences.putAll(snapshot.writeFences());
               pieces.clear();
               snapshot
                   .pieces()
@@ -386,7 +401,7 @@ public final class LogState {
     synchronized (droppedTableIds) {
       droppedTableIds.add(tableId);
       if (droppedTableIds.size() > MAX_DROPPED_TABLE_COUNT) {
-        droppedTableIds.removeFirst();
+        writeFences.remove(droppedTableIds.removeFirst());
       }
     }
     producers.removeTable(tableId);

@@ -413,6 +413,19 @@ public sealed interface LogMessage extends Message {
     public static final long MOVED = -1;
   }
 
+  /**
+   * To the leader, which answers once each write with a {@link Relation.Table#renameCount} below
+   * {@code renameCount} is applied, or can only be refused with {@code STALE_CATALOG}.
+   */
+  record FenceWrites(long tableId, int partitionCount, long renameCount)
+      implements LogMessage, Request<LogOffsets> {}
+
+  /** To the leader; linearizable. It also answers for a table that was dropped. */
+  record GetWriteFence(long tableId) implements LogMessage, Request<WriteFence> {}
+
+  /** The highest count of a table's {@link FenceWrites}, or 0. */
+  record WriteFence(long renameCount) implements LogMessage {}
+
   /** Only the leader answers, after it has confirmed its leadership. */
   record GetLogProgress() implements LogMessage, Request<LogProgress> {}
 

@@ -150,6 +150,7 @@ public sealed interface Relation {
    * @param kafka the only writer of the table, or null
    * @param addedPartitionCount how many of the last partitions were added after the creation
    * @param closedPartitionCount how many of the last partitions are only read
+   * @param renameCount the log refuses a write with a lower count than one that a client has used
    */
   @StoredName("Table")
   record Table(
@@ -162,7 +163,8 @@ public sealed interface Relation {
       @Nullable KafkaSource kafka,
       @Added @Nullable String comment,
       @Added int addedPartitionCount,
-      @Added int closedPartitionCount)
+      @Added int closedPartitionCount,
+      @Added long renameCount)
       implements Relation {
     /** A table without a comment. */
     public Table(
@@ -173,7 +175,7 @@ public sealed interface Relation {
         int partitionCount,
         long retentionMillis,
         @Nullable KafkaSource kafka) {
-      this(id, name, columns, primaryKey, partitionCount, retentionMillis, kafka, null, 0, 0);
+      this(id, name, columns, primaryKey, partitionCount, retentionMillis, kafka, null, 0, 0, 0);
     }
 
     /** A table that statements write. */
@@ -202,6 +204,10 @@ public sealed interface Relation {
     }
 
     public Table withSchema(String newName, List<ColumnDefinition> newColumns) {
+      return withSchema(newName, newColumns, renameCount);
+    }
+
+    public Table withSchema(String newName, List<ColumnDefinition> newColumns, long newRenameCount) {
       return new Table(
           id,
           newName,
@@ -212,7 +218,8 @@ public sealed interface Relation {
           kafka,
           comment,
           addedPartitionCount,
-          closedPartitionCount);
+          closedPartitionCount,
+          newRenameCount);
     }
 
     @Override
@@ -227,7 +234,8 @@ public sealed interface Relation {
           kafka,
           newComment,
           addedPartitionCount,
-          closedPartitionCount);
+          closedPartitionCount,
+          renameCount);
     }
 
     public Table withId(long newId) {
@@ -241,7 +249,8 @@ public sealed interface Relation {
           kafka,
           comment,
           addedPartitionCount,
-          closedPartitionCount);
+          closedPartitionCount,
+          renameCount);
     }
 
     public Table withRetention(long millis) {
@@ -255,7 +264,8 @@ public sealed interface Relation {
           kafka,
           comment,
           addedPartitionCount,
-          closedPartitionCount);
+          closedPartitionCount,
+          renameCount);
     }
 
     public int getInitialPartitionCount() {
@@ -284,7 +294,8 @@ public sealed interface Relation {
           kafka,
           comment,
           totalCount - getInitialPartitionCount(),
-          totalCount - count);
+          totalCount - count,
+          renameCount);
     }
 
     public Table withKafka(@Nullable KafkaSource source) {
@@ -298,7 +309,8 @@ public sealed interface Relation {
           source,
           comment,
           addedPartitionCount,
-          closedPartitionCount);
+          closedPartitionCount,
+          renameCount);
     }
   }
 
