@@ -14,7 +14,8 @@ such record, so its stored text meant something else than its plan. `restore` st
 - A plain view whose text names a relation that is not among its inputs fails with `55000`.
 
 **What remains.** The old names are stored nowhere. An existing backup of a view whose columns swapped their names holds a valid
-query of the other column, and is restored as that. In a catalog, such a swap is detected unless the view is plain or reads both columns.
+query of the other column, and is restored as that. No fix is possible: its `data` file is identical, byte for byte, to that of a cluster which created
+the view after the swap and has the other result. A backup that is taken after the upgrade avoids it. In a catalog, such a swap is detected unless the view is plain or reads both columns.
 
 **Cost.** A backup plans each view once.
 

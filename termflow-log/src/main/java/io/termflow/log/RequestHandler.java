@@ -1,7 +1,5 @@
 package io.termflow.log;
 
-import io.termflow.protocol.message.LogMessage.GetWriteFence;
-import io.termflow.protocol.message.LogMessage.FenceWrites;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.log.leader.LogLeader;
@@ -13,6 +11,7 @@ import io.termflow.log.storage.SegmentStore;
 import io.termflow.protocol.message.LogMessage.CopiedBlocks;
 import io.termflow.protocol.message.LogMessage.CopyBlocks;
 import io.termflow.protocol.message.LogMessage.ExpectGroup;
+import io.termflow.protocol.message.LogMessage.FenceWrites;
 import io.termflow.protocol.message.LogMessage.FetchPartitions;
 import io.termflow.protocol.message.LogMessage.FetchedPartitions;
 import io.termflow.protocol.message.LogMessage.GetLogOffsets;
@@ -21,6 +20,7 @@ import io.termflow.protocol.message.LogMessage.GetLogProgress;
 import io.termflow.protocol.message.LogMessage.GetRecoveryTarget;
 import io.termflow.protocol.message.LogMessage.GetRemovedRows;
 import io.termflow.protocol.message.LogMessage.GetSequences;
+import io.termflow.protocol.message.LogMessage.GetWriteFence;
 import io.termflow.protocol.message.LogMessage.MoveProducer;
 import io.termflow.protocol.message.LogMessage.PartitionRead;
 import io.termflow.protocol.message.LogMessage.PauseWrites;
@@ -110,7 +110,8 @@ final class RequestHandler implements Connection.Handler {
       }
       case GetLogOffsets offsets -> replica.callLeader(loop, leader -> leader.getOffsets(offsets));
       case FenceWrites fence -> replica.commitAtLeader(loop, leader -> leader.fenceWrites(fence));
-      case GetWriteFence(long tableId) -> replica.callLeader(loop, leader -> leader.getWriteFence(tableId));
+      case GetWriteFence(long tableId) ->
+          replica.callLeader(loop, leader -> leader.getWriteFence(tableId));
       case GetLogPositions(GetLogOffsets tables) ->
           replica.callLeader(loop, leader -> leader.getPositions(tables));
       case GetDiskUsage _ -> loop.runBlocking(() -> replica.getDisk().measureUsage());

@@ -1,10 +1,10 @@
 package io.termflow.log;
 
-import io.termflow.core.TermflowException;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.plan.Expression;
@@ -157,14 +157,20 @@ final class PartitionHandoverTest {
     for (int index = 1; index <= 20; index++) {
       rowCounts.add(
           client
-              .write(table, SimulatedLog.createInsert(table, SimulatedLog.createRows(index * 5000L, 250 * index)), null)
-              .handle((result, failure) -> {
-                if (failure == null) {
-                  return result.rowCount();
-                }
-                assertEquals(SqlState.STALE_CATALOG, TermflowException.from(failure).getSqlState());
-                return 0L;
-              }));
+              .write(
+                  table,
+                  SimulatedLog.createInsert(
+                      table, SimulatedLog.createRows(index * 5000L, 250 * index)),
+                  null)
+              .handle(
+                  (result, failure) -> {
+                    if (failure == null) {
+                      return result.rowCount();
+                    }
+                    assertEquals(
+                        SqlState.STALE_CATALOG, TermflowException.from(failure).getSqlState());
+                    return 0L;
+                  }));
     }
 
     long endOffset = log.await(client.getOffsets(List.of(renamed))).getFirst().endOffset();
@@ -175,8 +181,12 @@ final class PartitionHandoverTest {
     log.restartAfterPowerLoss();
     assertEquals(original, log.await(client.write(table, insert, new WriteId("p", 1))));
     var lateInsert = SimulatedLog.createInsert(table, SimulatedLog.createRows(1, 1));
-    assertEquals(SqlState.STALE_CATALOG, log.awaitError(client.write(table, lateInsert, new WriteId("p", 2))));
-    assertEquals(endOffset + 1, log.await(client.write(renamed, lateInsert, new WriteId("p", 2))).endOffset());
+    assertEquals(
+        SqlState.STALE_CATALOG,
+        log.awaitError(client.write(table, lateInsert, new WriteId("p", 2))));
+    assertEquals(
+        endOffset + 1,
+        log.await(client.write(renamed, lateInsert, new WriteId("p", 2))).endOffset());
   }
 
   private PartitionGeneration expectPartition() {

@@ -172,7 +172,11 @@ public final class RelationCatalog {
     }
     putRelation(
         switch (relation) {
-          case Relation.Table table -> table.withSchema(change.name(), change.columns(), table.renameCount() + (change.isRename() ? 1 : 0));
+          case Relation.Table table ->
+              table.withSchema(
+                  change.name(),
+                  change.columns(),
+                  table.renameCount() + (change.isRename() ? 1 : 0));
           case Relation.PlainView view -> view.withSchema(change.name(), change.columns());
           case Relation.View view ->
               view.withSchema(change.name(), change.columns(), change.indexes())

@@ -219,7 +219,10 @@ final class CatalogExecutor {
                 columns,
                 relation instanceof Relation.View view ? view.indexes() : List.of(),
                 alter.droppedViews().stream().map(Relation::id).toList(),
-                relation instanceof Relation.View view ? view.stateLimitBytes() : 0, !relation.name().equals(execution.plan.catalog().getRelation(relation.id()).name())));
+                relation instanceof Relation.View view ? view.stateLimitBytes() : 0,
+                !relation
+                    .name()
+                    .equals(execution.plan.catalog().getRelation(relation.id()).name())));
     alter.notices().forEach(session.client::sendNotice);
     return result;
   }

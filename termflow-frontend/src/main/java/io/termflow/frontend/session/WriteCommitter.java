@@ -44,7 +44,8 @@ final class WriteCommitter {
   }
 
   private static TermflowException createMissingTableError(String name) {
-    return new TermflowException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist");
+    return new TermflowException(
+        SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist");
   }
 
   static void checkName(CatalogVersion catalog, Relation.Table table, String boundName) {

@@ -65,8 +65,8 @@ public interface LogClient {
   CompletableFuture<Map<String, Long>> getSequences(Relation.Table table);
 
   /**
-   * Returns whether the group of {@code partition} has fenced the writes to {@code table}, because a
-   * client has used a later name of it. The table can be dropped.
+   * Returns whether the group of {@code partition} has fenced the writes to {@code table}, because
+   * a client has used a later name of it. The table can be dropped.
    */
   default CompletableFuture<Boolean> isWriteFenced(Relation.Table table, int partition) {
     return CompletableFuture.completedFuture(false);

@@ -1,9 +1,5 @@
 package io.termflow.log.client;
 
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
-import io.termflow.protocol.message.LogMessage.GetWriteFence;
-import io.termflow.protocol.message.LogMessage.FenceWrites;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.SqlState;
@@ -13,9 +9,11 @@ import io.termflow.protocol.client.CoordinatorClient;
 import io.termflow.protocol.message.LogMessage.CheckedMutation;
 import io.termflow.protocol.message.LogMessage.EncodedBatch;
 import io.termflow.protocol.message.LogMessage.EncodedPartitionData;
+import io.termflow.protocol.message.LogMessage.FenceWrites;
 import io.termflow.protocol.message.LogMessage.GetLogOffsets;
 import io.termflow.protocol.message.LogMessage.GetLogPositions;
 import io.termflow.protocol.message.LogMessage.GetSequences;
+import io.termflow.protocol.message.LogMessage.GetWriteFence;
 import io.termflow.protocol.message.LogMessage.InsertEncodedRows;
 import io.termflow.protocol.message.LogMessage.InsertRows;
 import io.termflow.protocol.message.LogMessage.LogOffsets;
@@ -45,8 +43,10 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
@@ -232,9 +232,14 @@ public final class RemoteLogClient implements LogClient {
     return routeQuery(tables, layout -> queryOffsets(createOffsetRequest(tables), tables, layout));
   }
 
-  private CompletableFuture<List<PartitionRange>> queryOffsets(Request<LogOffsets> request, List<Relation.Table> tables, LogServers layout) {
-    return router.queryLeaders(request, listGroups(tables, layout))
-        .thenApply(responses -> mergeOffsets(tables, layout, group -> requireNonNull(responses.get(group)).ranges()));
+  private CompletableFuture<List<PartitionRange>> queryOffsets(
+      Request<LogOffsets> request, List<Relation.Table> tables, LogServers layout) {
+    return router
+        .queryLeaders(request, listGroups(tables, layout))
+        .thenApply(
+            responses ->
+                mergeOffsets(
+                    tables, layout, group -> requireNonNull(responses.get(group)).ranges()));
   }
 
   @Override
@@ -403,7 +408,11 @@ public final class RemoteLogClient implements LogClient {
 
   @Override
   public CompletableFuture<Boolean> isWriteFenced(Relation.Table table, int partition) {
-    return routeQuery(List.of(table), layout -> router.queryLeader(layout.getGroup(table.id(), partition), new GetWriteFence(table.id())))
+    return routeQuery(
+            List.of(table),
+            layout ->
+                router.queryLeader(
+                    layout.getGroup(table.id(), partition), new GetWriteFence(table.id())))
         .thenApply(fence -> fence.renameCount() > table.renameCount());
   }
 

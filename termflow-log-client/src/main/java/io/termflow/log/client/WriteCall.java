@@ -100,11 +100,14 @@ final class WriteCall extends RetriedCall<WriteResponse> {
   }
 
   /**
-   * An unanswered attempt can still succeed, unless the server has recorded a refusal of the id, or a fence.
+   * An unanswered attempt can still succeed, unless the server has recorded a refusal of the id, or
+   * a fence.
    */
   @Override
   TermflowException describeFailure(TermflowException failure) {
-    return isOutcomeUnknown && failure.getSqlState() != SqlState.STALE_CATALOG && (!isGeneratedId || failure.getSqlState().isRetryable())
+    return isOutcomeUnknown
+            && failure.getSqlState() != SqlState.STALE_CATALOG
+            && (!isGeneratedId || failure.getSqlState().isRetryable())
         ? new TermflowException(
             SqlState.STATEMENT_COMPLETION_UNKNOWN,
             "the write to table \""

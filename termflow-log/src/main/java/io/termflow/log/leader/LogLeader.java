@@ -1,7 +1,5 @@
 package io.termflow.log.leader;
 
-import io.termflow.protocol.message.LogMessage.WriteFence;
-import io.termflow.protocol.message.LogMessage.FenceWrites;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.log.limits.LogLimits;
@@ -12,6 +10,7 @@ import io.termflow.log.state.RowFileTable;
 import io.termflow.log.storage.PartitionId;
 import io.termflow.log.table.PageCache;
 import io.termflow.protocol.client.CoordinatorClient;
+import io.termflow.protocol.message.LogMessage.FenceWrites;
 import io.termflow.protocol.message.LogMessage.GetLogOffsets;
 import io.termflow.protocol.message.LogMessage.LogOffsets;
 import io.termflow.protocol.message.LogMessage.LogPositions;
@@ -21,6 +20,7 @@ import io.termflow.protocol.message.LogMessage.ProducerLocation;
 import io.termflow.protocol.message.LogMessage.RemovedRows;
 import io.termflow.protocol.message.LogMessage.RetainRows;
 import io.termflow.protocol.message.LogMessage.Sequences;
+import io.termflow.protocol.message.LogMessage.WriteFence;
 import io.termflow.protocol.message.LogMessage.WriteResponse;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Message.Done;
@@ -165,10 +165,15 @@ public final class LogLeader {
     CompletableFuture<Done> fenced =
         state.getWriteFence(request.tableId()) >= request.renameCount()
             ? CompletableFuture.completedFuture(Message.DONE)
-            : appender.submitCommand(new LogCommand.FenceTable(request.tableId(), request.renameCount()));
+            : appender.submitCommand(
+                new LogCommand.FenceTable(request.tableId(), request.renameCount()));
     return fenced
         .thenCompose(_ -> writer.awaitStatements(request.tableId()))
-        .thenCompose(_ -> getOffsets(new GetLogOffsets(List.of(request.tableId()), List.of(request.partitionCount()))));
+        .thenCompose(
+            _ ->
+                getOffsets(
+                    new GetLogOffsets(
+                        List.of(request.tableId()), List.of(request.partitionCount()))));
   }
 
   public CompletableFuture<WriteFence> getWriteFence(long tableId) {

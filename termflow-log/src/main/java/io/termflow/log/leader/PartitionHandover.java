@@ -23,7 +23,8 @@ public final class PartitionHandover {
   private static final int WRITES_PER_COMMAND = 500;
 
   /** {@code bounds} has the generation after the move. */
-  private record Handover(PartitionBounds bounds, List<ProducerTable.LastWrite> writes, long writeFence) {}
+  private record Handover(
+      PartitionBounds bounds, List<ProducerTable.LastWrite> writes, long writeFence) {}
 
   private final LogState state;
   private final CommandAppender appender;
@@ -62,7 +63,9 @@ public final class PartitionHandover {
       PartitionGeneration moved, List<ProducerTable.LastWrite> writes) {
     PartitionBounds bounds = state.getBounds(getId(moved)).withGeneration(moved.generation() + 1);
     return new PartitionDescription(
-        bounds.endOffset(), RecordCodec.encode(Handover.class, new Handover(bounds, writes, state.getWriteFence(moved.tableId()))));
+        bounds.endOffset(),
+        RecordCodec.encode(
+            Handover.class, new Handover(bounds, writes, state.getWriteFence(moved.tableId()))));
   }
 
   public CompletableFuture<PartitionCopied> preloadIndex(PreloadIndex request) {
@@ -87,7 +90,9 @@ public final class PartitionHandover {
               var _ = appender.submitCommand(new LogCommand.MergeWrites(writes));
             });
     if (handover.writeFence() > 0) {
-      var _ = appender.submitCommand(new LogCommand.FenceTable(handover.bounds().id().tableId(), handover.writeFence()));
+      var _ =
+          appender.submitCommand(
+              new LogCommand.FenceTable(handover.bounds().id().tableId(), handover.writeFence()));
     }
     return appender.submitCommand(new LogCommand.AdoptGeneration(handover.bounds()));
   }

@@ -1,6 +1,5 @@
 package io.termflow.log.leader;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.TermflowException;
@@ -28,6 +27,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -150,8 +150,10 @@ final class RetentionPlanner {
                             commands.add(new LogCommand.DropTable(bounds.id().tableId()));
                           }
                         });
-                    Stream.concat(fencedTableIds.stream(), state.getSeals().listSeals().stream()
-                        .map(seal -> seal.partition().tableId()))
+                    Stream.concat(
+                            fencedTableIds.stream(),
+                            state.getSeals().listSeals().stream()
+                                .map(seal -> seal.partition().tableId()))
                         .filter(id -> id <= retention.lastRelationId() && !tables.containsKey(id))
                         .forEach(id -> commands.add(new LogCommand.DropTable(id)));
                     return List.copyOf(commands);

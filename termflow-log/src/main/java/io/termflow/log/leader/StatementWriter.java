@@ -1,7 +1,5 @@
 package io.termflow.log.leader;
 
-import io.termflow.protocol.message.Message;
-import java.util.LinkedHashMap;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.SqlState;
@@ -27,10 +25,12 @@ import io.termflow.protocol.message.LogMessage.TruncateRows;
 import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.message.LogMessage.WriteResult;
 import io.termflow.protocol.message.LogMessage.WriteStatement;
+import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Message.Done;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.runtime.EventLoop;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -109,14 +109,16 @@ final class StatementWriter {
               byteCount);
           reservedBytes.addAndGet(byteCount);
         };
-    CompletableFuture<WriteResult> result = CompletableFuture.completedFuture(statement)
-        .thenCompose(_ -> startStatement(statement, diskReservation));
+    CompletableFuture<WriteResult> result =
+        CompletableFuture.completedFuture(statement)
+            .thenCompose(_ -> startStatement(statement, diskReservation));
     tableIdsByResult.put(result, statement.getTable().id());
     return result
-        .whenComplete((_, _) -> {
-          tableIdsByResult.remove(result);
-          diskSpace.releaseBytes(reservedBytes.get());
-        })
+        .whenComplete(
+            (_, _) -> {
+              tableIdsByResult.remove(result);
+              diskSpace.releaseBytes(reservedBytes.get());
+            })
         .exceptionallyCompose(failure -> recordRefusal(statement, TermflowException.from(failure)));
   }
 

@@ -180,7 +180,8 @@ public final class LogState {
       }
       case TrimPartition trim -> trimPartition(trim);
       case DropTable drop -> dropTable(drop.tableId());
-      case LogCommand.FenceTable fence -> writeFences.merge(fence.tableId(), fence.renameCount(), Math::max);
+      case LogCommand.FenceTable fence ->
+          writeFences.merge(fence.tableId(), fence.renameCount(), Math::max);
       case LogCommand.SealGeneration seal -> sealGeneration(seal);
       case LogCommand.MergeWrites merge -> merge.writes().forEach(producers::mergeWrite);
       case LogCommand.AdoptGeneration adoption -> adoptGeneration(adoption.bounds());
@@ -216,7 +217,8 @@ public final class LogState {
                 pieces,
                 List.copyOf(droppedTableIds),
                 List.copyOf(rowFiles.getFiles()),
-                seals.listSeals(), writeFences),
+                seals.listSeals(),
+                writeFences),
             1 << 12);
     return stores
         .submitChange(() -> current.forEach(partition -> partition.getStore().syncFiles()))

@@ -110,7 +110,8 @@ public sealed interface CatalogMessage extends Message {
    * Requires the catalog version {@code expectedVersion}.
    *
    * @param droppedViewIds views that use a dropped column; they are dropped with their dependents
-   * @param isRename raises {@link Relation.Table#renameCount}; false in the entries of earlier releases, whose snapshots have no count either
+   * @param isRename raises {@link Relation.Table#renameCount}; false in the entries of earlier
+   *     releases, whose snapshots have no count either
    */
   @StoredName("AlterSchema")
   record AlterSchema(
@@ -120,7 +121,8 @@ public sealed interface CatalogMessage extends Message {
       List<Relation.ColumnDefinition> columns,
       List<Relation.Index> indexes,
       List<Long> droppedViewIds,
-      @Added long stateLimitBytes, @Added boolean isRename)
+      @Added long stateLimitBytes,
+      @Added boolean isRename)
       implements CatalogChange {}
 
   /**

@@ -207,7 +207,8 @@ public sealed interface Relation {
       return withSchema(newName, newColumns, renameCount);
     }
 
-    public Table withSchema(String newName, List<ColumnDefinition> newColumns, long newRenameCount) {
+    public Table withSchema(
+        String newName, List<ColumnDefinition> newColumns, long newRenameCount) {
       return new Table(
           id,
           newName,

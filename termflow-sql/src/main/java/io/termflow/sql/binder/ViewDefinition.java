@@ -90,10 +90,19 @@ public record ViewDefinition(
       return "its query yields other column types than the view has";
     }
     for (Relation input : catalog.listRelations()) {
-      Set<Integer> positions = collectScannedPositions(view, input);
-      positions.removeAll(collectScannedPositions(rebound, input));
-      // An older planner can scan a column that the query names but does not need.
-      if (positions.stream().anyMatch(position -> !usesColumn(view, input, position, catalog))) {
+      Set<Integer> storedPositions = collectScannedPositions(view, input);
+      Set<Integer> newPositions = collectScannedPositions(rebound, input);
+      // Planners differ in the columns that they scan without need, so only an exchange is proof.
+      if (newPositions.stream()
+              .anyMatch(
+                  position ->
+                      !storedPositions.contains(position)
+                          && usesColumn(view, input, position, catalog))
+          && storedPositions.stream()
+              .anyMatch(
+                  position ->
+                      !newPositions.contains(position)
+                          && !usesColumn(view, input, position, catalog))) {
         return "its query names other columns of "
             + Errors.quoteName(input.name())
             + " than the view reads";
