@@ -1,4 +1,3 @@
-# Expected failure: HANG-2
 """Exits 1 if one slow call on one large value delays or resets an unrelated view on the same workers."""
 from guards_support import *
 

@@ -1,15 +1,15 @@
 package io.termflow.dataflow.join;
 
+import io.termflow.dataflow.operator.EvaluationQueue;
+import java.util.stream.Stream;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Vector;
 import io.termflow.dataflow.expression.CompiledPredicate;
 import io.termflow.dataflow.expression.ExpressionCompiler;
-import io.termflow.dataflow.failure.FailureSearch;
 import io.termflow.dataflow.operator.FailureSite;
 import io.termflow.dataflow.operator.OperatorContext;
 import io.termflow.dataflow.plan.PlanNode;
-import io.termflow.dataflow.state.IntList;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +28,7 @@ final class JoinProbe {
   private final JoinSide right;
   private final @Nullable CompiledPredicate residual;
   private final FailureSite failures;
+  private final EvaluationQueue evaluations;
   private final List<ValueRange.Condition> leftBounds;
   private final List<ValueRange.Condition> rightBounds;
 
@@ -59,6 +60,8 @@ final class JoinProbe {
     this.limiter = limiter;
     this.join = join;
     failures = context.failures().createPairSite(join);
+    evaluations = context.evaluations();
+    evaluations.registerExpressions(Stream.ofNullable(join.residual()).toList());
     this.left = left;
     this.right = right;
     int leftWidth = join.left().node().getOutputTypes().size();
@@ -148,18 +151,28 @@ final class JoinProbe {
   }
 
   private void processPairs(JoinSide own, JoinSide other, int pairCount) {
-    Batch pairs = null;
-    int matchCount = pairCount;
-    if (residual != null) {
-      pairs = gatherPairs(pairCount);
-      matchCount = selectPairs(residual, pairs, own, other);
-      for (int index = 0; index < matchCount; index++) {
-        int pair = selectedPairs[index];
-        pairProbes[index] = pairProbes[pair];
-        ownRows[index] = ownRows[pair];
-        otherRows[index] = otherRows[pair];
-      }
+    CompiledPredicate condition = residual;
+    if (condition == null) {
+      emitMatches(own, other, null, pairCount);
+      return;
     }
+    Batch pairs = gatherPairs(pairCount);
+    evaluations.addEvaluation(
+        () -> FailureSite.selectRows(pairs, condition, selectedPairs),
+        selection -> {
+          selection.failures().forEach((pair, error) -> recordFailure(own, other, pairs, pair, error));
+          int matchCount = selection.value();
+          for (int index = 0; index < matchCount; index++) {
+            int pair = selectedPairs[index];
+            pairProbes[index] = pairProbes[pair];
+            ownRows[index] = ownRows[pair];
+            otherRows[index] = otherRows[pair];
+          }
+          emitMatches(own, other, pairs, matchCount);
+        });
+  }
+
+  private void emitMatches(JoinSide own, JoinSide other, @Nullable Batch pairs, int matchCount) {
     countMatches(own, other, 0, matchCount, 1);
     if (join.kind().hasRightColumns() && matchCount > 0) {
       long[] weights = new long[matchCount];
@@ -191,38 +204,17 @@ final class JoinProbe {
     }
   }
 
-  /**
-   * Stores the matching pairs in {@code selectedPairs}. A pair on which the condition fails is no
-   * match.
-   */
-  private int selectPairs(CompiledPredicate condition, Batch pairs, JoinSide own, JoinSide other) {
-    try {
-      return condition.selectRows(pairs, 0, selectedPairs);
-    } catch (TermflowException _) {
-      IntList matches = new IntList();
-      FailureSearch.findFailures(
-              pairs.rowCount(),
-              (start, end) -> {
-                int count = condition.selectRows(pairs.slice(start, end), 0, selectedPairs);
-                for (int index = 0; index < count; index++) {
-                  matches.add(start + selectedPairs[index]);
-                }
-              })
-          .forEach(
-              (pair, error) -> {
-                int probe = pairProbes[pair];
-                failures.addRow(
-                    pairs,
-                    pair,
-                    join.kind().hasRightColumns()
-                        ? countFailingPairs(probe, other.getWeight(otherRows[pair]))
-                        : presenceChanges[probe],
-                    error);
-                countMatches(own, other, pair, pair + 1, KeyedRows.FAILED_MATCH);
-              });
-      System.arraycopy(matches.getArray(), 0, selectedPairs, 0, matches.size());
-      return matches.size();
-    }
+  /** A pair on which the condition fails is no match. */
+  private void recordFailure(JoinSide own, JoinSide other, Batch pairs, int pair, TermflowException error) {
+    int probe = pairProbes[pair];
+    failures.addRow(
+        pairs,
+        pair,
+        join.kind().hasRightColumns()
+            ? countFailingPairs(probe, other.getWeight(otherRows[pair]))
+            : presenceChanges[probe],
+        error);
+    countMatches(own, other, pair, pair + 1, KeyedRows.FAILED_MATCH);
   }
 
   /** Returns the change in the copies of a failing pair, whose count saturates. */

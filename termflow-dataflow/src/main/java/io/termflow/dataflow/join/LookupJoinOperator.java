@@ -1,5 +1,7 @@
 package io.termflow.dataflow.join;
 
+import io.termflow.core.TermflowException;
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.batch.Batch;
@@ -35,6 +37,15 @@ import org.jspecify.annotations.Nullable;
  * the new output of each changed left row, and of each other left row whose right row changed.
  */
 public final class LookupJoinOperator implements Operator {
+  /** Left rows with the columns of their right rows, which exist at {@code foundPositions}. */
+  private record Candidates(Batch pairs, IntList foundPositions) {}
+
+  /**
+   * @param marks 1 for each pair that satisfies the residual, and otherwise 0
+   * @param failures by index in the found positions
+   */
+  private record Matches(Candidates candidates, LongVector marks, Map<Integer, TermflowException> failures) {}
+
   private final OperatorContext context;
   private final PlanNode.LookupJoin join;
   private final VersionedInput left;
@@ -88,6 +99,7 @@ public final class LookupJoinOperator implements Operator {
         join.residual() == null
             ? null
             : ExpressionCompiler.compilePredicate(join.residual(), ZoneId.of(context.timeZone()));
+    context.evaluations().registerExpressions(Stream.ofNullable(join.residual()).toList());
     failures = residual == null ? null : context.failures().createPairSite(join);
   }
 
@@ -179,25 +191,40 @@ public final class LookupJoinOperator implements Operator {
     Batch keys =
         requireNonNull(newRows == null ? oldRows : newRows).selectColumns(join.left().keys());
     right.findRows(keys, join.areNullsEqual(), oldRows != null);
-    List<RowVersion> versions = new ArrayList<>();
+    List<Candidates> versions = new ArrayList<>();
     if (oldRows != null) {
-      versions.add(joinRows(oldRows.negateWeights(), keys, true));
+      versions.add(readCandidates(oldRows.negateWeights(), keys, true));
     }
     if (newRows != null) {
-      versions.add(joinRows(newRows, keys, false));
+      versions.add(readCandidates(newRows, keys, false));
     }
+    context.evaluations().addEvaluation(
+        () -> versions.stream().map(this::findMatches).toList(), this::emitMatches);
+  }
+
+  private void emitMatches(List<Matches> matches) {
+    List<RowVersion> versions = matches.stream().map(this::joinRows).toList();
     if (versions.size() == 2) {
       versions.getLast().mergeEqualRows(versions.getFirst());
     }
     versions.forEach(version -> context.emitBatch(version.toBatch()));
   }
 
-  private RowVersion joinRows(Batch rows, Batch keys, boolean isOld) {
+  private Candidates readCandidates(Batch rows, Batch keys, boolean isOld) {
     IntList foundPositions = new IntList();
     List<Vector> pairColumns = new ArrayList<>(rows.columns());
     pairColumns.addAll(right.readRows(keys, isOld, foundPositions));
-    long[] marks =
-        markMatches(new Batch(rows.rowCount(), pairColumns, rows.weights()), foundPositions);
+    return new Candidates(new Batch(rows.rowCount(), pairColumns, rows.weights()), foundPositions);
+  }
+
+  private RowVersion joinRows(Matches matches) {
+    Batch rows = matches.candidates().pairs();
+    matches.failures().forEach((index, error) -> {
+      int row = matches.candidates().foundPositions().get(index);
+      requireNonNull(failures).addRow(rows, row, rows.getWeight(row), error);
+    });
+    List<Vector> pairColumns = new ArrayList<>(rows.columns());
+    long[] marks = matches.marks().values();
     long omittedMark = join.kind() == JoinKind.INNER ? 0 : join.kind() == JoinKind.ANTI ? 1 : -1;
     long[] weights = new long[marks.length];
     for (int position = 0; position < marks.length; position++) {
@@ -218,24 +245,27 @@ public final class LookupJoinOperator implements Operator {
         && column.index() == join.getOutputTypes().size() - 1;
   }
 
-  /** Returns 1 for each of {@code foundPositions} that satisfies the residual, and 0 elsewhere. */
-  private long[] markMatches(Batch pairs, IntList foundPositions) {
+  private Matches findMatches(Candidates candidates) {
+    Batch pairs = candidates.pairs();
+    IntList foundPositions = candidates.foundPositions();
     long[] marks = new long[pairs.rowCount()];
     int count = foundPositions.size();
     int[] selection = null;
+    Map<Integer, TermflowException> errors = Map.of();
     if (residual != null && count > 0) {
       selection = new int[count];
-      count =
-          requireNonNull(failures)
-              .selectValidRows(
-                  count == marks.length ? pairs : pairs.gather(foundPositions.getArray(), count),
-                  residual,
-                  selection);
+      FailureSite.PartialResult<Integer> result =
+          FailureSite.selectRows(
+              count == marks.length ? pairs : pairs.gather(foundPositions.getArray(), count),
+              residual,
+              selection);
+      count = result.value();
+      errors = result.failures();
     }
     for (int index = 0; index < count; index++) {
       marks[foundPositions.get(selection == null ? index : selection[index])] = 1;
     }
-    return marks;
+    return new Matches(candidates, new LongVector(marks, null), errors);
   }
 
   private static Vector padUnmatchedRows(Vector vector, long[] marks) {

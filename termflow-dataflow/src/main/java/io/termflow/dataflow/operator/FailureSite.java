@@ -1,5 +1,6 @@
 package io.termflow.dataflow.operator;
 
+import io.termflow.dataflow.state.IntList;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Value;
@@ -47,13 +48,26 @@ public final class FailureSite {
     this.zone = zone;
   }
 
+  /** The {@code value} of the rows on which a function does not fail, and the other rows' errors. */
+  public record PartialResult<T>(T value, Map<Integer, TermflowException> failures) {}
+
   /**
    * Applies {@code function}, which has no side effects, to the rows of {@code batch} on which it
    * does not fail, and records the others.
    */
   public <T> T applyToValidRows(Batch batch, Function<Batch, T> function) {
+    return recordFailures(batch, evaluateRows(batch, function));
+  }
+
+  /** Records the failures in the {@code result} of {@code batch}, and returns its value. */
+  public <T> T recordFailures(Batch batch, PartialResult<T> result) {
+    result.failures().forEach((row, error) -> addRow(batch, row, batch.getWeight(row), error));
+    return result.value();
+  }
+
+  static <T> PartialResult<T> evaluateRows(Batch batch, Function<Batch, T> function) {
     try {
-      return function.apply(batch);
+      return new PartialResult<>(function.apply(batch), Map.of());
     } catch (TermflowException failure) {
       if (failure instanceof BatchTooLargeException && batch.rowCount() > 1) {
         throw failure;
@@ -65,32 +79,29 @@ public final class FailureSite {
                 var _ = function.apply(batch.slice(start, end));
               });
       int[] positions = FailureSearch.listValidPositions(batch.rowCount(), failures);
-      // If this call throws, the batch is repeated in slices, so nothing is recorded before it.
-      T result = function.apply(batch.gather(positions, positions.length));
-      failures.forEach((row, error) -> addRow(batch, row, batch.getWeight(row), error));
-      return result;
+      return new PartialResult<>(
+          function.apply(batch.gather(positions, positions.length)), failures);
     }
   }
 
-  /**
-   * Stores the positions of the rows that satisfy {@code predicate}, and returns their number. The
-   * rows on which it fails are recorded.
-   */
-  public int selectValidRows(Batch batch, CompiledPredicate predicate, int[] positions) {
+  /** Stores the positions of the rows that satisfy {@code predicate}; the value is their number. */
+  public static PartialResult<Integer> selectRows(
+      Batch batch, CompiledPredicate predicate, int[] positions) {
     try {
-      return predicate.selectRows(batch, 0, positions);
+      return new PartialResult<>(predicate.selectRows(batch, 0, positions), Map.of());
     } catch (TermflowException _) {
+      IntList matches = new IntList();
       Map<Integer, TermflowException> failures =
           FailureSearch.findFailures(
               batch.rowCount(),
-              (start, end) -> predicate.selectRows(batch.slice(start, end), 0, positions));
-      failures.forEach((row, error) -> addRow(batch, row, batch.getWeight(row), error));
-      int[] validRows = FailureSearch.listValidPositions(batch.rowCount(), failures);
-      int count = predicate.selectRows(batch.gather(validRows, validRows.length), 0, positions);
-      for (int index = 0; index < count; index++) {
-        positions[index] = validRows[positions[index]];
-      }
-      return count;
+              (start, end) -> {
+                int count = predicate.selectRows(batch.slice(start, end), 0, positions);
+                for (int index = 0; index < count; index++) {
+                  matches.add(start + positions[index]);
+                }
+              });
+      System.arraycopy(matches.getArray(), 0, positions, 0, matches.size());
+      return new PartialResult<>(matches.size(), failures);
     }
   }
 

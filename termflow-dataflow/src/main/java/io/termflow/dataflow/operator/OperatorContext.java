@@ -25,16 +25,17 @@ public record OperatorContext(
     int taskIndex,
     String timeZone,
     ArrayDeque<Batch> output,
+    EvaluationQueue evaluations,
     @Nullable List<Expression> resultColumns,
     @Nullable List<Integer> lookupKeys) {
   private static final long MICROS_PER_SECOND = 1_000_000;
 
   public OperatorContext withResultColumns(@Nullable List<Expression> columns) {
-    return new OperatorContext(state, failures, taskIndex, timeZone, output, columns, lookupKeys);
+    return new OperatorContext(state, failures, taskIndex, timeZone, output, evaluations, columns, lookupKeys);
   }
 
   public OperatorContext withLookupKeys(@Nullable List<Integer> keys) {
-    return new OperatorContext(state, failures, taskIndex, timeZone, output, resultColumns, keys);
+    return new OperatorContext(state, failures, taskIndex, timeZone, output, evaluations, resultColumns, keys);
   }
 
   public CompiledExpression compileExpression(Expression expression) {

@@ -1,5 +1,6 @@
 package io.termflow.dataflow.operator;
 
+import io.termflow.dataflow.expression.ExpressionCosts;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.BytesDictionary;
 import io.termflow.core.batch.BytesVector;
@@ -43,6 +44,8 @@ final class OutputDemand {
     BitSet usedColumns = new BitSet();
     if (consumer instanceof PlanNode.Filter node) {
       usedColumns.or(Expressions.collectColumns(node.predicate()));
+      // A slow predicate must run in its operator's EvaluationQueue, so all columns are read.
+      usedColumns.set(0, ExpressionCosts.areFast(List.of(node.predicate())) ? 0 : columnCount);
       filter = ExpressionCompiler.compilePredicate(node.predicate(), ZoneId.of(context.timeZone()));
     } else {
       for (Expression expression : ((PlanNode.Project) consumer).expressions()) {

@@ -7,7 +7,6 @@ import io.termflow.core.batch.Vector;
 import io.termflow.dataflow.expression.CompiledExpression;
 import io.termflow.dataflow.expression.CompiledPredicate;
 import io.termflow.dataflow.expression.ExpressionCompiler;
-import io.termflow.dataflow.expression.ExpressionCosts;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.PlanNode;
 import java.time.ZoneId;
@@ -20,16 +19,28 @@ public final class StatelessOperators {
 
   /** Transforms each batch by itself. */
   private abstract static class Transformation implements Operator {
-    private final boolean hasSlowExpressions;
+    private final OperatorContext context;
+    private final FailureSite failures;
     long timeMicros;
 
-    Transformation(List<Expression> expressions) {
-      hasSlowExpressions = !ExpressionCosts.areFast(expressions);
+    Transformation(OperatorContext context, PlanNode input, List<Expression> expressions) {
+      this.context = context;
+      failures = context.failures().createSite(input);
+      context.evaluations().registerExpressions(expressions);
+    }
+
+    abstract Batch transformRows(Batch batch);
+
+    @Override
+    public void addInput(int inputIndex, Batch batch) {
+      context.evaluations().addEvaluation(
+          () -> FailureSite.evaluateRows(batch, this::transformRows),
+          result -> context.emitBatch(failures.recordFailures(batch, result)));
     }
 
     @Override
     public boolean hasSlowExpressions() {
-      return hasSlowExpressions;
+      return context.evaluations().hasSlowExpressions();
     }
 
     @Override
@@ -49,12 +60,10 @@ public final class StatelessOperators {
   public static Operator createFilter(OperatorContext context, PlanNode.Filter node) {
     CompiledPredicate predicate =
         ExpressionCompiler.compilePredicate(node.predicate(), ZoneId.of(context.timeZone()));
-    FailureSite failures = context.failures().createSite(node.input());
-    return new Transformation(List.of(node.predicate())) {
+    return new Transformation(context, node.input(), List.of(node.predicate())) {
       @Override
-      public void addInput(int inputIndex, Batch batch) {
-        context.emitBatch(
-            failures.applyToValidRows(batch, rows -> predicate.filterBatch(rows, timeMicros)));
+      Batch transformRows(Batch batch) {
+        return predicate.filterBatch(batch, timeMicros);
       }
     };
   }
@@ -62,14 +71,9 @@ public final class StatelessOperators {
   public static Operator createProject(OperatorContext context, PlanNode.Project node) {
     List<CompiledExpression> expressions =
         node.expressions().stream().map(context::compileExpression).toList();
-    FailureSite failures = context.failures().createSite(node.input());
-    return new Transformation(node.expressions()) {
+    return new Transformation(context, node.input(), node.expressions()) {
       @Override
-      public void addInput(int inputIndex, Batch batch) {
-        context.emitBatch(failures.applyToValidRows(batch, this::projectRows));
-      }
-
-      private Batch projectRows(Batch batch) {
+      Batch transformRows(Batch batch) {
         List<Vector> columns = new ArrayList<>(expressions.size());
         for (CompiledExpression expression : expressions) {
           columns.add(expression.evaluate(batch, timeMicros));

@@ -1,5 +1,6 @@
 package io.termflow.dataflow.task;
 
+import io.termflow.dataflow.operator.EvaluationQueue;
 import io.termflow.core.batch.Batch;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class BatchQueue {
   final ArrayDeque<Batch> batches = new ArrayDeque<>();
+
+  /** The evaluations of the producer that have yet to add their batches. */
+  final EvaluationQueue evaluations = new EvaluationQueue();
 
   /** Whether the producer has added the last batch of the epoch. */
   boolean isFinished;

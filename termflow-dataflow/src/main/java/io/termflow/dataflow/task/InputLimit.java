@@ -5,8 +5,8 @@ import io.termflow.core.batch.BytesVector;
 import io.termflow.core.batch.Vector;
 
 /**
- * Adapts the size of an operator's input to the time that its expressions take, because nothing can
- * interrupt a call. The limit starts low, and soon exceeds any batch unless calls are slow.
+ * Adapts the size of an operator's input to the time that its expressions take, so that few calls
+ * are aborted. The limit starts low, and soon exceeds any batch unless calls are slow.
  */
 final class InputLimit {
   private static final long ROW_BYTES = 64;

@@ -8,10 +8,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Feeds one operator from its input queues, while its consumer keeps up. */
 final class OperatorDriver {
+  private record InputCall(BatchQueue input, Batch batch, long startNanos) {}
+
   final Operator operator;
   final BatchQueue output;
   private final List<BatchQueue> inputs;
   private final @Nullable InputLimit limit;
+  private @Nullable InputCall pendingCall;
   private boolean areInputsFinished;
   private int nextInputIndex;
   long busyNanos;
@@ -30,18 +33,32 @@ final class OperatorDriver {
 
   /** Makes at most one call that does work; returns whether there was progress. */
   boolean runStep() {
-    if (output.isFinished || !output.batches.isEmpty() || operator.isBlocked()) {
+    if (output.isFinished || !output.batches.isEmpty() || operator.isBlocked() || output.evaluations.isBlocked()) {
       return false;
     }
-    if (operator.hasPendingWork()) {
+    if (hasPendingWork()) {
       long startNanos = System.nanoTime();
-      operator.runStep();
+      runPendingWork();
       busyNanos += System.nanoTime() - startNanos;
     } else if (!areInputsFinished && !feedInput()) {
       return false;
     }
-    output.isFinished = areInputsFinished && !operator.hasPendingWork();
+    output.isFinished = areInputsFinished && !hasPendingWork();
     return true;
+  }
+
+  private boolean hasPendingWork() {
+    return !output.evaluations.isEmpty() || operator.hasPendingWork();
+  }
+
+  private void runPendingWork() {
+    if (pendingCall != null) {
+      runInputCall(pendingCall, output.evaluations::runStep);
+    } else if (output.evaluations.isEmpty()) {
+      operator.runStep();
+    } else {
+      output.evaluations.runStep();
+    }
   }
 
   /** Takes the inputs in turn, so that none is starved. */
@@ -53,12 +70,9 @@ final class OperatorDriver {
       BatchQueue input = inputs.get(inputIndex);
       if (!input.batches.isEmpty()) {
         long startNanos = System.nanoTime();
-        feedBatch(inputIndex, input);
-        long elapsedNanos = System.nanoTime() - startNanos;
-        busyNanos += elapsedNanos;
-        if (limit != null) {
-          limit.recordCall(elapsedNanos);
-        }
+        Batch batch = input.takeBatch(limit);
+        runInputCall(new InputCall(input, batch, startNanos), () -> operator.addInput(inputIndex, batch));
+        busyNanos += System.nanoTime() - startNanos;
         return true;
       }
       areAllFinished &= input.isFinished;
@@ -72,16 +86,20 @@ final class OperatorDriver {
     return areAllFinished;
   }
 
-  private void feedBatch(int inputIndex, BatchQueue input) {
-    Batch batch = input.takeBatch(limit);
+  /** Runs {@code step} of {@code call}, which ends once its evaluations have. */
+  private void runInputCall(InputCall call, Runnable step) {
     try {
-      operator.addInput(inputIndex, batch);
+      step.run();
     } catch (BatchTooLargeException failure) {
       // Only a projection computes large results, and it has neither state nor partial output.
-      if (batch.rowCount() == 1) {
+      if (call.batch().rowCount() == 1) {
         throw failure;
       }
-      input.requeueInSlices(batch);
+      call.input().requeueInSlices(call.batch());
+    }
+    pendingCall = output.evaluations.isEmpty() ? null : call;
+    if (limit != null && pendingCall == null) {
+      limit.recordCall(System.nanoTime() - call.startNanos());
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.termflow.dataflow.task;
 
+import io.termflow.dataflow.operator.BackgroundEvaluator;
 import io.termflow.core.Checks;
 import io.termflow.core.batch.Batch;
 import io.termflow.dataflow.failure.FailureReport;
@@ -225,6 +226,11 @@ final class OperatorProgram implements TaskProgram {
   @Override
   public void recordFailingRows() {
     failures.startRecording();
+  }
+
+  @Override
+  public void setBackgroundEvaluator(BackgroundEvaluator evaluator) {
+    drivers.forEach(driver -> driver.output.evaluations.setBackgroundEvaluator(evaluator));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.termflow.dataflow.task;
 
+import io.termflow.dataflow.operator.BackgroundEvaluator;
 import io.termflow.core.batch.Batch;
 import io.termflow.dataflow.failure.FailureReport;
 import io.termflow.dataflow.paging.PageSpace;
@@ -117,6 +118,9 @@ public interface TaskProgram {
    * retracted or expires. Without this call, its error is thrown.
    */
   void recordFailingRows();
+
+  /** From now on, {@code evaluator} takes over the evaluations that would prolong a step. */
+  void setBackgroundEvaluator(BackgroundEvaluator evaluator);
 
   /** Returns this task's share of the failing rows of the last completed epoch. */
   FailureReport getFailureReport();

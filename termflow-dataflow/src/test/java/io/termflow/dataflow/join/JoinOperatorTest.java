@@ -1,5 +1,6 @@
 package io.termflow.dataflow.join;
 
+import io.termflow.dataflow.operator.EvaluationQueue;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -288,6 +289,7 @@ class JoinOperatorTest {
         0,
         "UTC",
         output,
+        new EvaluationQueue(),
         null,
         null);
   }

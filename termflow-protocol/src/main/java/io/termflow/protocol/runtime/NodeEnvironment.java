@@ -1,5 +1,7 @@
 package io.termflow.protocol.runtime;
 
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import io.termflow.core.budget.Budget;
 import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.ProcessState;
@@ -74,6 +76,11 @@ public interface NodeEnvironment {
   RandomGenerator getSeedSource();
 
   EventLoop createEventLoop(String name);
+
+  /** Returns the threads for slow expressions; null in a simulation, where those take no time. */
+  default @Nullable Executor getEvaluationExecutor() {
+    return null;
+  }
 
   /**
    * Listens on the configured address, and spreads connections over {@code acceptors}. Returns the

@@ -1,5 +1,6 @@
 package io.termflow.protocol.system;
 
+import java.util.concurrent.Executor;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
@@ -40,6 +41,7 @@ public final class SystemEnvironment implements NodeEnvironment, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(SystemEnvironment.class);
 
   private static final int MAX_ACCEPT_COUNT = 1024;
+  private static final int EVALUATION_THREAD_COUNT = 4;
 
   private final CoordinatorList coordinators;
   private final NodeConfig config;
@@ -50,6 +52,8 @@ public final class SystemEnvironment implements NodeEnvironment, AutoCloseable {
   private final List<NettyEventLoop> loops = new CopyOnWriteArrayList<>();
   private final ExecutorService blockingExecutor =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("disk-", 0).daemon().factory());
+  private final ExecutorService evaluationExecutor =
+      Executors.newFixedThreadPool(EVALUATION_THREAD_COUNT, Thread.ofPlatform().name("evaluation-", 0).daemon().factory());
   private final RandomGenerator seedSource = new SecureRandom();
   private volatile boolean isClosed;
 
@@ -218,6 +222,11 @@ public final class SystemEnvironment implements NodeEnvironment, AutoCloseable {
     }
   }
 
+  @Override
+  public Executor getEvaluationExecutor() {
+    return evaluationExecutor;
+  }
+
   void executeBlocking(Runnable operation) {
     try {
       blockingExecutor.execute(operation);
@@ -234,6 +243,7 @@ public final class SystemEnvironment implements NodeEnvironment, AutoCloseable {
       for (Future<?> shutdown : loops.stream().<Future<?>>map(NettyEventLoop::shutDown).toList()) {
         shutdown.get();
       }
+      evaluationExecutor.shutdown();
       blockingExecutor.close();
       lockFile.close();
     } catch (IOException | InterruptedException | ExecutionException failure) {

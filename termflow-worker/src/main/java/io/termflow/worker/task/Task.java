@@ -48,6 +48,7 @@ final class Task implements Scheduler.Job {
   private final TaskChannels channels;
   private final TaskState state;
   private final TaskMemory memory;
+  private final JobEvaluator evaluator;
   private final Scheduler.Usage usage = new Scheduler.Usage();
   private final RecoveryTimeline timeline;
   private final SourceReader sources;
@@ -81,6 +82,7 @@ final class Task implements Scheduler.Job {
     committedEpoch = deployment.restoredEpoch() == null ? 0 : deployment.restoredEpoch().epoch();
     lastBarrierEpoch = committedEpoch;
     Runnable wake = () -> services.scheduler().wakeJob(this);
+    evaluator = new JobEvaluator(services, this);
     channels = new TaskChannels(deployment.task(), wake);
     state = stateSupplier.apply(channels);
     RestoreMode mode = state.getRestoreMode(deployment);
@@ -170,6 +172,10 @@ final class Task implements Scheduler.Job {
         || sources.isFetching()
         || viewSources.isFetching()
         || checkpoints.isWriting();
+  }
+
+  boolean isEvaluating() {
+    return evaluator.isEvaluating();
   }
 
   TaskActivity describeActivity() {
@@ -319,6 +325,7 @@ final class Task implements Scheduler.Job {
 
   void stop() {
     isStopped = true;
+    evaluator.close();
     channels.close();
     sources.close();
     viewSources.close();
@@ -387,6 +394,7 @@ final class Task implements Scheduler.Job {
       return false;
     }
     runningBarrier = barrier;
+    evaluator.attachProgram(state.getProgram());
     sources.beginEpoch(barrier.input());
     viewSources.beginEpoch(barrier);
     channels.beginEpoch(barrier.epoch());
@@ -407,7 +415,7 @@ final class Task implements Scheduler.Job {
     FailureReport failures = program.getFailureReport();
     long deltaBytes = partialDeltaBytes + delta.countBytes();
     partialDeltaBytes = 0;
-    long epochBusyMicros = busyMicros;
+    long epochBusyMicros = busyMicros + evaluator.takeBusyMicros();
     busyMicros = 0;
     checkpoints.writeDelta(
         delta,

@@ -40,6 +40,7 @@ final class WarmUpRun implements Scheduler.Job, TaskProgram.ExchangeOutput {
   private final Queue<BooleanSupplier> recoverySteps = new ArrayDeque<>();
 
   private final SourceReader sources;
+  private final JobEvaluator evaluator;
   private final int sourceCount;
   private final Runnable onEnd;
   private TaskProgram program;
@@ -59,6 +60,7 @@ final class WarmUpRun implements Scheduler.Job, TaskProgram.ExchangeOutput {
     Deploy input = request.input();
     sourceCount = input.plan().sources().size();
     this.request = request;
+    evaluator = new JobEvaluator(services, this);
     program = createProgram();
     recoverySteps.add(() -> program.finishRestore(0, 0));
     sources =
@@ -90,7 +92,7 @@ final class WarmUpRun implements Scheduler.Job, TaskProgram.ExchangeOutput {
 
   @Override
   public void finishSlice(long sliceMicros) {
-    busyMicros += sliceMicros;
+    busyMicros += sliceMicros + evaluator.takeBusyMicros();
     if (busyMicros > MAX_BUSY_MICROS || program.getStateBytes() > maxStateBytes) {
       endRun();
     }
@@ -189,6 +191,7 @@ final class WarmUpRun implements Scheduler.Job, TaskProgram.ExchangeOutput {
     timeMicros = services.loop().getWallMicros() / 1_000_000 * 1_000_000;
     isEpochDue = false;
     isInEpoch = true;
+    evaluator.attachProgram(program);
     sources.beginEpoch(EpochInput.UNBOUNDED);
     program.beginEpoch(++epoch, timeMicros);
     return true;
@@ -206,6 +209,7 @@ final class WarmUpRun implements Scheduler.Job, TaskProgram.ExchangeOutput {
           request.input().viewName(),
           epoch,
           busyMicros / 1000);
+      evaluator.close();
       sources.close();
       onEnd.run();
     }

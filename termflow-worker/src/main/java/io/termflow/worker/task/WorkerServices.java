@@ -1,5 +1,7 @@
 package io.termflow.worker.task;
 
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import io.termflow.dataflow.task.TaskProgram;
 import io.termflow.log.client.LogClient;
 import io.termflow.protocol.client.CoordinatorClient;
@@ -17,6 +19,7 @@ import java.util.function.Consumer;
 public record WorkerServices(
     EventLoop loop,
     Scheduler scheduler,
+    @Nullable Executor evaluationExecutor,
     WorkerMemory memory,
     Peers peers,
     LogClient log,

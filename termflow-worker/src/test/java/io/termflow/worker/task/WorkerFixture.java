@@ -97,6 +97,7 @@ final class WorkerFixture {
         new WorkerServices(
             process,
             new Scheduler(process),
+ null,
             memory,
             peers,
             null,
