@@ -8,8 +8,10 @@ An independent tester of the guards found it.
 
 **Fix.** Both caches charge what `HeapSizes` measures by walking the plan, which includes folded constants and expanded `*`.
 
-**Not covered.** A named prepared statement is charged to its session by the length of its text, and not by its plan.
+A named prepared statement is charged by the length of its text, and 160 short ones on a wide view still filled a heap of 128 MB. Its plan
+is now softly referenced, and is rebuilt on use. Charging the plan would refuse pools whose sessions share one plan.
 
-**Cost.** A twentieth of the frontend's budget, up to 256 MiB, is reserved. Each newly cached plan is walked once.
+**Cost.** A twentieth of the frontend's budget, up to 256 MiB, is reserved. Each newly cached plan is walked once. Prepared plans that fill the heap
+cause a full collection.
 
-**Tests.** `reproductions/guards/cached_plans_exhaust_frontend_heap.py`, `StatementCacheTest`.
+**Tests.** `reproductions/guards/cached_plans_exhaust_frontend_heap.py`, `prepared_plans_exhaust_frontend_heap.py` beside it, `StatementCacheTest`.

@@ -108,7 +108,7 @@ public final class WorkerNode {
         new WorkerServices(
             loop,
             new Scheduler(loop),
- environment.getEvaluationExecutor(),
+            environment.getEvaluationExecutor(),
             new WorkerMemory(
                 loop, environment, new DiskSpillFile(environment.getDisk(), diskSpace)),
             peers,

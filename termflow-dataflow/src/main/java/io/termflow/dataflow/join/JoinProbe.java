@@ -1,18 +1,19 @@
 package io.termflow.dataflow.join;
 
-import io.termflow.dataflow.operator.EvaluationQueue;
-import java.util.stream.Stream;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Vector;
 import io.termflow.dataflow.expression.CompiledPredicate;
 import io.termflow.dataflow.expression.ExpressionCompiler;
+import io.termflow.dataflow.operator.EvaluationQueue;
 import io.termflow.dataflow.operator.FailureSite;
 import io.termflow.dataflow.operator.OperatorContext;
+import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.PlanNode;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,7 +62,7 @@ final class JoinProbe {
     this.join = join;
     failures = context.failures().createPairSite(join);
     evaluations = context.evaluations();
-    evaluations.registerExpressions(Stream.ofNullable(join.residual()).toList());
+    evaluations.registerExpressions(Stream.<Expression>ofNullable(join.residual()).toList());
     this.left = left;
     this.right = right;
     int leftWidth = join.left().node().getOutputTypes().size();
@@ -160,7 +161,9 @@ final class JoinProbe {
     evaluations.addEvaluation(
         () -> FailureSite.selectRows(pairs, condition, selectedPairs),
         selection -> {
-          selection.failures().forEach((pair, error) -> recordFailure(own, other, pairs, pair, error));
+          selection
+              .failures()
+              .forEach((pair, error) -> recordFailure(own, other, pairs, pair, error));
           int matchCount = selection.value();
           for (int index = 0; index < matchCount; index++) {
             int pair = selectedPairs[index];
@@ -205,7 +208,8 @@ final class JoinProbe {
   }
 
   /** A pair on which the condition fails is no match. */
-  private void recordFailure(JoinSide own, JoinSide other, Batch pairs, int pair, TermflowException error) {
+  private void recordFailure(
+      JoinSide own, JoinSide other, Batch pairs, int pair, TermflowException error) {
     int probe = pairProbes[pair];
     failures.addRow(
         pairs,

@@ -1,9 +1,8 @@
 package io.termflow.dataflow.join;
 
-import io.termflow.core.TermflowException;
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
+import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.BytesVector;
 import io.termflow.core.batch.LongVector;
@@ -27,6 +26,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +44,8 @@ public final class LookupJoinOperator implements Operator {
    * @param marks 1 for each pair that satisfies the residual, and otherwise 0
    * @param failures by index in the found positions
    */
-  private record Matches(Candidates candidates, LongVector marks, Map<Integer, TermflowException> failures) {}
+  private record Matches(
+      Candidates candidates, LongVector marks, Map<Integer, TermflowException> failures) {}
 
   private final OperatorContext context;
   private final PlanNode.LookupJoin join;
@@ -99,7 +100,9 @@ public final class LookupJoinOperator implements Operator {
         join.residual() == null
             ? null
             : ExpressionCompiler.compilePredicate(join.residual(), ZoneId.of(context.timeZone()));
-    context.evaluations().registerExpressions(Stream.ofNullable(join.residual()).toList());
+    context
+        .evaluations()
+        .registerExpressions(Stream.<Expression>ofNullable(join.residual()).toList());
     failures = residual == null ? null : context.failures().createPairSite(join);
   }
 
@@ -198,8 +201,9 @@ public final class LookupJoinOperator implements Operator {
     if (newRows != null) {
       versions.add(readCandidates(newRows, keys, false));
     }
-    context.evaluations().addEvaluation(
-        () -> versions.stream().map(this::findMatches).toList(), this::emitMatches);
+    context
+        .evaluations()
+        .addEvaluation(() -> versions.stream().map(this::findMatches).toList(), this::emitMatches);
   }
 
   private void emitMatches(List<Matches> matches) {
@@ -219,10 +223,13 @@ public final class LookupJoinOperator implements Operator {
 
   private RowVersion joinRows(Matches matches) {
     Batch rows = matches.candidates().pairs();
-    matches.failures().forEach((index, error) -> {
-      int row = matches.candidates().foundPositions().get(index);
-      requireNonNull(failures).addRow(rows, row, rows.getWeight(row), error);
-    });
+    matches
+        .failures()
+        .forEach(
+            (index, error) -> {
+              int row = matches.candidates().foundPositions().get(index);
+              requireNonNull(failures).addRow(rows, row, rows.getWeight(row), error);
+            });
     List<Vector> pairColumns = new ArrayList<>(rows.columns());
     long[] marks = matches.marks().values();
     long omittedMark = join.kind() == JoinKind.INNER ? 0 : join.kind() == JoinKind.ANTI ? 1 : -1;

@@ -1,6 +1,5 @@
 package io.termflow.dataflow.operator;
 
-import io.termflow.dataflow.state.IntList;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Value;
@@ -10,6 +9,7 @@ import io.termflow.dataflow.expression.CompiledPredicate;
 import io.termflow.dataflow.expression.ExpressionCompiler;
 import io.termflow.dataflow.failure.FailureSearch;
 import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.state.IntList;
 import io.termflow.dataflow.value.BatchTooLargeException;
 import io.termflow.dataflow.value.ValueFormat;
 import java.time.ZoneId;
@@ -48,7 +48,9 @@ public final class FailureSite {
     this.zone = zone;
   }
 
-  /** The {@code value} of the rows on which a function does not fail, and the other rows' errors. */
+  /**
+   * The {@code value} of the rows on which a function does not fail, and the other rows' errors.
+   */
   public record PartialResult<T>(T value, Map<Integer, TermflowException> failures) {}
 
   /**

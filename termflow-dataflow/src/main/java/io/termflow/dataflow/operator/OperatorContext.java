@@ -31,11 +31,13 @@ public record OperatorContext(
   private static final long MICROS_PER_SECOND = 1_000_000;
 
   public OperatorContext withResultColumns(@Nullable List<Expression> columns) {
-    return new OperatorContext(state, failures, taskIndex, timeZone, output, evaluations, columns, lookupKeys);
+    return new OperatorContext(
+        state, failures, taskIndex, timeZone, output, evaluations, columns, lookupKeys);
   }
 
   public OperatorContext withLookupKeys(@Nullable List<Integer> keys) {
-    return new OperatorContext(state, failures, taskIndex, timeZone, output, evaluations, resultColumns, keys);
+    return new OperatorContext(
+        state, failures, taskIndex, timeZone, output, evaluations, resultColumns, keys);
   }
 
   public CompiledExpression compileExpression(Expression expression) {

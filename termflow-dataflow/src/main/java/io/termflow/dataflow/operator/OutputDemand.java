@@ -1,6 +1,5 @@
 package io.termflow.dataflow.operator;
 
-import io.termflow.dataflow.expression.ExpressionCosts;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.BytesDictionary;
 import io.termflow.core.batch.BytesVector;
@@ -8,6 +7,7 @@ import io.termflow.core.batch.Vector;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.CompiledPredicate;
 import io.termflow.dataflow.expression.ExpressionCompiler;
+import io.termflow.dataflow.expression.ExpressionCosts;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.ColumnLists;
 import io.termflow.dataflow.plan.Expression;

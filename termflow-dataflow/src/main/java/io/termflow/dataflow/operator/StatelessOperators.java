@@ -33,9 +33,11 @@ public final class StatelessOperators {
 
     @Override
     public void addInput(int inputIndex, Batch batch) {
-      context.evaluations().addEvaluation(
-          () -> FailureSite.evaluateRows(batch, this::transformRows),
-          result -> context.emitBatch(failures.recordFailures(batch, result)));
+      context
+          .evaluations()
+          .addEvaluation(
+              () -> FailureSite.evaluateRows(batch, this::transformRows),
+              result -> context.emitBatch(failures.recordFailures(batch, result)));
     }
 
     @Override

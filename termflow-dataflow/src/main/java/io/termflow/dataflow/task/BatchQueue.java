@@ -1,7 +1,7 @@
 package io.termflow.dataflow.task;
 
-import io.termflow.dataflow.operator.EvaluationQueue;
 import io.termflow.core.batch.Batch;
+import io.termflow.dataflow.operator.EvaluationQueue;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 

@@ -33,7 +33,10 @@ final class OperatorDriver {
 
   /** Makes at most one call that does work; returns whether there was progress. */
   boolean runStep() {
-    if (output.isFinished || !output.batches.isEmpty() || operator.isBlocked() || output.evaluations.isBlocked()) {
+    if (output.isFinished
+        || !output.batches.isEmpty()
+        || operator.isBlocked()
+        || output.evaluations.isBlocked()) {
       return false;
     }
     if (hasPendingWork()) {
@@ -71,7 +74,8 @@ final class OperatorDriver {
       if (!input.batches.isEmpty()) {
         long startNanos = System.nanoTime();
         Batch batch = input.takeBatch(limit);
-        runInputCall(new InputCall(input, batch, startNanos), () -> operator.addInput(inputIndex, batch));
+        runInputCall(
+            new InputCall(input, batch, startNanos), () -> operator.addInput(inputIndex, batch));
         busyNanos += System.nanoTime() - startNanos;
         return true;
       }

@@ -1,9 +1,9 @@
 package io.termflow.dataflow.task;
 
-import io.termflow.dataflow.operator.BackgroundEvaluator;
 import io.termflow.core.Checks;
 import io.termflow.core.batch.Batch;
 import io.termflow.dataflow.failure.FailureReport;
+import io.termflow.dataflow.operator.BackgroundEvaluator;
 import io.termflow.dataflow.operator.FailureTable;
 import io.termflow.dataflow.operator.OperatorContext;
 import io.termflow.dataflow.result.ResultStore;

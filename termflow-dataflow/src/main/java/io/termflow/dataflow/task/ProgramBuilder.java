@@ -397,6 +397,13 @@ final class ProgramBuilder {
   private OperatorContext createContext(
       BatchQueue output, @Nullable List<Expression> resultColumns) {
     return new OperatorContext(
-        state, failures, taskIndex, plan.timeZone(), output.batches, output.evaluations, resultColumns, null);
+        state,
+        failures,
+        taskIndex,
+        plan.timeZone(),
+        output.batches,
+        output.evaluations,
+        resultColumns,
+        null);
   }
 }

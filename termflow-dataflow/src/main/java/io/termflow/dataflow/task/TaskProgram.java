@@ -1,8 +1,8 @@
 package io.termflow.dataflow.task;
 
-import io.termflow.dataflow.operator.BackgroundEvaluator;
 import io.termflow.core.batch.Batch;
 import io.termflow.dataflow.failure.FailureReport;
+import io.termflow.dataflow.operator.BackgroundEvaluator;
 import io.termflow.dataflow.paging.PageSpace;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.result.ResultStore;

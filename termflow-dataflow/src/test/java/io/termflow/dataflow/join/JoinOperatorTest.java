@@ -1,6 +1,5 @@
 package io.termflow.dataflow.join;
 
-import io.termflow.dataflow.operator.EvaluationQueue;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -8,6 +7,7 @@ import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.operator.EvaluationQueue;
 import io.termflow.dataflow.operator.FailureSites;
 import io.termflow.dataflow.operator.FailureTable;
 import io.termflow.dataflow.operator.OperatorContext;

@@ -6,6 +6,7 @@ import io.termflow.dataflow.value.ValueFormat;
 import io.termflow.frontend.system.PostgresTypes;
 import io.termflow.sql.ast.StatementNode;
 import io.termflow.sql.ast.UtilityStatement;
+import java.lang.ref.SoftReference;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -21,8 +22,14 @@ public final class PreparedStatement {
   /** UNKNOWN is inferred. Once described, the types are fixed, since the client encodes by them. */
   List<DataType> declaredTypes;
 
+  /**
+   * A session pays for the length of its SQL, which bounds neither a plan nor the old catalog that
+   * the plan refers to. The statement is bound again if the collector has needed that memory.
+   */
+  private @Nullable SoftReference<StatementPlan> plan;
+
   /** Null for a statement that needs no catalog. */
-  @Nullable StatementPlan plan;
+  private @Nullable List<DataType> boundTypes;
 
   @Nullable List<ResultColumn> describedColumns;
 
@@ -64,7 +71,18 @@ public final class PreparedStatement {
   }
 
   public List<DataType> getParameterTypes() {
-    return plan == null ? declaredTypes : plan.binding().parameterTypes();
+    return boundTypes == null ? declaredTypes : boundTypes;
+  }
+
+  @Nullable StatementPlan findPlan() {
+    return plan == null ? null : plan.get();
+  }
+
+  void setPlan(StatementPlan latestPlan) {
+    if (plan == null || !plan.refersTo(latestPlan)) {
+      plan = new SoftReference<>(latestPlan);
+      boundTypes = latestPlan.binding().parameterTypes();
+    }
   }
 
   /** Such a statement returns rows, but must not run when it is only described. */

@@ -90,7 +90,7 @@ final class StatementBinder {
   private StatementPlan bindWithCatalog(PreparedStatement statement, CatalogVersion committed) {
     CatalogVersion catalog = getVisibleCatalog(statement, committed);
     Privileges.getCurrentRole(session.getSettings().getLoginRole(), catalog);
-    StatementPlan plan = statement.plan;
+    StatementPlan plan = statement.findPlan();
     if (plan == null || !plan.isValidFor(statement.declaredTypes, catalog, session.getZone())) {
       plan = statement.parsed.latestPlan;
     }
@@ -108,7 +108,7 @@ final class StatementBinder {
       }
       session.services.statementCache().storePlan(statement.parsed, plan);
     }
-    statement.plan = plan;
+    statement.setPlan(plan);
     return plan;
   }
 }

@@ -1,12 +1,12 @@
 package io.termflow.protocol.runtime;
 
-import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
 import io.termflow.core.budget.Budget;
 import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.ProcessState;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Everything that a node uses outside its own memory: threads, network and disk. */
 public interface NodeEnvironment {

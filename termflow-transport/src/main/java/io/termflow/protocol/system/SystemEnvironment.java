@@ -1,6 +1,5 @@
 package io.termflow.protocol.system;
 
-import java.util.concurrent.Executor;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
@@ -24,6 +23,7 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -53,7 +53,8 @@ public final class SystemEnvironment implements NodeEnvironment, AutoCloseable {
   private final ExecutorService blockingExecutor =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("disk-", 0).daemon().factory());
   private final ExecutorService evaluationExecutor =
-      Executors.newFixedThreadPool(EVALUATION_THREAD_COUNT, Thread.ofPlatform().name("evaluation-", 0).daemon().factory());
+      Executors.newFixedThreadPool(
+          EVALUATION_THREAD_COUNT, Thread.ofPlatform().name("evaluation-", 0).daemon().factory());
   private final RandomGenerator seedSource = new SecureRandom();
   private volatile boolean isClosed;
 

@@ -54,7 +54,9 @@ final class StallMonitor {
       return;
     }
     if (stalledTickCount % 2 == 0
-        && (task.getStepCount() != lastStepCount || task.isWaitingForStorage() || task.isEvaluating())) {
+        && (task.getStepCount() != lastStepCount
+            || task.isWaitingForStorage()
+            || task.isEvaluating())) {
       lastStepCount = task.getStepCount();
       services.coordinatorOutput().accept(new TaskProgress(task.getDeployment().task()));
     }

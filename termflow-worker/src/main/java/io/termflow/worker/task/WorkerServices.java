@@ -1,7 +1,5 @@
 package io.termflow.worker.task;
 
-import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
 import io.termflow.dataflow.task.TaskProgram;
 import io.termflow.log.client.LogClient;
 import io.termflow.protocol.client.CoordinatorClient;
@@ -11,7 +9,9 @@ import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.worker.runtime.Peers;
 import io.termflow.worker.runtime.Scheduler;
 import io.termflow.worker.runtime.WorkerMemory;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the tasks of one worker share. {@code coordinatorOutput} drops messages without a session.

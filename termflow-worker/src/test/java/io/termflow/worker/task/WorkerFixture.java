@@ -97,7 +97,7 @@ final class WorkerFixture {
         new WorkerServices(
             process,
             new Scheduler(process),
- null,
+            null,
             memory,
             peers,
             null,
