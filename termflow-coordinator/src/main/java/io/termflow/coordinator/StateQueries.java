@@ -81,7 +81,7 @@ final class StateQueries {
         wallMicros,
         state.getCatalog().getVersion(),
         getClusterStatus(leaderId, wallMicros),
-        state.getViews().stream().map(views::describeProgress).toList());
+        state.getViews().stream().map(views::describeProgress).toList(), state.describeHistory());
   }
 
   KafkaTables getKafkaTables() {

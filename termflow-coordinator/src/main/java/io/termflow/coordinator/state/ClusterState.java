@@ -1,5 +1,6 @@
 package io.termflow.coordinator.state;
 
+import io.termflow.protocol.message.StatusMessage.ClusterHistory;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.coordinator.state.RetainedEpochs.PinnedEpoch;
@@ -147,6 +148,16 @@ public final class ClusterState {
     return resets.listResets();
   }
 
+  public ClusterHistory describeHistory() {
+    Map<Long, Long> firstViewIds = new TreeMap<>();
+    for (long viewId : views.keySet()) {
+      if (catalog.getView(viewId).predecessor() instanceof Predecessor predecessor) {
+        firstViewIds.put(viewId, predecessor.firstViewId());
+      }
+    }
+    return resets.describeHistory(firstViewIds);
+  }
+
   public @Nullable ResetStatus findResetInProgress(long viewId) {
     return resets.findResetInProgress(viewId);
   }
@@ -192,7 +203,7 @@ public final class ClusterState {
             case Change.RenewHistory(long viewId, List<Long> epochs) ->
                 retainedEpochs.renewEpochs(viewId, epochs, wallMicros);
             case Change.LogChange logChange -> nodes.getLogLayout().applyChange(logChange);
-            case Change.DeclareDead death -> nodes.declareDead(death.node());
+            case Change.DeclareDead death -> declareDead(death, wallMicros);
             case Change.AlterCatalog request -> alterCatalog(request, wallMicros);
             case Change.SetChannelHold hold -> setChannelHold(hold);
             case Change.RegisterNode registration -> {
@@ -311,6 +322,14 @@ public final class ClusterState {
     return view != null && retainedEpochs.pinEpochs(view, pin.epoch(), pin.inputs());
   }
 
+  private boolean declareDead(Change.DeclareDead death, long wallMicros) {
+    boolean isApplied = nodes.declareDead(death.node());
+    if (isApplied) {
+      resets.recordDeath(death.node().nodeId(), wallMicros);
+    }
+    return isApplied;
+  }
+
   private boolean placeView(Change.PlaceView placement, long wallMicros) {
     ViewRecord view = views.get(placement.viewId());
     if (view == null || view.term() != placement.currentTerm()) {
@@ -329,7 +348,8 @@ public final class ClusterState {
     }
     long term = view.members().isEmpty() && !isResuming ? view.term() : view.term() + 1;
     if (term != view.term()) {
-      resets.startReset(catalog.getView(view.viewId()), term, placement.cause(), wallMicros);
+      boolean isPlanned = isResuming || placement.isParallelismFixed() != null;
+      resets.startReset(catalog.getView(view.viewId()), term, placement.cause(), isPlanned ? List.of() : view.getMemberIds(), wallMicros);
     }
     views.put(
         view.viewId(),
@@ -442,8 +462,7 @@ public final class ClusterState {
         .forEach(
             (replacedId, id) -> {
               String name = catalog.getRelation(id).name();
-              resets.renameView(name, "");
-              resets.renameView(name + Relation.REPLACEMENT_SUFFIX, name);
+              resets.replaceView(replacedId, name, wallMicros);
               ViewRecord replaced = views.get(replacedId);
               if (replaced == null) {
                 return;
@@ -525,7 +544,7 @@ public final class ClusterState {
 
   private void resetView(ViewRecord view, String cause, long wallMicros) {
     views.put(view.viewId(), view.withTerm(view.term() + 1, List.of(), view.parallelism(), null));
-    resets.startReset(catalog.getView(view.viewId()), view.term() + 1, cause, wallMicros);
+    resets.startReset(catalog.getView(view.viewId()), view.term() + 1, cause, List.of(), wallMicros);
   }
 
   private void removeView(long relationId, long wallMicros) {

@@ -56,7 +56,7 @@ record GatewayProbe(
         progress.wallMicros(),
         progress.catalogVersion(),
         new ClusterStatus(status.nodes(), views, status.resets()),
-        progress.views());
+        progress.views(), progress.history());
   }
 
   @Override

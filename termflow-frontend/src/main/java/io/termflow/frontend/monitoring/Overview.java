@@ -30,9 +30,13 @@ record Overview(
   /** Healthy views commit every second. */
   static final long STALE_MILLIS = 3000;
 
-  /** {@code reason} is null for a view that is running and fresh. */
+  /**
+   * @param linkId identifies the view in links; unlike {@code id}, it survives a replacement
+   * @param reason null for a view that is running and fresh
+   */
   record View(
       long id,
+      long linkId,
       String name,
       ViewState state,
       long term,
@@ -42,7 +46,8 @@ record Overview(
       List<String> workers,
       @Nullable String reason) {}
 
-  record Node(String id, Role role, String host, NodeState state, boolean isLeader) {}
+  /** {@code resetViewNames} are the views that lost a task when this node died, if it is dead. */
+  record Node(String id, Role role, String host, NodeState state, boolean isLeader, List<String> resetViewNames) {}
 
   static Overview create(ClusterProgress progress, Address sqlAddress) {
     ClusterStatus status = progress.status();
@@ -57,6 +62,7 @@ record Overview(
       views.add(
           new View(
               view.viewId(),
+              progress.history().firstViewIds().getOrDefault(view.viewId(), view.viewId()),
               view.name(),
               view.state(),
               view.term(),
@@ -71,7 +77,7 @@ record Overview(
                   logOutage,
                   progress.wallMicros())));
     }
-    ResetTimeline timeline = new ResetTimeline(status.resets(), progress.wallMicros());
+    ResetTimeline timeline = new ResetTimeline(progress);
     return new Overview(
         progress.wallMicros() / 1000,
         views,
@@ -83,7 +89,7 @@ record Overview(
                         node.node().role(),
                         node.node().hostId(),
                         node.state(),
-                        node.isLeader()))
+                        node.isLeader(), node.state() == NodeState.DEAD ? timeline.listViewsResetByDeath(node.node().nodeId()) : List.of()))
             .toList(),
         timeline.listGroups(),
         timeline.findLatestIncident(),

@@ -1,5 +1,10 @@
 package io.termflow.frontend.monitoring;
 
+import io.termflow.protocol.model.ViewState;
+import io.termflow.protocol.message.StatusMessage.ClusterProgress;
+import io.termflow.protocol.message.MembershipMessage.ResetOutcome;
+import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import io.termflow.protocol.message.MembershipMessage.ResetStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -16,26 +21,51 @@ final class ResetTimeline {
 
   private static final int MAX_GROUP_COUNT = 100;
 
-  /** Resets with one cause. {@code endMillis} is the present while some are in progress. */
+  /**
+   * Resets with one cause. {@code endMillis} is the present while some are in progress. {@code
+   * suspendedCount} counts those that ended in a suspension which still lasts.
+   */
   record Group(
       String cause,
       long startMillis,
       long endMillis,
       int resetCount,
       int inProgressCount,
+      int suspendedCount,
       List<String> viewNames) {}
 
-  /** The latest series of resets without a gap; {@code first} is its earliest. */
+  /**
+   * The latest series of resets without a gap, from its first failure if it has one. {@code first}
+   * is its earliest group.
+   */
   record Incident(
-      Group first, long endMillis, int resetCount, int viewCount, int inProgressCount) {}
+      Group first, long endMillis, int resetCount, int viewCount, int inProgressCount, int suspendedCount) {}
 
   private final long nowMicros;
   private final List<ResetStatus> resets;
+  private final Map<String, Long> deathMicros;
+  private final Map<String, Long> suspendedTerms = new HashMap<>();
 
-  ResetTimeline(List<ResetStatus> resets, long nowMicros) {
-    this.nowMicros = nowMicros;
-    this.resets =
-        resets.stream().sorted(Comparator.comparingLong(ResetStatus::startedMicros)).toList();
+  ResetTimeline(ClusterProgress progress) {
+    nowMicros = progress.wallMicros();
+    deathMicros = progress.history().deathMicros();
+    resets =
+        Stream.concat(progress.history().removedResets().stream(), progress.status().resets().stream())
+            .sorted(Comparator.comparingLong(ResetStatus::startedMicros)).toList();
+    progress.status().views().stream()
+        .filter(view -> view.state() == ViewState.SUSPENDED)
+        .forEach(view -> suspendedTerms.put(view.name(), view.term()));
+  }
+
+  /** Views can leave a worker before it is declared dead, also for another member's failure. */
+  List<String> listViewsResetByDeath(String nodeId) {
+    long startMicros = deathMicros.getOrDefault(nodeId, nowMicros) - GAP_MICROS;
+    return resets.reversed().stream()
+        .takeWhile(reset -> reset.startedMicros() >= startMicros)
+        .filter(reset -> reset.interruptedNodeIds().contains(nodeId))
+        .map(ResetStatus::viewName)
+        .distinct()
+        .toList();
   }
 
   /** Returns the latest groups, newest first. */
@@ -58,13 +88,18 @@ final class ResetTimeline {
       }
       endMicros = Math.max(endMicros, getEndMicros(resets.get(index)));
     }
-    List<ResetStatus> series = resets.subList(firstIndex, resets.size());
+    int failureIndex =
+        IntStream.range(firstIndex, resets.size())
+            .filter(index -> !resets.get(index).interruptedNodeIds().isEmpty())
+            .findFirst()
+            .orElse(firstIndex);
+    List<ResetStatus> series = resets.subList(failureIndex, resets.size());
     return new Incident(
         summarizeResets(groupResets(series).getFirst()),
         endMicros / 1000,
         series.size(),
         (int) series.stream().map(ResetStatus::viewName).distinct().count(),
-        countInProgress(series));
+        countInProgress(series), countSuspended(series));
   }
 
   private static List<List<ResetStatus>> groupResets(List<ResetStatus> sortedResets) {
@@ -88,12 +123,18 @@ final class ResetTimeline {
         group.getFirst().startedMicros() / 1000,
         group.stream().mapToLong(this::getEndMicros).max().orElseThrow() / 1000,
         group.size(),
-        countInProgress(group),
+        countInProgress(group), countSuspended(group),
         group.stream().map(ResetStatus::viewName).distinct().toList());
   }
 
   private static int countInProgress(List<ResetStatus> resets) {
     return (int) resets.stream().filter(reset -> reset.finishedMicros() == null).count();
+  }
+
+  private int countSuspended(List<ResetStatus> resets) {
+    return (int) resets.stream()
+        .filter(reset -> reset.outcome() == ResetOutcome.SUPERSEDED && reset.term() == suspendedTerms.getOrDefault(reset.viewName(), 0L))
+        .count();
   }
 
   private long getEndMicros(ResetStatus reset) {

@@ -60,7 +60,7 @@ function renderPlanAndTasks(view, detail) {
       index, task.worker, task.host, task.isPending ? createBadge(tone, task.activity) : task.activity)));
   const resets = detail.resets.map((reset, index) => createRow(
       formatTime(reset.startedMicros / 1000), `term\u00a0${reset.term}`, reset.cause,
-      index === 0 && view.state === 'SUSPENDED' ? createBadge(tone, 'now suspended')
+      index === 0 && view.state === 'SUSPENDED' && reset.outcome === 'SUPERSEDED' ? createBadge(tone, 'now suspended')
       : reset.outcome === 'FINISHED'
           ? formatDuration((reset.finishedMicros - reset.startedMicros) / 1000)
           : reset.outcome.toLowerCase().replace('_', ' ')));
@@ -74,7 +74,7 @@ function renderPanel(view) {
   setText('detail-name', view?.name ?? 'Unknown view');
   setText('detail-status', view
       ? `${view.state}, term ${view.term}, epoch ${view.epoch}, staleness ${formatDuration(view.stalenessMillis)}` : '');
-  const cause = view?.state === 'RUNNING' && detail?.blocker ? null : view?.reason;
+  const cause = view?.reason;
   const messages = view
       ? [detail?.blocker, cause && `Cause: ${cause}.`, error && `Cannot update this view: ${error.message}.`]
       : ['The view of this link does not exist. It was dropped, or belongs to another cluster.'];
@@ -86,7 +86,7 @@ function renderPanel(view) {
 }
 
 export async function renderDetail(overview) {
-  const isSelected = (view) => `${view.id}` === getParameter('view');
+  const isSelected = (view) => `${view.linkId}` === getParameter('view');
   const view = overview.views.find(isSelected);
   getElement('detail').hidden = !getParameter('view');
   getElement('close-detail').href = formatLink({view: ''});

@@ -18,4 +18,5 @@ export async function fetchJson(path) {
   return JSON.parse(body);
 }
 
-export const describeSilence = () => `the frontend at ${location.host} has not answered`;
+export const describeSilence = () =>
+  `the frontend at ${location.host}, or the coordinator leader that it asks, has not answered`;

@@ -6,8 +6,6 @@ import {listResetViews} from './views.js';
 
 const MIN_TIMELINE_MILLIS = 60_000;
 
-const countSuspended = (views) => views.filter((view) => view.state === 'SUSPENDED').length;
-
 function createViewsLink(overview, views, selection) {
   return createElement('span', {},
       createElement('a', {href: formatSelectionLink(selection), id: `resets-${new URLSearchParams(selection)}`},
@@ -22,7 +20,7 @@ export function renderIncident(overview) {
   if (!incident) return;
   const {first} = incident;
   const views = listResetViews(overview, overview.resets.filter((group) => group.startMillis >= first.startMillis));
-  const problems = [[incident.inProgressCount, 'still in progress'], [countSuspended(views), 'now suspended']]
+  const problems = [[incident.inProgressCount, 'still in progress'], [incident.suspendedCount, 'now suspended']]
       .filter(([count]) => count).map(([count, label]) => `${count.toLocaleString('en')} ${label}`).join(', ');
   const outcome = problems || `all ended within ${formatDuration(incident.endMillis - first.startMillis)}`;
   banner.className = `banner ${problems ? 'failed' : ''}`;
@@ -43,7 +41,7 @@ export function renderTimeline(overview) {
     const views = listResetViews(overview, [group]);
     const durationMillis = group.endMillis - group.startMillis;
     const problem = group.inProgressCount ? `, ${group.inProgressCount} in progress`
-        : countSuspended(views) ? `, ${countSuspended(views)} now suspended` : '';
+        : group.suspendedCount ? `, ${group.suspendedCount} now suspended` : '';
     const bar = createElement('div', {class: problem ? 'failed' : 'recovering'});
     bar.style.left = `${Math.min(99, 100 - 100 * (timeMillis - group.startMillis) / spanMillis)}%`;
     bar.style.width = `${100 * durationMillis / spanMillis}%`;

@@ -42,9 +42,8 @@ function filterViews(overview, views) {
         .join(' ').toLowerCase().includes(text.toLowerCase()));
   }
   const nodeIds = new Set(nodes.map((node) => node.id));
-  const resetViews = new Set(listResetViews(overview, nodes.filter((node) => node.state === 'DEAD').flatMap((node) =>
-    overview.resets.find((group) => group.cause.split(/[\s,;:]/).includes(node.id)) ?? [])));
-  return views.filter((view) => resetViews.has(view) || view.workers.some((worker) => nodeIds.has(worker)));
+  const resetNames = new Set(nodes.flatMap((node) => node.resetViewNames));
+  return views.filter((view) => resetNames.has(view.name) || view.workers.some((worker) => nodeIds.has(worker)));
 }
 
 // Unhealthy views come first. Healthy ones keep their order, although their staleness varies.
@@ -55,8 +54,9 @@ function compareViews(left, right) {
 
 function createViewRow(view) {
   const numbers = [view.term, view.epoch, formatBytes(view.stateBytes)];
-  return createElement('tr', {class: `${view.id}` === getParameter('view') ? 'selected' : ''},
-      createElement('td', {}, createElement('a', {href: formatLink({view: view.id}), id: `view-${view.id}`}, view.name)),
+  return createElement('tr', {class: `${view.linkId}` === getParameter('view') ? 'selected' : ''},
+      createElement('td', {},
+          createElement('a', {href: formatLink({view: view.linkId}), id: `view-${view.id}`}, view.name)),
       createElement('td', {}, createBadge(getViewTone(view), view.state)),
       createElement('td', {class: 'number'}, formatDuration(view.stalenessMillis)),
       ...numbers.map((number) => createElement('td', {class: 'number optional'}, number)),
@@ -74,7 +74,7 @@ export function renderViews(overview) {
   const views = filterViews(overview, selectResetViews(overview));
   getElement('view-cells').classList.toggle('dense', views.length >= MIN_DENSE_VIEW_COUNT);
   updateChildren(getElement('view-cells'), views.map((view) => createElement('a',
-      {class: getViewTone(view), href: formatLink({view: view.id}), title: view.name, tabindex: -1})));
+      {class: getViewTone(view), href: formatLink({view: view.linkId}), title: view.name, tabindex: -1})));
   const pageCount = Math.ceil(views.length / PAGE_SIZE);
   const pageNumber = Math.max(1, Math.min(parseInt(getParameter('page'), 10) || 1, pageCount));
   const start = (pageNumber - 1) * PAGE_SIZE;

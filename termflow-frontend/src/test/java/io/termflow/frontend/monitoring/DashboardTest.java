@@ -104,6 +104,34 @@ final class DashboardTest {
   }
 
   @Test
+  void adviceCoversAppendOnlyTablesAndTheStateLimit() {
+    openPage("#view=1");
+    browser.waitForText("#detail-advice", "on_error = 'skip'");
+    browser.waitForText("#detail-advice", "state_limit");
+  }
+
+  @Test
+  void linkToReplacedViewOpensItsReplacement() {
+    openPage("#view=" + StormProbe.REPLACED_VIEW_ID);
+    browser.waitForText("#detail-name", "view_5");
+    browser.waitForText("#detail-tasks", "worker-5");
+  }
+
+  @Test
+  void openBarrierDoesNotHideTheErrorOfAnInput() {
+    probe.inputError = "input view totals is suspended";
+    openPage("#view=" + StormProbe.STALLED_VIEW_ID);
+    browser.waitForText("#detail-blocker", "on worker-2. Cause: input view totals is suspended");
+  }
+
+  @Test
+  void slowResponseIsNotBlamedOnTheFrontendAlone() {
+    openPage("");
+    probe.responseGate = new CompletableFuture<>();
+    browser.waitForText("#connection", "or the coordinator leader");
+  }
+
+  @Test
   void deadLogServerIsNamedInsteadOfWorkers() {
     probe.isLogUp = false;
     openPage("");

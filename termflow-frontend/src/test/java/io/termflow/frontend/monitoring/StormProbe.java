@@ -1,5 +1,7 @@
 package io.termflow.frontend.monitoring;
 
+import io.termflow.protocol.message.StatusMessage.ClusterHistory;
+import java.util.HashMap;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.protocol.message.MembershipMessage.ClusterStatus;
@@ -44,12 +46,14 @@ final class StormProbe implements ClusterProbe {
   static final String UNTRUSTED_ERROR =
       "invalid input \"</td><script>document.title='injected'</script>\"";
   static final long STALLED_VIEW_ID = 2;
+  static final long REPLACED_VIEW_ID = 7000;
   private static final int WORKER_COUNT = 400;
   private static final long NOW_MICROS = 1_800_000_000_000_000L;
 
   volatile boolean isCoordinatorUp = true;
   volatile boolean isLogUp = true;
   volatile boolean hasFailedReset;
+  volatile String inputError;
   volatile int firstViewId = 1;
   volatile CompletableFuture<Void> responseGate = CompletableFuture.completedFuture(null);
 
@@ -89,6 +93,7 @@ final class StormProbe implements ClusterProbe {
                             : NodeState.ALIVE,
                         false))
             .toList();
+    Map<String, Long> deathMicros = new HashMap<>();
     List<ViewStatus> views = new ArrayList<>();
     List<ViewProgress> progress = new ArrayList<>();
     List<ResetStatus> resets =
@@ -100,7 +105,7 @@ final class StormProbe implements ClusterProbe {
                     "an earlier incident",
                     NOW_MICROS - 90_000_000,
                     NOW_MICROS - 89_000_000,
-                    ResetOutcome.FINISHED)));
+                    ResetOutcome.FINISHED, List.of("worker-7"))));
     if (hasFailedReset) {
       resets.add(
           new ResetStatus(
@@ -109,7 +114,7 @@ final class StormProbe implements ClusterProbe {
               "requested",
               NOW_MICROS - 2000,
               NOW_MICROS - 1000,
-              ResetOutcome.SUPERSEDED));
+              ResetOutcome.SUPERSEDED, List.of()));
     }
     for (int id = firstViewId; id <= VIEW_COUNT; id++) {
       int worker = id % WORKER_COUNT;
@@ -123,11 +128,11 @@ final class StormProbe implements ClusterProbe {
               id,
               name,
               state,
-              isReset ? 2 : 1,
+              isReset || (id == 1 && hasFailedReset) ? 2 : 1,
               500,
               id == 1 ? 60_000 : id == STALLED_VIEW_ID ? 20_000 : isResetting ? 10_000 : 400,
               id * 4096L,
-              id == 1 ? UNTRUSTED_ERROR : null,
+              id == 1 ? UNTRUSTED_ERROR : id == STALLED_VIEW_ID ? inputError : null,
               id == 1 ? List.of() : List.of(getLiveWorker(worker), getLiveWorker(worker + 2))));
       progress.add(
           new ViewProgress(
@@ -149,10 +154,11 @@ final class StormProbe implements ClusterProbe {
                 "worker worker-" + worker + " failed",
                 startMicros,
                 isResetting ? null : startMicros + 1_500_000,
-                isResetting ? ResetOutcome.IN_PROGRESS : ResetOutcome.FINISHED));
+                isResetting ? ResetOutcome.IN_PROGRESS : ResetOutcome.FINISHED, List.of("worker-" + worker)));
+        deathMicros.put("worker-" + worker, startMicros);
       }
     }
-    return new ClusterProgress(NOW_MICROS, 1, new ClusterStatus(nodes, views, resets), progress);
+    return new ClusterProgress(NOW_MICROS, 1, new ClusterStatus(nodes, views, resets), progress, new ClusterHistory(List.of(), deathMicros, Map.of(5L, REPLACED_VIEW_ID)));
   }
 
   private static String getLiveWorker(int index) {

@@ -269,11 +269,17 @@ public sealed interface MembershipMessage extends Message {
     SUPERSEDED
   }
 
+  /** {@code interruptedNodeIds} are the members of the previous term, if a failure ended it. */
   record ResetStatus(
       String viewName,
       long term,
       String cause,
       long startedMicros,
       @Nullable Long finishedMicros,
-      ResetOutcome outcome) {}
+      ResetOutcome outcome,
+      @Added List<String> interruptedNodeIds) {
+    public ResetStatus withViewName(String name) {
+      return new ResetStatus(name, term, cause, startedMicros, finishedMicros, outcome, interruptedNodeIds);
+    }
+  }
 }

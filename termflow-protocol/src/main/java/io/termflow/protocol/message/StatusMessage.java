@@ -18,8 +18,19 @@ public sealed interface StatusMessage extends Message {
       long wallMicros,
       long catalogVersion,
       MembershipMessage.ClusterStatus status,
-      List<ViewProgress> views)
+      List<ViewProgress> views,
+      ClusterHistory history)
       implements StatusMessage {}
+
+  /**
+   * @param removedResets the resets of dropped and replaced views
+   * @param deathMicros by node id, when the node was last declared dead
+   * @param firstViewIds by the id of a replacement, the id of the first view that it succeeds
+   */
+  record ClusterHistory(
+      List<MembershipMessage.ResetStatus> removedResets,
+      Map<String, Long> deathMicros,
+      Map<Long, Long> firstViewIds) {}
 
   /**
    * @param commitMicros from the barrier to the commit of the latest epoch; 0 if it is unknown
