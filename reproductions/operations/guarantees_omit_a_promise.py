@@ -1,4 +1,3 @@
-# Expected failure: PROMISE-10
 """Exits 1 if docs/guarantees.md does not list each of the promises P1 to P7 with its tests."""
 import re, sys
 from pathlib import Path
