@@ -81,7 +81,8 @@ final class StateQueries {
         wallMicros,
         state.getCatalog().getVersion(),
         getClusterStatus(leaderId, wallMicros),
-        state.getViews().stream().map(views::describeProgress).toList(), state.describeHistory());
+        state.getViews().stream().map(views::describeProgress).toList(),
+        state.describeHistory());
   }
 
   KafkaTables getKafkaTables() {

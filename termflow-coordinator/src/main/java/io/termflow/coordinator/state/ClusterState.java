@@ -1,6 +1,5 @@
 package io.termflow.coordinator.state;
 
-import io.termflow.protocol.message.StatusMessage.ClusterHistory;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.coordinator.state.RetainedEpochs.PinnedEpoch;
@@ -24,6 +23,7 @@ import io.termflow.protocol.message.CatalogMessage.SetRetention;
 import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
 import io.termflow.protocol.message.MembershipMessage.ResetOutcome;
 import io.termflow.protocol.message.MembershipMessage.ResetStatus;
+import io.termflow.protocol.message.StatusMessage.ClusterHistory;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.KafkaSource;
 import io.termflow.protocol.model.PartitionRange;
@@ -349,7 +349,12 @@ public final class ClusterState {
     long term = view.members().isEmpty() && !isResuming ? view.term() : view.term() + 1;
     if (term != view.term()) {
       boolean isPlanned = isResuming || placement.isParallelismFixed() != null;
-      resets.startReset(catalog.getView(view.viewId()), term, placement.cause(), isPlanned ? List.of() : view.getMemberIds(), wallMicros);
+      resets.startReset(
+          catalog.getView(view.viewId()),
+          term,
+          placement.cause(),
+          isPlanned ? List.of() : view.getMemberIds(),
+          wallMicros);
     }
     views.put(
         view.viewId(),
@@ -544,7 +549,8 @@ public final class ClusterState {
 
   private void resetView(ViewRecord view, String cause, long wallMicros) {
     views.put(view.viewId(), view.withTerm(view.term() + 1, List.of(), view.parallelism(), null));
-    resets.startReset(catalog.getView(view.viewId()), view.term() + 1, cause, List.of(), wallMicros);
+    resets.startReset(
+        catalog.getView(view.viewId()), view.term() + 1, cause, List.of(), wallMicros);
   }
 
   private void removeView(long relationId, long wallMicros) {

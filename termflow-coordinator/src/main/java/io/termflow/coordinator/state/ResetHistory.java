@@ -1,10 +1,9 @@
 package io.termflow.coordinator.state;
 
 import io.termflow.core.schema.Added;
-import java.util.function.Predicate;
-import io.termflow.protocol.message.StatusMessage.ClusterHistory;
 import io.termflow.protocol.message.MembershipMessage.ResetOutcome;
 import io.termflow.protocol.message.MembershipMessage.ResetStatus;
+import io.termflow.protocol.message.StatusMessage.ClusterHistory;
 import io.termflow.protocol.model.Relation;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,11 +34,19 @@ final class ResetHistory {
 
   private final Map<String, Long> deathMicros = new TreeMap<>();
 
-  void startReset(Relation view, long term, String cause, List<String> interruptedNodeIds, long wallMicros) {
+  void startReset(
+      Relation view, long term, String cause, List<String> interruptedNodeIds, long wallMicros) {
     endReset(view.id(), ResetOutcome.SUPERSEDED, wallMicros);
     inProgress.put(
         view.id(),
-        new ResetStatus(view.name(), term, cause, wallMicros, null, ResetOutcome.IN_PROGRESS, interruptedNodeIds));
+        new ResetStatus(
+            view.name(),
+            term,
+            cause,
+            wallMicros,
+            null,
+            ResetOutcome.IN_PROGRESS,
+            interruptedNodeIds));
   }
 
   void recordDeath(String nodeId, long wallMicros) {

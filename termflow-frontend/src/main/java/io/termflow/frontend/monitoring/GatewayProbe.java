@@ -56,7 +56,8 @@ record GatewayProbe(
         progress.wallMicros(),
         progress.catalogVersion(),
         new ClusterStatus(status.nodes(), views, status.resets()),
-        progress.views(), progress.history());
+        progress.views(),
+        progress.history());
   }
 
   @Override

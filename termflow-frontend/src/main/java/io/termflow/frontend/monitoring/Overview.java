@@ -47,7 +47,13 @@ record Overview(
       @Nullable String reason) {}
 
   /** {@code resetViewNames} are the views that lost a task when this node died, if it is dead. */
-  record Node(String id, Role role, String host, NodeState state, boolean isLeader, List<String> resetViewNames) {}
+  record Node(
+      String id,
+      Role role,
+      String host,
+      NodeState state,
+      boolean isLeader,
+      List<String> resetViewNames) {}
 
   static Overview create(ClusterProgress progress, Address sqlAddress) {
     ClusterStatus status = progress.status();
@@ -89,7 +95,10 @@ record Overview(
                         node.node().role(),
                         node.node().hostId(),
                         node.state(),
-                        node.isLeader(), node.state() == NodeState.DEAD ? timeline.listViewsResetByDeath(node.node().nodeId()) : List.of()))
+                        node.isLeader(),
+                        node.state() == NodeState.DEAD
+                            ? timeline.listViewsResetByDeath(node.node().nodeId())
+                            : List.of()))
             .toList(),
         timeline.listGroups(),
         timeline.findLatestIncident(),

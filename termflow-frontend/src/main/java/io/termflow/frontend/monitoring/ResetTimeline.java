@@ -1,17 +1,17 @@
 package io.termflow.frontend.monitoring;
 
-import io.termflow.protocol.model.ViewState;
-import io.termflow.protocol.message.StatusMessage.ClusterProgress;
 import io.termflow.protocol.message.MembershipMessage.ResetOutcome;
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
 import io.termflow.protocol.message.MembershipMessage.ResetStatus;
+import io.termflow.protocol.message.StatusMessage.ClusterProgress;
+import io.termflow.protocol.model.ViewState;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Condenses the resets, of which a storm has thousands, into one entry per cause. */
@@ -39,7 +39,12 @@ final class ResetTimeline {
    * is its earliest group.
    */
   record Incident(
-      Group first, long endMillis, int resetCount, int viewCount, int inProgressCount, int suspendedCount) {}
+      Group first,
+      long endMillis,
+      int resetCount,
+      int viewCount,
+      int inProgressCount,
+      int suspendedCount) {}
 
   private final long nowMicros;
   private final List<ResetStatus> resets;
@@ -50,8 +55,10 @@ final class ResetTimeline {
     nowMicros = progress.wallMicros();
     deathMicros = progress.history().deathMicros();
     resets =
-        Stream.concat(progress.history().removedResets().stream(), progress.status().resets().stream())
-            .sorted(Comparator.comparingLong(ResetStatus::startedMicros)).toList();
+        Stream.concat(
+                progress.history().removedResets().stream(), progress.status().resets().stream())
+            .sorted(Comparator.comparingLong(ResetStatus::startedMicros))
+            .toList();
     progress.status().views().stream()
         .filter(view -> view.state() == ViewState.SUSPENDED)
         .forEach(view -> suspendedTerms.put(view.name(), view.term()));
@@ -99,7 +106,8 @@ final class ResetTimeline {
         endMicros / 1000,
         series.size(),
         (int) series.stream().map(ResetStatus::viewName).distinct().count(),
-        countInProgress(series), countSuspended(series));
+        countInProgress(series),
+        countSuspended(series));
   }
 
   private static List<List<ResetStatus>> groupResets(List<ResetStatus> sortedResets) {
@@ -123,7 +131,8 @@ final class ResetTimeline {
         group.getFirst().startedMicros() / 1000,
         group.stream().mapToLong(this::getEndMicros).max().orElseThrow() / 1000,
         group.size(),
-        countInProgress(group), countSuspended(group),
+        countInProgress(group),
+        countSuspended(group),
         group.stream().map(ResetStatus::viewName).distinct().toList());
   }
 
@@ -132,9 +141,13 @@ final class ResetTimeline {
   }
 
   private int countSuspended(List<ResetStatus> resets) {
-    return (int) resets.stream()
-        .filter(reset -> reset.outcome() == ResetOutcome.SUPERSEDED && reset.term() == suspendedTerms.getOrDefault(reset.viewName(), 0L))
-        .count();
+    return (int)
+        resets.stream()
+            .filter(
+                reset ->
+                    reset.outcome() == ResetOutcome.SUPERSEDED
+                        && reset.term() == suspendedTerms.getOrDefault(reset.viewName(), 0L))
+            .count();
   }
 
   private long getEndMicros(ResetStatus reset) {

@@ -117,6 +117,10 @@ final class QueryExecutor {
   }
 
   private ResultRows computeResult() {
+    if (session.transaction != null) {
+      execution.plan.namedRelations().forEach(session.transaction::pinName);
+      execution.views.views().forEach(session.transaction::pinName);
+    }
     execution.views.views().forEach(execution::checkPlanDefects);
     session.implicit.prepareRead(query.relations());
     execution.awaitFirstCommits();

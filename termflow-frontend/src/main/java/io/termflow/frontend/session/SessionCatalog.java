@@ -28,6 +28,7 @@ final class SessionCatalog implements Catalog {
   private final Settings settings;
   private final Map<Long, Expression> epochArguments = new HashMap<>();
 
+  private final Map<String, Relation> namedRelations = new HashMap<>();
   private final boolean isRestoring;
 
   /** False for a definition, in which statement_timestamp() is now(). */
@@ -65,6 +66,11 @@ final class SessionCatalog implements Catalog {
     return epochArguments;
   }
 
+  /** Returns the user's relations whose names were resolved. */
+  List<Relation> listNamedRelations() {
+    return List.copyOf(namedRelations.values());
+  }
+
   @Override
   public List<Relation> listRelations() {
     return catalog.getRelations();
@@ -76,6 +82,9 @@ final class SessionCatalog implements Catalog {
       return SystemTables.findRelation(schema, name);
     }
     Relation relation = catalog.findRelation(name);
+    if (relation != null) {
+      namedRelations.put(name, relation);
+    }
     return relation == null && schema == null
         ? SystemTables.findRelation("pg_catalog", name)
         : relation;

@@ -40,7 +40,8 @@ record StatementPlan(
     ZoneId zone,
     Binding binding,
     @Nullable PlannedQuery query,
-    Map<Long, Expression> epochArguments) {
+    Map<Long, Expression> epochArguments,
+    List<Relation> namedRelations) {
   /** {@code constantViews} is set by the first execution, unless they depend on its parameters. */
   record PlannedQuery(
       PreparedQuery prepared,
@@ -83,7 +84,8 @@ record StatementPlan(
         zone,
         binding,
         query == null ? null : planQuery(query, zone),
-        names.getEpochArguments());
+        names.getEpochArguments(),
+        names.listNamedRelations());
   }
 
   boolean isValidFor(List<DataType> types, CatalogVersion currentCatalog, ZoneId currentZone) {

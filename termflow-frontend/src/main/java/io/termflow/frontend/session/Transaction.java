@@ -48,6 +48,10 @@ final class Transaction implements AutoCloseable {
 
   private final MemoryPool.Reservation memory;
   private final List<Savepoint> savepoints = new ArrayList<>();
+
+  /** By name, the relation that the block's first query with that name used. */
+  private final Map<String, Relation> readRelations = new HashMap<>();
+
   private PendingTables tables = PendingTables.NONE;
   private @Nullable CatalogVersion provisionalCatalog;
   private @Nullable String deferredCommand;
@@ -121,6 +125,32 @@ final class Transaction implements AutoCloseable {
       provisionalCatalog = tables.applyTo(committed);
     }
     return provisionalCatalog;
+  }
+
+  /** Throws if an earlier query used the name of {@code relation} for another relation. */
+  void pinName(Relation relation) {
+    if (PendingTables.isProvisional(relation)) {
+      return;
+    }
+    boolean isSameRelation =
+        switch (readRelations.putIfAbsent(relation.name(), relation)) {
+          case null -> true;
+          case Relation.View first ->
+              relation instanceof Relation.View view
+                  && view.getFirstViewId() == first.getFirstViewId();
+          case Relation.PlainView first ->
+              relation instanceof Relation.PlainView view
+                  && view.id() == first.id()
+                  && view.query().equals(first.query());
+          case Relation first -> relation.id() == first.id();
+        };
+    if (!isSameRelation) {
+      throw new TermflowException(
+          SqlState.SERIALIZATION_FAILURE,
+          "\""
+              + relation.name()
+              + "\" is no longer the relation that this transaction block has read under that name");
+    }
   }
 
   void changeTables(String command, UnaryOperator<PendingTables> change) {

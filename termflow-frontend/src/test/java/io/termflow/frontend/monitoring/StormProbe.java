@@ -1,7 +1,5 @@
 package io.termflow.frontend.monitoring;
 
-import io.termflow.protocol.message.StatusMessage.ClusterHistory;
-import java.util.HashMap;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.protocol.message.MembershipMessage.ClusterStatus;
@@ -17,6 +15,7 @@ import io.termflow.protocol.message.ReadMessage.RefusalReason;
 import io.termflow.protocol.message.ReadMessage.Refusals;
 import io.termflow.protocol.message.Request;
 import io.termflow.protocol.message.StatusMessage.AwaitedExchange;
+import io.termflow.protocol.message.StatusMessage.ClusterHistory;
 import io.termflow.protocol.message.StatusMessage.ClusterProgress;
 import io.termflow.protocol.message.StatusMessage.DiskUsage;
 import io.termflow.protocol.message.StatusMessage.GetDiskUsage;
@@ -32,6 +31,7 @@ import io.termflow.protocol.model.Role;
 import io.termflow.protocol.model.ViewState;
 import io.termflow.sql.binder.ViewDefinition;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -105,7 +105,8 @@ final class StormProbe implements ClusterProbe {
                     "an earlier incident",
                     NOW_MICROS - 90_000_000,
                     NOW_MICROS - 89_000_000,
-                    ResetOutcome.FINISHED, List.of("worker-7"))));
+                    ResetOutcome.FINISHED,
+                    List.of("worker-7"))));
     if (hasFailedReset) {
       resets.add(
           new ResetStatus(
@@ -114,7 +115,8 @@ final class StormProbe implements ClusterProbe {
               "requested",
               NOW_MICROS - 2000,
               NOW_MICROS - 1000,
-              ResetOutcome.SUPERSEDED, List.of()));
+              ResetOutcome.SUPERSEDED,
+              List.of()));
     }
     for (int id = firstViewId; id <= VIEW_COUNT; id++) {
       int worker = id % WORKER_COUNT;
@@ -154,11 +156,17 @@ final class StormProbe implements ClusterProbe {
                 "worker worker-" + worker + " failed",
                 startMicros,
                 isResetting ? null : startMicros + 1_500_000,
-                isResetting ? ResetOutcome.IN_PROGRESS : ResetOutcome.FINISHED, List.of("worker-" + worker)));
+                isResetting ? ResetOutcome.IN_PROGRESS : ResetOutcome.FINISHED,
+                List.of("worker-" + worker)));
         deathMicros.put("worker-" + worker, startMicros);
       }
     }
-    return new ClusterProgress(NOW_MICROS, 1, new ClusterStatus(nodes, views, resets), progress, new ClusterHistory(List.of(), deathMicros, Map.of(5L, REPLACED_VIEW_ID)));
+    return new ClusterProgress(
+        NOW_MICROS,
+        1,
+        new ClusterStatus(nodes, views, resets),
+        progress,
+        new ClusterHistory(List.of(), deathMicros, Map.of(5L, REPLACED_VIEW_ID)));
   }
 
   private static String getLiveWorker(int index) {

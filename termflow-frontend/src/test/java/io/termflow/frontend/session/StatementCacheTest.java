@@ -36,7 +36,8 @@ class StatementCacheTest {
                 0,
                 Set.of()),
             null,
-            Map.of()));
+            Map.of(),
+            List.of()));
     return statement;
   }
 

@@ -279,7 +279,8 @@ public sealed interface MembershipMessage extends Message {
       ResetOutcome outcome,
       @Added List<String> interruptedNodeIds) {
     public ResetStatus withViewName(String name) {
-      return new ResetStatus(name, term, cause, startedMicros, finishedMicros, outcome, interruptedNodeIds);
+      return new ResetStatus(
+          name, term, cause, startedMicros, finishedMicros, outcome, interruptedNodeIds);
     }
   }
 }
