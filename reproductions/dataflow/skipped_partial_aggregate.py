@@ -1,4 +1,3 @@
-# Expected failure: WRONG-11
 """Exits 1 if, with on_error = 'skip', a failure in one part of an aggregate leaves a result for the other parts."""
 import sys
 from harness import *

@@ -129,7 +129,8 @@ public final class ExpressionCompiler {
     return switch (call.name()) {
       case Expressions.AND, Expressions.OR ->
           new LogicalEvaluator(call.name().equals(Expressions.OR), operands);
-      case Expressions.PREFILTER -> new PrefilterEvaluator(operands.getFirst());
+      case Expressions.IS_FAILING -> new FailureEvaluator(operands.getFirst());
+case Expressions.PREFILTER -> new PrefilterEvaluator(operands.getFirst());
       case Expressions.CASE ->
           MaskEvaluator.canEvaluate(call)
               ? new MaskEvaluator(operands.get(0), operands.get(1))

@@ -75,6 +75,9 @@ public final class Expressions {
    */
   public static final String PREFILTER = "prefilter";
 
+  /** Whether the evaluation of its argument raises an error; never NULL. */
+  public static final String IS_FAILING = "is_failing";
+
   /** See {@link #canonicalizeKey}. */
   public static final String CANONICAL_KEY = "canonical_key";
 
@@ -113,7 +116,13 @@ public final class Expressions {
   /** Adds to a date or timestamp like {@code +}, but a result out of range is infinite. */
   public static final String ADD_SATURATING = "add_saturating";
 
-  /** The exact product of an interval and a bigint. */
+  /**
+   * The product of an interval or floating-point value and a bigint, as the argument of a sum. An overflow
+   * yields a marker of {@code SumOverflows}.
+   */
+  public static final String PARTIAL_SUM_OF_COPIES = "partial_sum_of_copies";
+
+  /** Like {@link #PARTIAL_SUM_OF_COPIES} of an interval, but an overflow fails. Only stored plans have it. */
   public static final String SUM_OF_COPIES = "sum_of_copies";
 
   /** The shortest numeric that converts back to a given double; 0 unless that is finite. */
@@ -340,7 +349,7 @@ public final class Expressions {
 
   /** Returns false only if no input makes {@code expression} raise an error. */
   public static boolean canFail(Expression expression) {
-    if (!(expression instanceof Call call) || call.name().equals(PREFILTER)) {
+    if (!(expression instanceof Call call) || call.name().equals(PREFILTER) || call.name().equals(IS_FAILING)) {
       return false;
     }
     if (!isConditional(call) && Functions.getOverload(call).canFail(call)) {
@@ -390,7 +399,7 @@ public final class Expressions {
   /** Returns whether {@code call} decides for itself which rows its arguments are evaluated for. */
   private static boolean isConditional(Call call) {
     return switch (call.name()) {
-      case AND, OR, CASE, COALESCE, IN, PREFILTER -> true;
+      case AND, OR, CASE, COALESCE, IN, PREFILTER, IS_FAILING -> true;
       default -> false;
     };
   }

@@ -1,5 +1,8 @@
 package io.termflow.dataflow.function;
 
+import io.termflow.dataflow.value.SumOverflows;
+import io.termflow.core.batch.Value;
+import io.termflow.dataflow.value.Intervals;
 import static io.termflow.core.type.TypeKind.BOOLEAN;
 import static io.termflow.core.type.TypeKind.INTEGER;
 import static io.termflow.core.type.TypeKind.INTERVAL;
@@ -87,6 +90,8 @@ final class CoreFunctions {
               .markInfallible()
               .markCheap()
               .computeVector(CoreFunctions::canonicalizeKeys);
+      case Expressions.PARTIAL_SUM_OF_COPIES ->
+          functions.define(ANY, ANY, TypeKind.BIGINT).markInfallible().appendRows((row, builder) -> builder.appendValue(sumCopies(row)));
       case Expressions.CHECK_SINGLE_ROW ->
           functions.define(BOOLEAN, TypeKind.BIGINT).computeBoolean(CoreFunctions::checkSingleRow);
       case "format_type" ->
@@ -121,6 +126,22 @@ final class CoreFunctions {
     return !row.isNull(0)
         && !row.isNull(1)
         && row.compareArguments(ValueOrder.of(row.getType(0)), 0, 1) == 0;
+  }
+
+  private static Value sumCopies(Arguments row) {
+    DataType type = row.getResultType();
+    if (type.isLong()) {
+      double product = row.getDouble(0) * (double) row.getLong(1);
+      double sum = type.kind() == TypeKind.REAL ? (float) product : product;
+      return Double.isInfinite(sum) && Double.isFinite(row.getDouble(0))
+          ? SumOverflows.createMarker(type)
+          : Value.of(Double.doubleToLongBits(sum));
+    }
+    try {
+      return Intervals.toValue(IntervalMath.multiplyExactly(row.getInterval(0), row.getLong(1)));
+    } catch (TermflowException _) {
+      return SumOverflows.createMarker(type);
+    }
   }
 
   private static boolean checkSingleRow(Arguments row) {

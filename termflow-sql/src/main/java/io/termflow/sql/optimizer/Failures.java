@@ -91,6 +91,28 @@ final class Failures {
     return Expressions.createIsNotNull(Expressions.createIsNull(expression));
   }
 
+  /** Returns a condition that is true for each row on which one of {@code expressions} fails. */
+  static Expression createIsFailing(List<Expression> expressions) {
+    return Expressions.joinDisjuncts(
+        Lists.mapList(expressions, expression -> Expressions.createCall(Expressions.IS_FAILING, DataType.BOOLEAN, expression)));
+  }
+
+  /**
+   * Returns whether {@code expression} can fail, and only where an operator above {@code plan} evaluates it.
+   * Reading its columns then raises no error inside {@code plan}.
+   */
+  static boolean failsOnlyAbove(Expression expression, LogicalPlan plan) {
+    return switch (plan) {
+      case LogicalPlan _ when Columns.countNodes(expression) > Columns.MAX_INLINED_NODE_COUNT || Expressions.containsNow(expression) -> false;
+      case Project project -> failsOnlyAbove(Columns.createInliner(project.assignments()).apply(expression), project.input());
+      case LogicalPlan.Filter filter -> failsOnlyAbove(expression, filter.input());
+      case LogicalPlan.TopN fence when fence.isFence() -> failsOnlyAbove(expression, fence.input());
+      default ->
+          canFailInRange(expression)
+              && !Expressions.containsNode(expression, node -> node instanceof Expression.Column && !isSafeInside(node, plan));
+    };
+  }
+
   /**
    * Returns {@code input} without the rows on which one of {@code expressions} fails. A failing row
    * is dropped by the operator that evaluates it, so a rewrite that copies {@code input} applies

@@ -1,5 +1,6 @@
 package io.termflow.sql.optimizer;
 
+import io.termflow.dataflow.value.SumOverflows;
 import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.expression.Expressions;
@@ -98,6 +99,7 @@ final class LowerAggregate {
    * Returns the call for the aggregate above the join. A count becomes a sum, NULL without rows.
    */
   AggregateFunction rewriteFunction(AggregateFunction function) {
+ context.partialSums().addMerge(function);
     return new AggregateFunction(
         function.column(),
         function.name().equals("count") ? "sum" : function.name(),
@@ -145,10 +147,10 @@ final class LowerAggregate {
       return value;
     }
     DataType type = PartialAggregation.getPartialType(function);
-    if (type.kind() == TypeKind.INTERVAL) {
+    if (SumOverflows.hasMarker(type)) {
       // The operator * of an interval computes in double precision, which loses microseconds.
-      multipliesIntervals = true;
-      return context.createCall(Expressions.SUM_OF_COPIES, value, addRowCount());
+      multipliesIntervals |= type.kind() == TypeKind.INTERVAL;
+ return Expressions.createCall(Expressions.PARTIAL_SUM_OF_COPIES, type, value, addRowCount());
     }
     return Expressions.createCast(
         context.createCall("*", Expressions.createCast(value, type), addRowCount()), type);

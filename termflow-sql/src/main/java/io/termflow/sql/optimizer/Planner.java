@@ -67,7 +67,9 @@ public final class Planner {
     PlannerContext context = PlannerContext.create(root, stored.timeZone());
     context.avoidedDefects().addAll(binderDefects);
     context.avoidedDefects().addAll(orderDefects);
-    DataflowPlan current = planView(root, context);
+    // No earlier plan marks its partial sums, which must not make it differ from this one.
+ context.disabledRules().add(PartialSums.class);
+DataflowPlan current = planView(root, context);
     if (current.root().equals(stored.root()) && current.sources().equals(stored.sources())) {
       context.avoidedDefects().removeIf(defect -> !defect.isInEvaluation());
     }

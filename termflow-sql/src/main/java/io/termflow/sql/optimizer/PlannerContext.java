@@ -25,7 +25,7 @@ import java.util.Set;
  *
  * @param avoidedDefects receives each defect whose correction this query needs
  * @param appliedRules receives the class of each optional rewrite that changes the plan
- * @param disabledRules the optional rewrites that a test has turned off
+ * @param disabledRules the optional rewrites that are turned off
  * @param unusedIds the columns of the bound plan on which its result does not depend
  */
 record PlannerContext(
@@ -35,7 +35,7 @@ record PlannerContext(
     Set<PlanDefect> avoidedDefects,
     Set<Class<?>> appliedRules,
     Set<Class<?>> disabledRules,
-    BitSet unusedIds) {
+    BitSet unusedIds, PartialSums partialSums) {
   static PlannerContext create(LogicalPlan root, String timeZone) {
     ZoneId zone = ZoneId.of(timeZone);
     return new PlannerContext(
@@ -45,7 +45,7 @@ record PlannerContext(
         EnumSet.noneOf(PlanDefect.class),
         new HashSet<>(),
         new HashSet<>(),
-        Plans.collectUnusedIds(root));
+        Plans.collectUnusedIds(root), new PartialSums());
   }
 
   /**

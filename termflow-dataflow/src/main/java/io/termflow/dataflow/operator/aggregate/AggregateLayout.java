@@ -1,5 +1,9 @@
 package io.termflow.dataflow.operator.aggregate;
 
+import io.termflow.core.batch.VectorBuilder;
+import io.termflow.dataflow.value.SumOverflows;
+import io.termflow.core.TermflowException;
+import io.termflow.dataflow.failure.FailureSearch;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Batches;
 import io.termflow.core.batch.Vector;
@@ -85,9 +89,41 @@ final class AggregateLayout implements RowReader {
 
   @Override
   public Vector readColumn(int column, RowStore store, int[] rows, int count) {
-    return column < keyCount
-        ? store.gatherColumn(column, rows, count)
-        : outputs.get(column - keyCount).readOutput(store, rows, count);
+    if (column < keyCount) {
+      return store.gatherColumn(column, rows, count);
+    }
+    Accumulator output = outputs.get(column - keyCount);
+    try {
+      return output.readOutput(store, rows, count);
+    } catch (TermflowException failure) {
+      AggregateCall call = node.calls().get(column - keyCount);
+      if (!call.isPartialSum()) {
+        throw failure;
+      }
+      return readPartialSums(output, call.type(), store, rows, count);
+    }
+  }
+
+  /** Raises the errors that {@link #readColumn} would raise for any column. */
+  void checkOutputs(RowStore store, int[] rows, int count) {
+    for (int call = 0; call < outputs.size(); call++) {
+      if (!node.calls().get(call).isPartialSum()) {
+        outputs.get(call).checkOutput(store, rows, count);
+      }
+    }
+  }
+
+  private static Vector readPartialSums(Accumulator sum, DataType type, RowStore store, int[] rows, int count) {
+    VectorBuilder sums = VectorBuilder.create(type, count);
+    for (int index = 0; index < count; index++) {
+      try {
+        sums.appendValue(sum.readOutput(store, new int[] {rows[index]}, 1).getValue(0));
+      } catch (TermflowException failure) {
+        FailureSearch.requireDataError(failure);
+        sums.appendValue(SumOverflows.createMarker(type));
+      }
+    }
+    return sums.build();
   }
 
   /** Returns the specification of a table that has {@code extraWordCount} more columns. */

@@ -139,7 +139,7 @@ public final class AggregateOperator extends TableOperator {
 
   @Override
   protected void checkOutput(RowStore store, int[] checkedRows, int count) {
-    layout.outputs.forEach(accumulator -> accumulator.checkOutput(store, checkedRows, count));
+    layout.checkOutputs(store, checkedRows, count);
   }
 
   private void deleteGroups(int count) {

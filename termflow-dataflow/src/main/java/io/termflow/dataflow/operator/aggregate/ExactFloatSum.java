@@ -1,5 +1,6 @@
 package io.termflow.dataflow.operator.aggregate;
 
+import io.termflow.dataflow.value.SumOverflows;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.LongVector;
 import io.termflow.core.batch.LongVectorBuilder;
@@ -173,6 +174,11 @@ final class ExactFloatSum extends SumAccumulator {
   }
 
   private static void addToFullState(long[] page, int offset, long bits, long weight) {
+    if (bits == SumOverflows.FLOAT_BITS) {
+      // No sum of finite values cancels a unit of the last digit.
+      page[offset + FULL_WORD_COUNT - 1] += weight;
+      return;
+    }
     double value = Double.longBitsToDouble(bits);
     if (!Double.isFinite(value)) {
       int infinityCount = value > 0 ? POSITIVE_INFINITY_COUNT : NEGATIVE_INFINITY_COUNT;

@@ -1,5 +1,6 @@
 package io.termflow.dataflow.operator.aggregate;
 
+import io.termflow.dataflow.value.SumOverflows;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.LongVector;
 import io.termflow.core.batch.Vector;
@@ -11,8 +12,7 @@ import java.util.List;
 
 /** Sums the floating-point values of an append-only input in one double. */
 final class FloatSum extends Accumulator {
-  /** The state of a sum that has overflowed: a NaN that no computation yields. */
-  static final long OVERFLOW_BITS = 0x7FF8_0000_0000_0BADL;
+  
 
   private final DataType resultType;
 
@@ -49,7 +49,7 @@ final class FloatSum extends Accumulator {
   Vector readOutput(RowStore store, int[] rows, int count) {
     LongVector sums = (LongVector) store.gatherColumn(column, rows, count);
     for (int index = 0; index < count; index++) {
-      if (sums.values()[index] == OVERFLOW_BITS) {
+      if (sums.values()[index] == SumOverflows.FLOAT_BITS) {
         throw SumAccumulator.createOutOfRange(resultType);
       }
       double sum = Double.longBitsToDouble(sums.values()[index]);
@@ -81,9 +81,9 @@ final class FloatSum extends Accumulator {
         boolean hasOverflowed =
             !Double.isFinite(sum)
                 && ((Double.isFinite(old) && Double.isFinite(value))
-                    || table.getWord(row, column) == OVERFLOW_BITS
-                    || vector.values()[position] == OVERFLOW_BITS);
-        table.setLong(row, column, hasOverflowed ? OVERFLOW_BITS : Double.doubleToLongBits(sum));
+                    || table.getWord(row, column) == SumOverflows.FLOAT_BITS
+                    || vector.values()[position] == SumOverflows.FLOAT_BITS);
+        table.setLong(row, column, hasOverflowed ? SumOverflows.FLOAT_BITS : Double.doubleToLongBits(sum));
       }
     }
   }

@@ -1,5 +1,6 @@
 package io.termflow.dataflow.operator.aggregate;
 
+import io.termflow.dataflow.value.SumOverflows;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.LongVector;
 import io.termflow.dataflow.state.StateStore;
@@ -64,7 +65,7 @@ final class FloatSumPanes extends PaneLists {
 
   private void addToGroup(int group, long bits, int weight) {
     groups.addToWord(group, output.column, weight);
-    if (bits == FloatSum.OVERFLOW_BITS) {
+    if (bits == SumOverflows.FLOAT_BITS) {
       output.addValue(
           groups, group, Double.doubleToLongBits(Double.MAX_VALUE), weight * OVERFLOW_WEIGHT);
     } else {

@@ -1,5 +1,6 @@
 package io.termflow.dataflow.operator.aggregate;
 
+import io.termflow.dataflow.value.SumOverflows;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
@@ -24,12 +25,16 @@ final class IntervalSum extends SumAccumulator {
     BytesDictionary dictionary = vector.dictionary();
     for (int position = 0; position < batch.rowCount(); position++) {
       if (!vector.isNull(position)) {
-        Interval interval =
-            Intervals.decode(dictionary.data(), dictionary.getStart(vector.codes()[position]));
+        int start = dictionary.getStart(vector.codes()[position]);
         long[] page = table.getPage(rows[position]);
         int offset = table.getOffset(rows[position]) + column;
         long weight = batch.getWeight(position);
         addCount(page, offset, weight);
+        if (SumOverflows.isIntervalMarker(dictionary.data(), start)) {
+          page[offset + 2] += weight;
+          continue;
+        }
+        Interval interval = Intervals.decode(dictionary.data(), start);
         addProduct(page, offset + 1, offset + 2, interval.months(), weight);
         addProduct(page, offset + 3, offset + 4, interval.days(), weight);
         addProduct(page, offset + 5, offset + 6, interval.micros(), weight);

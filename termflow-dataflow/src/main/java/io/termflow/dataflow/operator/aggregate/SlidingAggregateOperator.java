@@ -162,7 +162,7 @@ public final class SlidingAggregateOperator extends TableOperator {
 
   @Override
   protected void checkOutput(RowStore store, int[] checkedRows, int count) {
-    layout.outputs.forEach(accumulator -> accumulator.checkOutput(store, checkedRows, count));
+    layout.checkOutputs(store, checkedRows, count);
   }
 
   private @Nullable PaneLists findExpiredPanes() {

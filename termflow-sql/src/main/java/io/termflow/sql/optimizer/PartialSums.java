@@ -1,0 +1,31 @@
+package io.termflow.sql.optimizer;
+
+import java.util.BitSet;
+import io.termflow.sql.logical.AggregateFunction;
+import io.termflow.dataflow.value.SumOverflows;
+/** The calls of a plan that produce or consume the markers of {@link SumOverflows}. */
+final class PartialSums {
+  private final BitSet partialIds = new BitSet();
+  private final BitSet mergeIds = new BitSet();
+
+  void addPartial(AggregateFunction function) {
+    partialIds.set(function.column().index(), canOverflow(function));
+  }
+
+  void addMerge(AggregateFunction function) {
+    mergeIds.set(function.column().index(), canOverflow(function));
+  }
+
+  boolean isPartial(AggregateFunction function) {
+    return partialIds.get(function.column().index());
+  }
+
+  /** Returns whether {@code function} must fail on a marker, even in a group of one row. */
+  boolean isFinalMerge(AggregateFunction function) {
+    return mergeIds.get(function.column().index()) && !isPartial(function);
+  }
+
+  private static boolean canOverflow(AggregateFunction function) {
+    return function.name().equals("sum") && SumOverflows.hasMarker(function.column().type());
+  }
+}
