@@ -8,8 +8,15 @@ for rows written after the upgrade, with a warning.
 **Fix.** `Execution.checkPlanDefects` precedes every read and subscription. If the view can be replaced, the statement waits for that and is bound again. Otherwise it fails with `55000`, the
 defect and the remedy. The dashboard and `view_has_error` now show the error too. A query that the current binder refuses is no evidence of a defect, so its view keeps serving.
 
+A tester then found that defects which were classed as unlikely still computed wrong values for new rows. Those now prevent reads too. Their detection is narrower instead: a default that
+really is rounded, a template with over 6 digits, a zone with transitions, an order that can tie.
+
+**What remains.** A view that cannot be replaced keeps serving if its defect is a rounding to 15 digits, a stale rank, or a pattern that differs on rare text. Nothing stored shows whether such a view
+is affected, nearly none is, and a refusal would make its history unreadable. `second_release_variance_keeps_15_digits.py` shows one.
+
 **Not chosen.** Continuing from the old state with a new plan is not exact, because the state already contains the defect's results.
 
 **Cost.** After an upgrade, reads of a defective view wait up to 30 s for its replacement, and then get `40001`. The rows of one that cannot be replaced are no longer readable.
 
-**Tests.** `reproductions/operations/first_release_defective_plan_serves_wrong_rows.py`. `DiskFormatTest` required the warning and the rows; it now requires the refusal.
+**Tests.** `reproductions/operations/first_release_defective_plan_serves_wrong_rows.py`. `second_release_unlikely_defect_serves_wrong_rows.py` and `PlanDefectTest`.
+`DiskFormatTest` required the warning and the rows; it now requires the refusal.

@@ -1,5 +1,4 @@
-# Expected failure: WRONG-18
-"""Exits 1 if an upgraded view with an UNLIKELY plan defect and removed input computes wrong rows for new input.
+"""Exits 1 if an upgraded view with a rounded default of lag and removed input computes wrong rows for new input.
 
 Needs TERMFLOW_SECOND_RELEASE.
 """

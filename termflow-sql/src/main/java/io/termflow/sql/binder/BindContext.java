@@ -307,7 +307,7 @@ final class BindContext {
       return resolveCall(
           name, resolveCast(arguments.getFirst(), DataType.JSONB), arguments.getLast());
     }
-    FunctionDefects.findDefect(name, arguments).ifPresent(avoidedDefects::add);
+    FunctionDefects.findDefect(name, arguments, zone).ifPresent(avoidedDefects::add);
     return parameters.inferParameters(resolver.resolveCall(name, arguments), arguments);
   }
 

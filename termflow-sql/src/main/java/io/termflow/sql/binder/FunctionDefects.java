@@ -1,5 +1,10 @@
 package io.termflow.sql.binder;
 
+import io.termflow.dataflow.function.FunctionResolver;
+import io.termflow.core.TermflowException;
+import java.time.ZoneId;
+import org.jspecify.annotations.Nullable;
+import io.termflow.core.type.DataType;
 import io.termflow.core.batch.Value;
 import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.expression.Expressions;
@@ -14,44 +19,86 @@ import java.util.regex.Pattern;
 final class FunctionDefects {
   private static final Set<String> MATCH_FUNCTIONS = Set.of("~", "!~", "~*", "!~*", "regexp_like");
 
-  /** Classes, and the first member of a bracket in SIMILAR TO. */
-  private static final Pattern CHANGED_MEMBERS = Pattern.compile("\\\\[sSwWyY]|\\[:|\\[\\^?]");
+  /** Literal text, which every matcher treats alike unless it ignores case. */
+  private static final Pattern LITERAL_PATTERN = Pattern.compile("[\\w ,:;/@=%^$.-]*");
 
-  /** Groups and non-greedy quantifiers. */
-  private static final Pattern CHANGED_CHOICES = Pattern.compile("\\((?!\\?)|[*+?}]\\?");
+  /** The classes that had only ASCII members, and the first member of a bracket in SIMILAR TO. */
+  private static final Pattern CHANGED_MEMBERS =
+      Pattern.compile("\\\\[yY]|\\[:(print|graph|punct):|\\[[^]]*\\\\W|(?<!\\\\)\\[\\^?][^]]*[_%]");
+
+  private static final Pattern NON_GREEDY_QUANTIFIER = Pattern.compile("(?<!\\\\)[*+?}]\\?");
+
+  /** Earlier releases refused longer patterns. */
+  private static final int MAX_PATTERN_LENGTH = 4096;
+
+  private static final int REAL_DIGIT_COUNT = 6;
 
   private FunctionDefects() {}
 
-  static Optional<PlanDefect> findDefect(String name, List<Expression> arguments) {
-    TypeKind firstKind =
-        arguments.isEmpty() ? TypeKind.UNKNOWN : arguments.getFirst().type().kind();
-    if (name.equals("initcap")
-        || (arguments.size() > 1 && hasChangedPattern(name, arguments.get(1)))) {
+  static Optional<PlanDefect> findDefect(String name, List<Expression> arguments, ZoneId zone) {
+    if (name.equals("initcap")) {
       return Optional.of(PlanDefect.TEXT_MATCHING);
-    } else if (name.equals("to_char") && firstKind == TypeKind.REAL) {
+    }
+    if (arguments.size() < 2) {
+      return Optional.empty();
+    }
+    TypeKind firstKind = arguments.getFirst().type().kind();
+    TypeKind secondKind = arguments.get(1).type().kind();
+    if (MATCH_FUNCTIONS.contains(name)
+        || name.startsWith("regexp_")
+        || (name.equals("substring") && Set.of(TypeKind.UNKNOWN, TypeKind.TEXT, TypeKind.VARCHAR, TypeKind.CHAR).contains(secondKind))) {
+      return classifyPattern(name, arguments);
+    }
+    if (name.equals("to_char") && firstKind == TypeKind.REAL && exceedsRealDigits(arguments.get(1))) {
       return Optional.of(PlanDefect.REAL_DIGITS);
     }
     return name.equals(Expressions.NULLIF)
             && (firstKind == TypeKind.TIMESTAMP || firstKind == TypeKind.DATE)
-            && arguments.getLast().type().kind() == TypeKind.TIMESTAMPTZ
+            && secondKind == TypeKind.TIMESTAMPTZ
+            && !zone.getRules().isFixedOffset()
         ? Optional.of(PlanDefect.SHIFTED_NULLIF)
         : Optional.empty();
   }
 
-  private static boolean hasChangedPattern(String name, Expression pattern) {
-    if (Expressions.isCall(pattern, "similar_to_escape")) {
-      return hasChangedPattern(name, Expressions.getArguments(pattern).getFirst());
+  /** Returns the defect of an untyped default of lag or lead, which was converted to {@code columnType}. */
+  static PlanDefect classifyDefault(Expression literal, DataType columnType, ZoneId zone) {
+    FunctionResolver resolver = new FunctionResolver(zone);
+    try {
+      Expression isExact =
+          resolver.resolveCall(
+              Expressions.IS_NOT_DISTINCT,
+              resolver.resolveCast(literal, columnType),
+              resolver.resolveCast(literal, DataType.of(columnType.kind())));
+      return Expressions.foldConstants(isExact, zone).equals(Expressions.TRUE) ? PlanDefect.PADDED_DEFAULT : PlanDefect.NARROWED_DEFAULT;
+    } catch (TermflowException _) {
+      return PlanDefect.NARROWED_DEFAULT;
     }
-    boolean isMatch = MATCH_FUNCTIONS.contains(name);
-    TypeKind kind = pattern.type().kind();
-    if (!isMatch
-        && !name.startsWith("regexp_")
-        && !(name.equals("substring")
-            && (kind == TypeKind.UNKNOWN || kind == TypeKind.TEXT || kind == TypeKind.VARCHAR))) {
-      return false;
+  }
+
+  private static Optional<PlanDefect> classifyPattern(String name, List<Expression> arguments) {
+    Expression operand = arguments.get(1);
+    String pattern = findText(Expressions.isCall(operand, "similar_to_escape") ? Expressions.getArguments(operand).getFirst() : operand);
+    if (pattern == null) {
+      return Optional.of(PlanDefect.TEXT_MATCHING);
     }
-    return !(pattern instanceof Expression.Literal(Value.BytesValue text, _))
-        || CHANGED_MEMBERS.matcher(text.getString()).find()
-        || (!isMatch && CHANGED_CHOICES.matcher(text.getString()).find());
+    if (pattern.length() <= MAX_PATTERN_LENGTH && (CHANGED_MEMBERS.matcher(pattern).find()
+        || (!MATCH_FUNCTIONS.contains(name) && NON_GREEDY_QUANTIFIER.matcher(pattern).find()))) {
+      return Optional.of(PlanDefect.PATTERN_SEMANTICS);
+    }
+    String flags = arguments.size() > (name.equals("regexp_replace") ? 3 : 2) ? findText(arguments.getLast()) : "";
+    return name.endsWith("*") || flags == null || flags.contains("i") || !LITERAL_PATTERN.matcher(pattern).matches()
+        ? Optional.of(PlanDefect.TEXT_MATCHING)
+        : Optional.empty();
+  }
+
+  private static boolean exceedsRealDigits(Expression template) {
+    String text = findText(template);
+    return text == null
+        || (text.chars().anyMatch(symbol -> ".dD".indexOf(symbol) >= 0)
+            && text.chars().filter(symbol -> symbol == '0' || symbol == '9').count() > REAL_DIGIT_COUNT);
+  }
+
+  private static @Nullable String findText(Expression expression) {
+    return expression instanceof Expression.Literal(Value.BytesValue text, _) ? text.getString() : null;
   }
 }

@@ -1,5 +1,6 @@
 package io.termflow.sql.binder;
 
+import java.util.stream.Collectors;
 import static io.termflow.sql.binder.Errors.createError;
 import static io.termflow.sql.binder.Errors.createSyntaxError;
 import static io.termflow.sql.binder.Errors.quoteName;
@@ -176,7 +177,9 @@ final class QueryBinder {
       List<DataType> earlierTypes = types;
       types = mergeTypes(construct, earlierTypes, next);
       if (inputs.size() > 1 && convertsInexactly(earlierTypes, types)) {
-        context.getAvoidedDefects().add(PlanDefect.UNPAIRED_SET_TYPES);
+        if (dependsOnPairing(construct, inputs, types)) {
+          context.getAvoidedDefects().add(PlanDefect.UNPAIRED_SET_TYPES);
+        }
         inputs = new ArrayList<>(List.of(combineRelations(operation, inputs, context)));
       }
       inputs.add(next);
@@ -196,6 +199,21 @@ final class QueryBinder {
                 column ->
                     types.get(column).kind() != earlierTypes.get(column).kind()
                         && INEXACT_KINDS.contains(types.get(column).getElementType().kind()));
+  }
+
+  /** Returns false if converting {@code inputs} to {@code types} before their operation gives the same rows. */
+  private static boolean dependsOnPairing(String construct, List<BoundRelation> inputs, List<DataType> types) {
+    return IntStream.range(0, types.size())
+        .anyMatch(
+            column -> {
+              TypeKind target = types.get(column).kind();
+              Set<TypeKind> kinds =
+                  inputs.stream().map(input -> input.getValues().get(column).type().kind()).collect(Collectors.toSet());
+              return INEXACT_KINDS.contains(types.get(column).getElementType().kind())
+                  && !kinds.contains(target)
+                  && !(kinds.size() == 1 && construct.equals("UNION"))
+                  && !(target == TypeKind.DOUBLE && Set.of(TypeKind.SMALLINT, TypeKind.INTEGER).containsAll(kinds));
+            });
   }
 
   /** Returns the types of the columns with the further input {@code next}. */

@@ -101,7 +101,7 @@ final class WindowBinder {
     if (arguments.size() == 3
         && arguments.getFirst().type().precision() >= 0
         && BindContext.isUntyped(arguments.getLast())) {
-      context.getAvoidedDefects().add(PlanDefect.NARROWED_DEFAULT);
+      context.getAvoidedDefects().add(FunctionDefects.classifyDefault(arguments.getLast(), arguments.getFirst().type(), context.getZone()));
     }
     List<OrderKey> order = binder.bindOrder(window.order());
     WindowCall bound =

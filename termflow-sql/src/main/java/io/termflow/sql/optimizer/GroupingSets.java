@@ -100,7 +100,7 @@ final class GroupingSets {
       return Plans.mapInputs(plan, input -> alignCopy(input, keys, context));
     }
     LogicalPlan copy = TieBreaking.makeDeterministic(set.input(), context::isUsed);
-    if (!copy.equals(set.input())) {
+    if (!copy.equals(set.input()) && TieBreaking.dependsOnTies(set.input())) {
       context.avoidedDefects().add(PlanDefect.GROUPING_SET_TIES);
     }
     return new Aggregate(

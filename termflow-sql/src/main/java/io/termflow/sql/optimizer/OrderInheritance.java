@@ -157,12 +157,12 @@ final class OrderInheritance {
                             .anyMatch(key -> key.expression().equals(output.column())));
   }
 
-  private static boolean selectsRows(Sort sort) {
+  static boolean selectsRows(Sort sort) {
     return sort.limit() != null
         || (sort.offset() != null && !sort.offset().equals(Expressions.createBigint(0)));
   }
 
-  private static boolean dependsOnPositions(LogicalPlan node) {
+  static boolean dependsOnPositions(LogicalPlan node) {
     return switch (node) {
       case Sort sort -> selectsRows(sort) || !sort.order().isEmpty();
       case Window window ->

@@ -1,5 +1,6 @@
 package io.termflow.sql.optimizer;
 
+import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Column;
 import io.termflow.dataflow.plan.Ranking;
 import io.termflow.sql.logical.LogicalPlan;
@@ -55,6 +56,22 @@ final class TieBreaking {
                       appendColumns(window.tieBreakers(), window.input(), isUsed));
               default -> node;
             });
+  }
+
+  /** Returns whether a choice among ties can change the rows of a bound plan. */
+  static boolean dependsOnTies(LogicalPlan plan) {
+    boolean choosesRows =
+        switch (plan) {
+          case Sort sort -> OrderInheritance.selectsRows(sort) && !sort.isWithTies() && canTie(sort.input(), List.of(), sort.order());
+          case DistinctOn distinct -> canTie(distinct.input(), distinct.keys(), distinct.order());
+          case Window window -> OrderInheritance.dependsOnPositions(window) && canTie(window.input(), window.partitionKeys(), window.order());
+          default -> false;
+        };
+    return choosesRows || Plans.getInputs(plan).stream().anyMatch(TieBreaking::dependsOnTies);
+  }
+
+  private static boolean canTie(LogicalPlan input, List<Expression> keys, List<OrderKey> order) {
+    return !PlanProperties.isUnique(input, Lists.concatenate(keys, Lists.mapList(order, OrderKey::expression)));
   }
 
   private static List<OrderKey> appendColumns(

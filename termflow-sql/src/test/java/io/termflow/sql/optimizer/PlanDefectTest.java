@@ -1,0 +1,69 @@
+package io.termflow.sql.optimizer;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import io.termflow.sql.binder.Binder;
+import io.termflow.sql.binder.BoundStatement;
+import io.termflow.sql.binder.Binding;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.List;
+import io.termflow.sql.parser.SqlParser;
+import io.termflow.dataflow.plan.DataflowPlan;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+/** What an upgrade does with a view whose plan the second release stored. */
+final class PlanDefectTest {
+  enum Effect {
+    KEPT,
+    REPLACED,
+    UNREADABLE_IF_SKIPPING,
+    UNREADABLE
+  }
+
+  private final TestDatabase database =
+      new TestDatabase(
+          "CREATE TABLE e (k int, n numeric(5,1), r real, f float8, s text, a int[], l timestamp, t timestamptz)",
+          "Europe/Berlin");
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+"""
+UNREADABLE | SELECT lag(n, 1, '0.25') OVER (ORDER BY k) FROM e
+REPLACED | SELECT lag(n, 1, '0') OVER (ORDER BY k), lead(n, 1, NULL) OVER (ORDER BY k) FROM e
+UNREADABLE | SELECT to_char(r, '99.999999') FROM e
+KEPT | SELECT to_char(r, '999.99') FROM e
+UNREADABLE | SELECT nullif(l, t) FROM e
+UNREADABLE | SELECT n FROM e EXCEPT SELECT r FROM e EXCEPT SELECT f FROM e
+KEPT | SELECT n FROM e UNION ALL SELECT n FROM e UNION ALL SELECT f FROM e
+UNREADABLE | SELECT s, sum(n) FROM (SELECT DISTINCT ON (k) * FROM e ORDER BY k, t) d GROUP BY ROLLUP (s), ROLLUP (k) HAVING count(DISTINCT r) > 0
+KEPT | SELECT s, count(DISTINCT m) FROM (SELECT s, max(n) OVER (PARTITION BY k) m FROM e) d GROUP BY ROLLUP (s)
+UNREADABLE | SELECT k FROM e GROUP BY k HAVING sum(f) >= ALL (SELECT sum(f) FROM e i WHERE i.k = e.k GROUP BY s)
+UNREADABLE | SELECT (SELECT x FROM unnest(a) x LIMIT 1) FROM e
+UNREADABLE | SELECT regexp_match(s, '.*?([0-9]+)') FROM e
+UNREADABLE | SELECT regexp_replace(s, '[^[:print:]]', '') FROM e
+REPLACED | SELECT s ~* 'k' FROM e
+REPLACED | SELECT regexp_replace(s, 'k', '', 'gi') FROM e
+REPLACED | SELECT s ~ '(?i)k' FROM e
+KEPT | SELECT s ~ '^k', regexp_replace(s, 'k', 'i', 'g') FROM e
+UNREADABLE_IF_SKIPPING | SELECT count(DISTINCT k * k), count(DISTINCT s) FROM e
+UNREADABLE_IF_SKIPPING | SELECT CASE WHEN k > 0 THEN (SELECT sum(i.k / e.k) FROM e i) END FROM e
+""")
+  void defectPreventsReadsIfNewRowsAreWrong(Effect expected, String sql) {
+    Binding binding = Binder.bindStatement(SqlParser.parseStatements(sql).getFirst(), List.of(), database, database.zone);
+    DataflowPlan other = database.planView("SELECT 1");
+    List<PlanDefect> defects =
+        Planner.findDefects(
+            ((BoundStatement.Query) binding.statement()).plan(),
+            binding.avoidedDefects(),
+            new DataflowPlan(other.sources(), other.root(), null, null, other.timeZone(), false, 2));
+    Effect actual = defects.isEmpty() ? Effect.KEPT : Effect.REPLACED;
+    if (defects.stream().anyMatch(defect -> defect.preventsReads(false))) {
+      actual = Effect.UNREADABLE;
+    } else if (defects.stream().anyMatch(defect -> defect.preventsReads(true))) {
+      actual = Effect.UNREADABLE_IF_SKIPPING;
+    }
+    assertEquals(expected, actual, sql + ": " + defects);
+  }
+}
