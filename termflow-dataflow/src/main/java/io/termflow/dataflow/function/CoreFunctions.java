@@ -130,17 +130,20 @@ final class CoreFunctions {
 
   private static Value sumCopies(Arguments row) {
     DataType type = row.getResultType();
+    Value marker = SumOverflows.createMarker(type);
+    if (row.getValue(0).equals(marker)) {
+      return marker;
+    }
     if (type.isLong()) {
       double product = row.getDouble(0) * (double) row.getLong(1);
       double sum = type.kind() == TypeKind.REAL ? (float) product : product;
       return Double.isInfinite(sum) && Double.isFinite(row.getDouble(0))
-          ? SumOverflows.createMarker(type)
+          ? marker
           : Value.of(Double.doubleToLongBits(sum));
     }
     try {
       return Intervals.toValue(IntervalMath.multiplyExactly(row.getInterval(0), row.getLong(1)));
-    } catch (TermflowException _) {
-      return SumOverflows.createMarker(type);
+    } catch (TermflowException _) { return marker;
     }
   }
 

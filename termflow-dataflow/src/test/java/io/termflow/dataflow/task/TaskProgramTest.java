@@ -79,7 +79,9 @@ class TaskProgramTest {
             new PlanNode.Aggregate(
                 new PlanNode.Exchange(scan, List.of()),
                 List.of(),
-                List.of(new AggregateCall(AggregateCall.Kind.SUM, 0, DataType.DOUBLE, isCompact, false)),
+                List.of(
+                    new AggregateCall(
+                        AggregateCall.Kind.SUM, 0, DataType.DOUBLE, isCompact, false)),
                 false,
                 null,
                 List.of()),
