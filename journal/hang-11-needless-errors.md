@@ -8,6 +8,8 @@ An independent tester of the SQL showed each case on a cluster. On an append-onl
 | Expired by a join with the clock | The other conjuncts were below the join | Those that can fail are above it; a stream keeps them as a prefilter |
 | Removed by an enclosing `WHERE`, join or `LIMIT` | A subquery's domain had all outer rows | `SubqueryHoisting` moves the subquery above them |
 | In an untaken branch of `CASE`, `AND`, `OR`, `COALESCE` or `FILTER` | The same | `SubqueryGuards` makes the branch's condition a column, which guards the subquery's calls |
+| Of an uncorrelated subquery whose branch no row takes | It was computed regardless | `SubqueryGates` stores its failing rows, and evaluates them while an outer row satisfies the branch's condition |
+| Below `LIMIT 0` | The input was computed | It is an empty relation |
 | Without a match in an outer join | The padded input computed its columns first | The join condition evaluates them, so a skipped row still leaves its match padded |
 | Without a match, below an eager aggregate or top-N | The rule evaluated the input's columns | The operands are aggregated instead, or the rule does not apply |
 | Not the row that `lag` or `first_value` returns | Arguments were computed for all rows | The window moves their operands, and the call is computed above it |
@@ -24,15 +26,15 @@ them all is out of proportion, so the changelog names the step.
 
 In 4,000 random pipelines, 23 had an error only in Termflow. docs/sql.md lists the kinds:
 
-- An uncorrelated subquery is computed even if no row takes its branch. Gating it needs a join of its whole input with the condition.
+- An uncorrelated subquery is computed regardless if it has a join, if its branch depends on several tables, an aggregate or `now()`,
+  or if the outer query merely has no rows. A gate would copy a join without the filters that bound its state.
 - A view of events without a window evaluates a computed column before a join if that is what bounds its state.
 - PostgreSQL stops at the first match of `EXISTS` or at a `LIMIT`, and skips a join input if the other is empty.
 - Overflow in a subquery, or in an argument of `lag` and the like, is not guarded.
-- An aggregate below `LIMIT 0` is computed.
 
-`uncorrelated_subquery_fails_in_untaken_branch.sql` shows the first.
+`join_input_fails_beside_empty_input.sql` shows the third.
 
 ## Tests and cost
 
-The scripts in `reproductions/sql/`, `PlannerCasesTest`, `failing.txt` and `second_release_defective_plans.py`. A guarded subquery has
+The scripts in `reproductions/sql/`, `PlannerCasesTest`, `failing.txt` and `second_release_defective_plans.py`. A gated subquery reads its table and the outer one once more. A guarded one has
 one more key. An outer join evaluates a padded input's arithmetic twice. Times were not measured.

@@ -13,7 +13,7 @@ Found by independent testers of SQL and of the operators. Each file is in `repro
 | `variance_rounds_to_15_digits` | The cast to numeric keeps 15 digits | The shortest decimal that identifies the double |
 | `sample_variance_of_one_nan` | NaN took precedence over NULL | PostgreSQL's order of checks |
 | `variance_underflow_suspends_view` (HANG-11) | The cast of the result failed below the smallest double | It yields 0 |
-| `nullif_shifts_skipped_local_time` | The result was converted back from `timestamptz` | It is the first argument itself |
+| `nullif_shifts_skipped_local_time` | The result was converted back from `timestamptz` | An overload returns the first argument itself; a `CASE` doubled it at each level of nesting |
 | `to_char_of_real_shows_extra_digits` | No overload for `real` | One with 6 digits |
 
 Stored views with one of these constructs have a `PlanDefect`. A default that an earlier release folded is stored without its

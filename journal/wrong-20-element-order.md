@@ -11,12 +11,12 @@ An independent tester of the SQL saw `(SELECT x FROM unnest(a) x LIMIT 1)` retur
 
 `LIMIT`, `OFFSET`, `DISTINCT ON`, ordered aggregates and windows inherit the positions through joins, select lists
 and `WITH`. Outer rows are ordered by their unique key, or else by the columns that the query uses, so the elements of one row stay
-together. `VALUES` and `UNION ALL` have positions too. Stored plans are replaced, and keep serving if that is not possible.
+together. `VALUES` and `UNION ALL` have positions too. Stored plans are replaced.
 
-Two outer rows that the query cannot distinguish yield `a,a,b,b`, where PostgreSQL yields `a,b,a,b`. A multiset has no identity
-for such copies.
+Identical rows of a table without a key are numbered by a window, so they yield `a,b,a,b`. Below a `LIMIT`, which would then store every row,
+and for the rows of a join, they still yield `a,a,b,b`: `limit_interleaves_elements_of_identical_rows.sql`.
 
 ## Tests and cost
 
 `limit_skips_first_array_element.sql`, `aggregate_reorders_unnested_elements.sql` and `PlannerCasesTest`. Such an operator stores the
-position and the outer row's key with each element.
+position and the outer row's key with each element, and the window stores the outer rows.

@@ -127,3 +127,20 @@ SELECT CASE WHEN d > 1 THEN (SELECT q + 1) END, (SELECT q + k FROM u WHERE k = 1
 SELECT (SELECT (SELECT sum(k / d) FROM u)), EXISTS (SELECT FROM u WHERE k < (SELECT sum(k / d) FROM u)), 4 IN (SELECT (SELECT sum(k / d) FROM u)) FROM t WHERE d > 0
 SELECT CASE WHEN e IS NULL THEN q END FROM (SELECT k, (SELECT sum(k / d) FROM u) AS q FROM t WHERE d > 0) s LEFT JOIN (SELECT k, true AS e FROM u) v USING (k)
 SELECT count(*) OVER (PARTITION BY k), max(id) OVER (PARTITION BY d) FROM (SELECT *, 1 / d AS unused FROM t) s
+
+-- Uncorrelated subqueries that no row uses
+SELECT CASE WHEN id > 9 THEN (SELECT sum(100 / d) FROM t) END FROM t
+SELECT id, coalesce(k, (SELECT max(id) FROM t WHERE label::integer > 0)), CASE WHEN d * 2 = 3 THEN (SELECT 1 / d FROM t WHERE id = 4) END FROM t
+SELECT k FROM u WHERE k > 0 OR k IN (SELECT 100 / n FROM events WHERE at > now() - INTERVAL '1 hour')
+SELECT id FROM t, u WHERE t.k = u.k AND (u.k < 5 OR EXISTS (SELECT FROM t WHERE 100 / d = 7))
+SELECT CASE WHEN d = 0 THEN (SELECT id FROM t ORDER BY 100 / d LIMIT 1) END FROM t WHERE at > now()
+SELECT CASE WHEN id > 2 THEN (SELECT sum(100 / d) FROM t WHERE d > 0) END, id = 1 OR id NOT IN (SELECT 10 / d FROM t WHERE id < 4) FROM t
+SELECT * FROM (SELECT sum(100 / d) FROM t LIMIT 0) s
+SELECT count(*) FROM t WHERE 100 / d > 1 LIMIT 0
+
+-- Identical outer rows of a set-returning function
+SELECT k, array_agg(e) FROM events, unnest(ARRAY[9, k]) e WHERE n = 0 GROUP BY k
+SELECT string_agg(e::text, '') FROM (SELECT generate_series(3, 1, -1) AS e FROM ticks) s
+
+-- Nested calls whose first argument must not be copied
+SELECT nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif((at + id % 2 * INTERVAL '1 hour')::timestamp, at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(at::date + id % 2, at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), at) FROM t

@@ -130,7 +130,7 @@ public final class ExpressionCompiler {
       case Expressions.AND, Expressions.OR ->
           new LogicalEvaluator(call.name().equals(Expressions.OR), operands);
       case Expressions.IS_FAILING -> new FailureEvaluator(operands.getFirst());
-case Expressions.PREFILTER -> new PrefilterEvaluator(operands.getFirst());
+      case Expressions.PREFILTER -> new PrefilterEvaluator(operands.getFirst());
       case Expressions.CASE ->
           MaskEvaluator.canEvaluate(call)
               ? new MaskEvaluator(operands.get(0), operands.get(1))

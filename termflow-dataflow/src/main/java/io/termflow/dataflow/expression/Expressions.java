@@ -117,12 +117,15 @@ public final class Expressions {
   public static final String ADD_SATURATING = "add_saturating";
 
   /**
-   * The product of an interval or floating-point value and a bigint, as the argument of a sum. An overflow
-   * yields a marker of {@code SumOverflows}.
+   * The product of an interval or floating-point value and a bigint, as the argument of a sum. An
+   * overflow yields a marker of {@code SumOverflows}.
    */
   public static final String PARTIAL_SUM_OF_COPIES = "partial_sum_of_copies";
 
-  /** Like {@link #PARTIAL_SUM_OF_COPIES} of an interval, but an overflow fails. Only stored plans have it. */
+  /**
+   * Like {@link #PARTIAL_SUM_OF_COPIES} of an interval, but an overflow fails. Only stored plans
+   * have it.
+   */
   public static final String SUM_OF_COPIES = "sum_of_copies";
 
   /** The shortest numeric that converts back to a given double; 0 unless that is finite. */
@@ -349,7 +352,9 @@ public final class Expressions {
 
   /** Returns false only if no input makes {@code expression} raise an error. */
   public static boolean canFail(Expression expression) {
-    if (!(expression instanceof Call call) || call.name().equals(PREFILTER) || call.name().equals(IS_FAILING)) {
+    if (!(expression instanceof Call call)
+        || call.name().equals(PREFILTER)
+        || call.name().equals(IS_FAILING)) {
       return false;
     }
     if (!isConditional(call) && Functions.getOverload(call).canFail(call)) {

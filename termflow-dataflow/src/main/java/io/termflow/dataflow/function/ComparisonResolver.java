@@ -51,10 +51,8 @@ final class ComparisonResolver {
         && original.kind() != TIMESTAMPTZ
         && original.kind() != UNKNOWN) {
       // A local time that the zone skips does not convert back to itself.
-      return Expressions.createIf(
-          new Call(Expressions.EQUAL, aligned, DataType.BOOLEAN),
-          Expressions.createNull(original),
-          arguments.getFirst());
+      return new Call(
+          Expressions.NULLIF, List.of(arguments.getFirst(), aligned.getLast()), original);
     }
     Call call =
         new Call(Expressions.NULLIF, aligned, type.kind() == VARCHAR ? DataType.TEXT : type);

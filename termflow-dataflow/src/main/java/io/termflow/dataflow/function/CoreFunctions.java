@@ -1,8 +1,5 @@
 package io.termflow.dataflow.function;
 
-import io.termflow.dataflow.value.SumOverflows;
-import io.termflow.core.batch.Value;
-import io.termflow.dataflow.value.Intervals;
 import static io.termflow.core.type.TypeKind.BOOLEAN;
 import static io.termflow.core.type.TypeKind.INTEGER;
 import static io.termflow.core.type.TypeKind.INTERVAL;
@@ -14,15 +11,21 @@ import static io.termflow.dataflow.function.Overload.ANY;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.LongVector;
+import io.termflow.core.batch.Value;
 import io.termflow.core.batch.Vector;
+import io.termflow.core.batch.VectorBuilder;
 import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.value.DateTimes;
+import io.termflow.dataflow.value.Intervals;
 import io.termflow.dataflow.value.Json;
+import io.termflow.dataflow.value.SumOverflows;
 import io.termflow.dataflow.value.Utf8;
 import io.termflow.dataflow.value.ValueOrder;
 import java.util.Arrays;
+import java.util.List;
 
 /** Casts, comparisons, and the functions that work on every type. */
 final class CoreFunctions {
@@ -67,13 +70,21 @@ final class CoreFunctions {
               .markInfallible()
               .markCheap()
               .computeBoolean(row -> (row.isNull(0) && row.isNull(1)) || areEqual(row));
-      case Expressions.NULLIF ->
+      case Expressions.NULLIF -> {
+        functions
+            .define(ANY, ANY, ANY)
+            .markNonStrict()
+            .markInfallible()
+            .markCheap()
+            .computeVector(CoreFunctions::nullifyEqualRows);
+        for (TypeKind kind : List.of(TypeKind.DATE, TypeKind.TIMESTAMP)) {
           functions
-              .define(ANY, ANY, ANY)
+              .define(kind, kind, TypeKind.TIMESTAMPTZ)
               .markNonStrict()
               .markInfallible()
-              .markCheap()
-              .computeVector(CoreFunctions::nullifyEqualRows);
+              .appendRows(CoreFunctions::nullifyEqualInstant);
+        }
+      }
       case Expressions.GREATEST, Expressions.LEAST -> {
         int sign = name.equals(Expressions.GREATEST) ? 1 : -1;
         functions
@@ -91,7 +102,10 @@ final class CoreFunctions {
               .markCheap()
               .computeVector(CoreFunctions::canonicalizeKeys);
       case Expressions.PARTIAL_SUM_OF_COPIES ->
-          functions.define(ANY, ANY, TypeKind.BIGINT).markInfallible().appendRows((row, builder) -> builder.appendValue(sumCopies(row)));
+          functions
+              .define(ANY, ANY, TypeKind.BIGINT)
+              .markInfallible()
+              .appendRows((row, builder) -> builder.appendValue(sumCopies(row)));
       case Expressions.CHECK_SINGLE_ROW ->
           functions.define(BOOLEAN, TypeKind.BIGINT).computeBoolean(CoreFunctions::checkSingleRow);
       case "format_type" ->
@@ -128,6 +142,17 @@ final class CoreFunctions {
         && row.compareArguments(ValueOrder.of(row.getType(0)), 0, 1) == 0;
   }
 
+  private static void nullifyEqualInstant(Arguments row, VectorBuilder builder) {
+    long unitMicros = row.getType(0).kind() == TypeKind.DATE ? DateTimes.MICROS_PER_DAY : 1;
+    if (!row.isNull(0)
+        && !row.isNull(1)
+        && DateTimes.toUtc(row.getLong(0) * unitMicros, row.getZone()) == row.getLong(1)) {
+      builder.appendNull();
+    } else {
+      row.appendArgument(0, builder);
+    }
+  }
+
   private static Value sumCopies(Arguments row) {
     DataType type = row.getResultType();
     Value marker = SumOverflows.createMarker(type);
@@ -143,7 +168,8 @@ final class CoreFunctions {
     }
     try {
       return Intervals.toValue(IntervalMath.multiplyExactly(row.getInterval(0), row.getLong(1)));
-    } catch (TermflowException _) { return marker;
+    } catch (TermflowException _) {
+      return marker;
     }
   }
 

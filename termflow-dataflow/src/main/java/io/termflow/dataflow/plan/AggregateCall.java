@@ -11,10 +11,15 @@ import io.termflow.core.type.DataType;
  * @param type the result type; a sum that does not fit it is an error
  * @param hasCompactState false in stored plans whose exact floating-point sums have all digits in
  *     the row
- * @param isPartialSum whether only another sum reads the result, which on overflow is then a marker of {@code SumOverflows}
+ * @param isPartialSum whether only another sum reads the result, which on overflow is then a marker
+ *     of {@code SumOverflows}
  */
 public record AggregateCall(
-    Kind kind, int argumentColumn, DataType type, @Added boolean hasCompactState, @Added boolean isPartialSum) {
+    Kind kind,
+    int argumentColumn,
+    DataType type,
+    @Added boolean hasCompactState,
+    @Added boolean isPartialSum) {
   public AggregateCall(Kind kind, int argumentColumn, DataType type) {
     this(kind, argumentColumn, type, kind == Kind.SUM, false);
   }

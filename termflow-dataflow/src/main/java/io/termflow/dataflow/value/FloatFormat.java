@@ -72,7 +72,10 @@ final class FloatFormat extends ValueFormat {
     long bits =
         BigEndian.readInteger(source, start, end, isReal ? Float.BYTES : Double.BYTES, type);
     ((LongVectorBuilder) builder)
-        .appendLong(isReal ? Double.doubleToRawLongBits(Float.intBitsToFloat((int) bits)) : bits == SumOverflows.FLOAT_BITS ? Double.doubleToLongBits(Double.NaN) : bits);
+        .appendLong(
+            isReal
+                ? Double.doubleToRawLongBits(Float.intBitsToFloat((int) bits))
+                : bits == SumOverflows.FLOAT_BITS ? Double.doubleToLongBits(Double.NaN) : bits);
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.termflow.dataflow.value;
 import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
+
 /**
  * The values that stand for a partial sum that has overflowed. No SQL value has their encoding, and
  * every sum that includes one is out of range, so the error belongs to the final group.

@@ -308,7 +308,11 @@ final class BindContext {
           name, resolveCast(arguments.getFirst(), DataType.JSONB), arguments.getLast());
     }
     FunctionDefects.findDefect(name, arguments, zone).ifPresent(avoidedDefects::add);
-    return parameters.inferParameters(resolver.resolveCall(name, arguments), arguments);
+    Expression call = resolver.resolveCall(name, arguments);
+    if (name.equals(Expressions.NULLIF) && Expressions.isCall(call, Expressions.CASE)) {
+      getComplexity().countTree(arguments.getFirst());
+    }
+    return parameters.inferParameters(call, arguments);
   }
 
   Expression resolveCall(String name, Expression... arguments) {

@@ -45,7 +45,7 @@ final class CallBinder {
           Expressions.SHORTEST_DECIMAL,
           Expressions.NEAREST_DOUBLE,
           Expressions.SUM_OF_COPIES,
-Expressions.PARTIAL_SUM_OF_COPIES,
+          Expressions.PARTIAL_SUM_OF_COPIES,
           Expressions.ADD_SATURATING,
           Expressions.CHECK_SINGLE_ROW);
 

@@ -1,19 +1,19 @@
 package io.termflow.sql.binder;
 
-import io.termflow.dataflow.function.FunctionResolver;
 import io.termflow.core.TermflowException;
-import java.time.ZoneId;
-import org.jspecify.annotations.Nullable;
-import io.termflow.core.type.DataType;
 import io.termflow.core.batch.Value;
+import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.function.FunctionResolver;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.sql.optimizer.PlanDefect;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the calls of scalar functions for which an earlier release could give another result. */
 final class FunctionDefects {
@@ -46,10 +46,14 @@ final class FunctionDefects {
     TypeKind secondKind = arguments.get(1).type().kind();
     if (MATCH_FUNCTIONS.contains(name)
         || name.startsWith("regexp_")
-        || (name.equals("substring") && Set.of(TypeKind.UNKNOWN, TypeKind.TEXT, TypeKind.VARCHAR, TypeKind.CHAR).contains(secondKind))) {
+        || (name.equals("substring")
+            && Set.of(TypeKind.UNKNOWN, TypeKind.TEXT, TypeKind.VARCHAR, TypeKind.CHAR)
+                .contains(secondKind))) {
       return classifyPattern(name, arguments);
     }
-    if (name.equals("to_char") && firstKind == TypeKind.REAL && exceedsRealDigits(arguments.get(1))) {
+    if (name.equals("to_char")
+        && firstKind == TypeKind.REAL
+        && exceedsRealDigits(arguments.get(1))) {
       return Optional.of(PlanDefect.REAL_DIGITS);
     }
     return name.equals(Expressions.NULLIF)
@@ -60,7 +64,10 @@ final class FunctionDefects {
         : Optional.empty();
   }
 
-  /** Returns the defect of an untyped default of lag or lead, which was converted to {@code columnType}. */
+  /**
+   * Returns the defect of an untyped default of lag or lead, which was converted to {@code
+   * columnType}.
+   */
   static PlanDefect classifyDefault(Expression literal, DataType columnType, ZoneId zone) {
     FunctionResolver resolver = new FunctionResolver(zone);
     try {
@@ -69,7 +76,9 @@ final class FunctionDefects {
               Expressions.IS_NOT_DISTINCT,
               resolver.resolveCast(literal, columnType),
               resolver.resolveCast(literal, DataType.of(columnType.kind())));
-      return Expressions.foldConstants(isExact, zone).equals(Expressions.TRUE) ? PlanDefect.PADDED_DEFAULT : PlanDefect.NARROWED_DEFAULT;
+      return Expressions.foldConstants(isExact, zone).equals(Expressions.TRUE)
+          ? PlanDefect.PADDED_DEFAULT
+          : PlanDefect.NARROWED_DEFAULT;
     } catch (TermflowException _) {
       return PlanDefect.NARROWED_DEFAULT;
     }
@@ -77,16 +86,28 @@ final class FunctionDefects {
 
   private static Optional<PlanDefect> classifyPattern(String name, List<Expression> arguments) {
     Expression operand = arguments.get(1);
-    String pattern = findText(Expressions.isCall(operand, "similar_to_escape") ? Expressions.getArguments(operand).getFirst() : operand);
+    String pattern =
+        findText(
+            Expressions.isCall(operand, "similar_to_escape")
+                ? Expressions.getArguments(operand).getFirst()
+                : operand);
     if (pattern == null) {
       return Optional.of(PlanDefect.TEXT_MATCHING);
     }
-    if (pattern.length() <= MAX_PATTERN_LENGTH && (CHANGED_MEMBERS.matcher(pattern).find()
-        || (!MATCH_FUNCTIONS.contains(name) && NON_GREEDY_QUANTIFIER.matcher(pattern).find()))) {
+    if (pattern.length() <= MAX_PATTERN_LENGTH
+        && (CHANGED_MEMBERS.matcher(pattern).find()
+            || (!MATCH_FUNCTIONS.contains(name)
+                && NON_GREEDY_QUANTIFIER.matcher(pattern).find()))) {
       return Optional.of(PlanDefect.PATTERN_SEMANTICS);
     }
-    String flags = arguments.size() > (name.equals("regexp_replace") ? 3 : 2) ? findText(arguments.getLast()) : "";
-    return name.endsWith("*") || flags == null || flags.contains("i") || !LITERAL_PATTERN.matcher(pattern).matches()
+    String flags =
+        arguments.size() > (name.equals("regexp_replace") ? 3 : 2)
+            ? findText(arguments.getLast())
+            : "";
+    return name.endsWith("*")
+            || flags == null
+            || flags.contains("i")
+            || !LITERAL_PATTERN.matcher(pattern).matches()
         ? Optional.of(PlanDefect.TEXT_MATCHING)
         : Optional.empty();
   }
@@ -95,10 +116,13 @@ final class FunctionDefects {
     String text = findText(template);
     return text == null
         || (text.chars().anyMatch(symbol -> ".dD".indexOf(symbol) >= 0)
-            && text.chars().filter(symbol -> symbol == '0' || symbol == '9').count() > REAL_DIGIT_COUNT);
+            && text.chars().filter(symbol -> symbol == '0' || symbol == '9').count()
+                > REAL_DIGIT_COUNT);
   }
 
   private static @Nullable String findText(Expression expression) {
-    return expression instanceof Expression.Literal(Value.BytesValue text, _) ? text.getString() : null;
+    return expression instanceof Expression.Literal(Value.BytesValue text, _)
+        ? text.getString()
+        : null;
   }
 }

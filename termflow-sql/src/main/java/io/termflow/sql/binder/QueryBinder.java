@@ -1,6 +1,5 @@
 package io.termflow.sql.binder;
 
-import java.util.stream.Collectors;
 import static io.termflow.sql.binder.Errors.createError;
 import static io.termflow.sql.binder.Errors.createSyntaxError;
 import static io.termflow.sql.binder.Errors.quoteName;
@@ -27,6 +26,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Binds queries: WITH, set operations and VALUES. */
@@ -201,18 +201,25 @@ final class QueryBinder {
                         && INEXACT_KINDS.contains(types.get(column).getElementType().kind()));
   }
 
-  /** Returns false if converting {@code inputs} to {@code types} before their operation gives the same rows. */
-  private static boolean dependsOnPairing(String construct, List<BoundRelation> inputs, List<DataType> types) {
+  /**
+   * Returns false if converting {@code inputs} to {@code types} before their operation gives the
+   * same rows.
+   */
+  private static boolean dependsOnPairing(
+      String construct, List<BoundRelation> inputs, List<DataType> types) {
     return IntStream.range(0, types.size())
         .anyMatch(
             column -> {
               TypeKind target = types.get(column).kind();
               Set<TypeKind> kinds =
-                  inputs.stream().map(input -> input.getValues().get(column).type().kind()).collect(Collectors.toSet());
+                  inputs.stream()
+                      .map(input -> input.getValues().get(column).type().kind())
+                      .collect(Collectors.toSet());
               return INEXACT_KINDS.contains(types.get(column).getElementType().kind())
                   && !kinds.contains(target)
                   && !(kinds.size() == 1 && construct.equals("UNION"))
-                  && !(target == TypeKind.DOUBLE && Set.of(TypeKind.SMALLINT, TypeKind.INTEGER).containsAll(kinds));
+                  && !(target == TypeKind.DOUBLE
+                      && Set.of(TypeKind.SMALLINT, TypeKind.INTEGER).containsAll(kinds));
             });
   }
 

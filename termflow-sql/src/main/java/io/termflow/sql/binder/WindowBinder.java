@@ -19,7 +19,6 @@ import io.termflow.sql.logical.AggregateSignatures;
 import io.termflow.sql.logical.LogicalPlan;
 import io.termflow.sql.logical.OrderKey;
 import io.termflow.sql.logical.WindowFunction;
-import io.termflow.sql.optimizer.PlanDefect;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -101,7 +100,11 @@ final class WindowBinder {
     if (arguments.size() == 3
         && arguments.getFirst().type().precision() >= 0
         && BindContext.isUntyped(arguments.getLast())) {
-      context.getAvoidedDefects().add(FunctionDefects.classifyDefault(arguments.getLast(), arguments.getFirst().type(), context.getZone()));
+      context
+          .getAvoidedDefects()
+          .add(
+              FunctionDefects.classifyDefault(
+                  arguments.getLast(), arguments.getFirst().type(), context.getZone()));
     }
     List<OrderKey> order = binder.bindOrder(window.order());
     WindowCall bound =

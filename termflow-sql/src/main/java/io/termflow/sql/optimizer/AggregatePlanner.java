@@ -178,8 +178,11 @@ final class AggregatePlanner {
       AggregateCall call =
           new AggregateCall(
               AggregateCall.Kind.valueOf(function.name().toUpperCase(Locale.ROOT)),
-              argument, function.column().type(), /* hasCompactState= */ function.name().equals("sum"), context.isEnabled(PartialSums.class) && context.partialSums().isPartial(function));
- if (!calls.contains(call)) {
+              argument,
+              function.column().type(),
+              /* hasCompactState= */ function.name().equals("sum"),
+              context.isEnabled(PartialSums.class) && context.partialSums().isPartial(function));
+      if (!calls.contains(call)) {
         calls.add(call);
       }
       definitions.put(

@@ -79,6 +79,21 @@ final class Failures {
         || isPartialTableFunction(node);
   }
 
+  /** Returns whether an expression anywhere in {@code plan} can fail. */
+  static boolean canFail(LogicalPlan plan) {
+    return Plans.getExpressions(plan).stream().anyMatch(Failures::canFailInRange)
+        || Plans.getInputs(plan).stream().anyMatch(Failures::canFail);
+  }
+
+  /** Returns whether {@code predicate} has a conjunct from {@link #createIsFailing}. */
+  static boolean selectsFailingRows(Expression predicate) {
+    return Expressions.splitConjuncts(predicate).stream()
+        .anyMatch(
+            conjunct ->
+                Expressions.splitDisjuncts(conjunct).stream()
+                    .allMatch(operand -> Expressions.isCall(operand, Expressions.IS_FAILING)));
+  }
+
   static boolean isPartialTableFunction(LogicalPlan node) {
     return node instanceof LogicalPlan.TableFunction function
         && (function.name().startsWith("jsonb_")
@@ -94,22 +109,32 @@ final class Failures {
   /** Returns a condition that is true for each row on which one of {@code expressions} fails. */
   static Expression createIsFailing(List<Expression> expressions) {
     return Expressions.joinDisjuncts(
-        Lists.mapList(expressions, expression -> Expressions.createCall(Expressions.IS_FAILING, DataType.BOOLEAN, expression)));
+        Lists.mapList(
+            expressions,
+            expression ->
+                Expressions.createCall(Expressions.IS_FAILING, DataType.BOOLEAN, expression)));
   }
 
   /**
-   * Returns whether {@code expression} can fail, and only where an operator above {@code plan} evaluates it.
-   * Reading its columns then raises no error inside {@code plan}.
+   * Returns whether {@code expression} can fail, and only where an operator above {@code plan}
+   * evaluates it. Reading its columns then raises no error inside {@code plan}.
    */
   static boolean failsOnlyAbove(Expression expression, LogicalPlan plan) {
     return switch (plan) {
-      case LogicalPlan _ when Columns.countNodes(expression) > Columns.MAX_INLINED_NODE_COUNT || Expressions.containsNow(expression) -> false;
-      case Project project -> failsOnlyAbove(Columns.createInliner(project.assignments()).apply(expression), project.input());
+      case LogicalPlan _
+          when Columns.countNodes(expression) > Columns.MAX_INLINED_NODE_COUNT
+              || Expressions.containsNow(expression) ->
+          false;
+      case Project project ->
+          failsOnlyAbove(
+              Columns.createInliner(project.assignments()).apply(expression), project.input());
       case LogicalPlan.Filter filter -> failsOnlyAbove(expression, filter.input());
       case LogicalPlan.TopN fence when fence.isFence() -> failsOnlyAbove(expression, fence.input());
       default ->
           canFailInRange(expression)
-              && !Expressions.containsNode(expression, node -> node instanceof Expression.Column && !isSafeInside(node, plan));
+              && !Expressions.containsNode(
+                  expression,
+                  node -> node instanceof Expression.Column && !isSafeInside(node, plan));
     };
   }
 

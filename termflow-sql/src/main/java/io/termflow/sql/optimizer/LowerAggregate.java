@@ -1,12 +1,12 @@
 package io.termflow.sql.optimizer;
 
-import io.termflow.dataflow.value.SumOverflows;
 import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Call;
 import io.termflow.dataflow.plan.Expression.Column;
+import io.termflow.dataflow.value.SumOverflows;
 import io.termflow.dataflow.value.ValueOrder;
 import io.termflow.sql.logical.AggregateFunction;
 import io.termflow.sql.logical.Assignment;
@@ -99,7 +99,7 @@ final class LowerAggregate {
    * Returns the call for the aggregate above the join. A count becomes a sum, NULL without rows.
    */
   AggregateFunction rewriteFunction(AggregateFunction function) {
- context.partialSums().addMerge(function);
+    context.partialSums().addMerge(function);
     return new AggregateFunction(
         function.column(),
         function.name().equals("count") ? "sum" : function.name(),
@@ -150,7 +150,7 @@ final class LowerAggregate {
     if (SumOverflows.hasMarker(type)) {
       // The operator * of an interval computes in double precision, which loses microseconds.
       multipliesIntervals |= type.kind() == TypeKind.INTERVAL;
- return Expressions.createCall(Expressions.PARTIAL_SUM_OF_COPIES, type, value, addRowCount());
+      return Expressions.createCall(Expressions.PARTIAL_SUM_OF_COPIES, type, value, addRowCount());
     }
     return Expressions.createCast(
         context.createCall("*", Expressions.createCast(value, type), addRowCount()), type);

@@ -103,6 +103,9 @@ final class Normalizer {
 
   private LogicalPlan normalizeSort(Sort sort) {
     RowLimit rows = RowLimit.evaluate(sort, context);
+    if (rows.limit() == 0 && Failures.canFail(sort)) {
+      return new Values(List.of(), sort.getColumns());
+    }
     if (rows.limit() < 0 && rows.offset() == 0) {
       return sort.limit() == null && sort.offset() == null
           ? sort.input()

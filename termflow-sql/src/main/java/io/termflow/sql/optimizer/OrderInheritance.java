@@ -23,6 +23,7 @@ import io.termflow.sql.logical.LogicalPlan.TableFunction;
 import io.termflow.sql.logical.LogicalPlan.Values;
 import io.termflow.sql.logical.LogicalPlan.Window;
 import io.termflow.sql.logical.OrderKey;
+import io.termflow.sql.logical.WindowFunction;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.EnumSet;
@@ -49,6 +50,9 @@ final class OrderInheritance {
 
   /** Whether the last search found an order that has {@link PlanDefect#IGNORED_INPUT_ORDER}. */
   private boolean hasNewSource;
+
+  /** Whether the operator of the current search stores or returns all rows of its input. */
+  private boolean keepsAllRows;
 
   private OrderInheritance(
       LogicalPlan root, ColumnAllocator allocator, Set<PlanDefect> avoidedDefects) {
@@ -96,6 +100,7 @@ final class OrderInheritance {
           default -> false;
         };
     hasNewSource = node instanceof DistinctOn;
+    keepsAllRows = node instanceof Sort sort ? !selectsRows(sort) : !(node instanceof DistinctOn);
     Ordered input =
         needsOrder ? findOrder(Plans.getInputs(node).getFirst(), dependsOnPositions(node)) : null;
     if (input == null) {
@@ -251,7 +256,10 @@ final class OrderInheritance {
             Lists.concatenate(outer.order(), inner == null ? List.of() : inner.order()));
   }
 
-  /** Returns an order of {@code plan} in which only rows tie that the query cannot distinguish. */
+  /**
+   * Returns an order of {@code plan}. It numbers identical rows, whose elements would otherwise
+   * interleave.
+   */
   private Ordered separateRows(LogicalPlan plan) {
     if (isSingleRow(plan)) {
       return new Ordered(plan, List.of());
@@ -266,7 +274,33 @@ final class OrderInheritance {
                         ? !unusedIds.get(column.index())
                         : keys.getFirst().get(column.index()))
             .toList();
-    return new Ordered(known.plan(), Lists.concatenate(known.order(), createOrder(columns)));
+    List<OrderKey> order = Lists.concatenate(known.order(), createOrder(columns));
+    if (!keepsAllRows
+        || !keys.isEmpty()
+        || !readsOneTable(plan)
+        || !columns.stream().allMatch(column -> Failures.isSafeInside(column, plan))) {
+      return new Ordered(known.plan(), order);
+    }
+    Column copyNumber = allocator.createColumn(DataType.BIGINT);
+    return new Ordered(
+        new Window(
+            known.plan(),
+            List.copyOf(columns),
+            List.of(),
+            List.of(
+                new WindowFunction(
+                    copyNumber, "row_number", List.of(), null, WindowFunction.Frame.DEFAULT))),
+        Lists.concatenate(order, createOrder(List.of(copyNumber))));
+  }
+
+  /**
+   * Above a join, a window would keep some conditions of the enclosing filter from reaching that
+   * join.
+   */
+  private static boolean readsOneTable(LogicalPlan plan) {
+    return plan instanceof Filter || plan instanceof Project
+        ? readsOneTable(Plans.getInputs(plan).getFirst())
+        : plan instanceof LogicalPlan.Scan;
   }
 
   /** Appends the index of each input of nested unions to its columns. */

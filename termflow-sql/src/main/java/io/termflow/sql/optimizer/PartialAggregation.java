@@ -34,8 +34,8 @@ record PartialAggregation(List<AggregateFunction> partials, List<AggregateFuncti
     for (AggregateFunction function : functions) {
       Column partial = context.createColumn(getPartialType(function));
       partials.add(new AggregateFunction(partial, function.name(), function.arguments()));
-context.partialSums().addPartial(partials.getLast());
-context.partialSums().addMerge(function);
+      context.partialSums().addPartial(partials.getLast());
+      context.partialSums().addMerge(function);
       merges.add(
           new AggregateFunction(
               function.column(),

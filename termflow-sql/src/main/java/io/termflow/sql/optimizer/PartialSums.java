@@ -1,8 +1,9 @@
 package io.termflow.sql.optimizer;
 
-import java.util.BitSet;
-import io.termflow.sql.logical.AggregateFunction;
 import io.termflow.dataflow.value.SumOverflows;
+import io.termflow.sql.logical.AggregateFunction;
+import java.util.BitSet;
+
 /** The calls of a plan that produce or consume the markers of {@link SumOverflows}. */
 final class PartialSums {
   private final BitSet partialIds = new BitSet();

@@ -319,7 +319,8 @@ final class PhysicalPlanner {
         (Aggregate) Plans.removeUnusedOutputs(original, column -> usedIds.get(column.index()));
     boolean isMergeable = aggregate.functions().stream().allMatch(PartialAggregation::isMergeable);
     if (isMergeable
-        && !aggregate.keys().isEmpty() && aggregate.functions().stream().noneMatch(context.partialSums()::isFinalMerge)
+        && !aggregate.keys().isEmpty()
+        && aggregate.functions().stream().noneMatch(context.partialSums()::isFinalMerge)
         && PlanProperties.isUnique(
             aggregate.input(), Assignment.getExpressions(aggregate.keys()))) {
       return planProject(

@@ -15,11 +15,13 @@ public enum PlanDefect {
   IGNORED_RETRACTIONS(2, "the first rank of an inequality join can count a row more than once"),
   TEXT_MATCHING(
       3, Effect.UNLIKELY, "a regular expression or initcap can have matched other characters"),
-  PATTERN_SEMANTICS(3, "a regular expression has matched as in Perl, or with classes of only ASCII characters"),
-REAL_DIGITS(3, "to_char can show more than 6 digits of a real"),
+  PATTERN_SEMANTICS(
+      3, "a regular expression has matched as in Perl, or with classes of only ASCII characters"),
+  REAL_DIGITS(3, "to_char can show more than 6 digits of a real"),
   SHIFTED_NULLIF(3, "nullif moves a local time that the time zone skips"),
   NARROWED_DEFAULT(3, "lag or lead rounds its default to the column's type"),
-PADDED_DEFAULT(3, Effect.UNLIKELY, "lag or lead shows its default with the column's scale or length"),
+  PADDED_DEFAULT(
+      3, Effect.UNLIKELY, "lag or lead shows its default with the column's scale or length"),
   NARROWED_ELEMENTS(3, "ANY or ALL converts the elements of an array to real or char"),
   UNPAIRED_SET_TYPES(3, "a chain of set operations compares its first inputs in a later type"),
   ROUNDED_STATISTICS(
@@ -29,7 +31,8 @@ PADDED_DEFAULT(3, Effect.UNLIKELY, "lag or lead shows its default with the colum
   SKIPPED_ROW_RANKED(3, Effect.FAILING_ROWS, "a skipped row can displace other rows from a top-N"),
   SKIPPED_ROW_COUNTED(
       3, Effect.FAILING_ROWS, "a skipped row can count in some aggregates of its group"),
-  SKIPPED_OVERFLOW(3, Effect.FAILING_ROWS, "a row that is skipped for an overflow can still affect other rows"),
+  SKIPPED_OVERFLOW(
+      3, Effect.FAILING_ROWS, "a row that is skipped for an overflow can still affect other rows"),
   DISTINCT_ON_ELEMENTS(3, "DISTINCT ON keeps only one row of a set-returning function"),
   UNION_WITHOUT_COLUMNS(
       3, "UNION or DISTINCT without columns has a row although its input has none"),
@@ -39,14 +42,14 @@ PADDED_DEFAULT(3, Effect.UNLIKELY, "lag or lead shows its default with the colum
   ROUNDED_NOW(3, "a predicate on a rounded now() changes up to a second early or late"),
   GROUPING_SET_TIES(3, "each grouping set can choose other rows among ties"),
   CORRELATED_SUMS(3, "a floating-point sum can differ from the same sum in a correlated subquery"),
-CORRELATED_COPIES(
+  CORRELATED_COPIES(
       3,
       Effect.UNLIKELY,
       "two floating-point sums of the same rows can differ where the query compares them"),
-  IGNORED_INPUT_ORDER(3,
-      "LIMIT or an aggregate ignores the order of an array, a series or a list"),
-  NEEDLESS_SKIP(3, Effect.FAILING_ROWS, "a row can be skipped for an operand that its result does not use"),
-NEEDLESS_EVALUATION(
+  IGNORED_INPUT_ORDER(3, "LIMIT or an aggregate ignores the order of an array, a series or a list"),
+  NEEDLESS_SKIP(
+      3, Effect.FAILING_ROWS, "a row can be skipped for an operand that its result does not use"),
+  NEEDLESS_EVALUATION(
       3,
       Effect.UNLIKELY,
       "an expression can fail on a row for which PostgreSQL does not evaluate it");

@@ -94,6 +94,8 @@ final class PlanExplainer {
         switch (node) {
           case Scan scan -> isUnbounded(getRelation(scan));
           case PlanNode.SlidingAggregate _, PlanNode.PackedJoin _, PlanNode.Expire _ -> false;
+          case PlanNode.Filter filter ->
+              isInputUnbounded && !Failures.selectsFailingRows(filter.predicate());
           case TemporalFilter filter -> isInputUnbounded && filter.expiry() == null;
           case Aggregate aggregate -> growth != null && !aggregate.groupKeys().isEmpty();
           case TopN topN -> growth != null && (!topN.groupKeys().isEmpty() || topN.limit() < 0);

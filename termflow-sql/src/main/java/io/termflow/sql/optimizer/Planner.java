@@ -68,12 +68,13 @@ public final class Planner {
     context.avoidedDefects().addAll(binderDefects);
     context.avoidedDefects().addAll(orderDefects);
     // No earlier plan marks its partial sums, which must not make it differ from this one.
- context.disabledRules().add(PartialSums.class);
-DataflowPlan current = planView(root, context);
+    context.disabledRules().add(PartialSums.class);
+    DataflowPlan current = planView(root, context);
     if (current.root().equals(stored.root()) && current.sources().equals(stored.sources())) {
       context.avoidedDefects().removeIf(defect -> !defect.isInEvaluation());
     }
-    if (context.avoidedDefects().contains(PlanDefect.CORRELATED_COPIES) && hasCorrelatedSubquery(root)) {
+    if (context.avoidedDefects().contains(PlanDefect.CORRELATED_COPIES)
+        && hasCorrelatedSubquery(root)) {
       context.avoidedDefects().add(PlanDefect.CORRELATED_SUMS);
     }
     List<PlanNode> storedNodes = FailureSites.listNodes(stored.root());
@@ -105,7 +106,8 @@ DataflowPlan current = planView(root, context);
   }
 
   private static boolean hasCorrelatedSubquery(LogicalPlan plan) {
-    return (plan instanceof LogicalPlan.Apply apply && Decorrelator.isCorrelated(apply.left(), apply.right()))
+    return (plan instanceof LogicalPlan.Apply apply
+            && Decorrelator.isCorrelated(apply.left(), apply.right()))
         || Plans.getInputs(plan).stream().anyMatch(Planner::hasCorrelatedSubquery);
   }
 

@@ -35,7 +35,8 @@ record PlannerContext(
     Set<PlanDefect> avoidedDefects,
     Set<Class<?>> appliedRules,
     Set<Class<?>> disabledRules,
-    BitSet unusedIds, PartialSums partialSums) {
+    BitSet unusedIds,
+    PartialSums partialSums) {
   static PlannerContext create(LogicalPlan root, String timeZone) {
     ZoneId zone = ZoneId.of(timeZone);
     return new PlannerContext(
@@ -45,7 +46,8 @@ record PlannerContext(
         EnumSet.noneOf(PlanDefect.class),
         new HashSet<>(),
         new HashSet<>(),
-        Plans.collectUnusedIds(root), new PartialSums());
+        Plans.collectUnusedIds(root),
+        new PartialSums());
   }
 
   /**

@@ -134,7 +134,7 @@ final class QueryTemplate implements PreparedQuery {
       order = sort.order();
       if (!sort.isWithTies()) {
         rows = RowLimit.evaluate(sort, context);
-        input = sort.input();
+        input = rows.limit() == 0 && Failures.canFail(sort) ? sort : sort.input();
       }
     }
     List<SortKey> sortKeys = new ArrayList<>();

@@ -144,7 +144,9 @@ final class ScanPlanner {
    * A source's filter runs on a node that other views share, so it must be cheap and infallible.
    */
   static boolean canPushToSource(Expression conjunct) {
-    return !Expressions.containsNow(conjunct)
+    return !Expressions.containsNode(
+            conjunct, node -> Expressions.isCall(node, Expressions.IS_FAILING))
+        && !Expressions.containsNow(conjunct)
         && !Expressions.canFail(conjunct)
         && Expressions.isCheap(conjunct)
         && ExpressionCosts.countCalls(conjunct) <= MAX_PUSHED_CALL_COUNT;

@@ -28,22 +28,49 @@ final class SubqueryGuards {
   }
 
   LogicalPlan rewritePlan() {
-    return rewriteNode(root, new BitSet());
+    return rewriteNode(root, new BitSet(), List.of());
   }
 
-  /** {@code enclosingIds} are the columns of the enclosing queries. */
-  private LogicalPlan rewriteNode(LogicalPlan node, BitSet enclosingIds) {
+  /**
+   * {@code enclosingIds} are the columns of the enclosing queries. The filter above {@code node}
+   * has {@code conjuncts}.
+   */
+  private LogicalPlan rewriteNode(
+      LogicalPlan node, BitSet enclosingIds, List<Expression> conjuncts) {
     if (!(node instanceof Apply original)) {
-      return Plans.mapInputs(node, input -> rewriteNode(input, enclosingIds));
+      return Plans.mapInputs(
+          node,
+          input ->
+              rewriteNode(
+                  input,
+                  enclosingIds,
+                  node instanceof Filter filter
+                      ? Expressions.splitConjuncts(filter.predicate())
+                      : List.of()));
     }
     BitSet outerIds = Columns.addIds(enclosingIds, original.left().getColumns());
     Apply apply =
         new Apply(
             original.kind(),
-            rewriteNode(original.left(), enclosingIds),
-            rewriteNode(original.right(), outerIds),
+            rewriteNode(original.left(), enclosingIds, conjuncts),
+            rewriteNode(original.right(), outerIds, List.of()),
             original.condition(),
             original.markColumn());
+    if (SubqueryHoisting.isExpression(original)
+        && !Plans.collectReferences(original.right()).intersects(outerIds)
+        && Failures.canFail(original.right())) {
+      Expression isUsed = new SubqueryUses(context, root, original, outerIds).findCondition();
+      if (!isUsed.equals(Expressions.TRUE)) {
+        apply =
+            new Apply(
+                apply.kind(),
+                apply.left(),
+                SubqueryGates.rewriteSubquery(
+                    apply, Lists.concatenate(List.of(isUsed), conjuncts), context),
+                apply.condition(),
+                apply.markColumn());
+      }
+    }
     return SubqueryHoisting.isExpression(original) && SubqueryHoisting.canFail(original, outerIds)
         ? guardSubquery(
             apply, outerIds, new SubqueryUses(context, root, original, outerIds).findCondition())

@@ -62,16 +62,22 @@ final class TieBreaking {
   static boolean dependsOnTies(LogicalPlan plan) {
     boolean choosesRows =
         switch (plan) {
-          case Sort sort -> OrderInheritance.selectsRows(sort) && !sort.isWithTies() && canTie(sort.input(), List.of(), sort.order());
+          case Sort sort ->
+              OrderInheritance.selectsRows(sort)
+                  && !sort.isWithTies()
+                  && canTie(sort.input(), List.of(), sort.order());
           case DistinctOn distinct -> canTie(distinct.input(), distinct.keys(), distinct.order());
-          case Window window -> OrderInheritance.dependsOnPositions(window) && canTie(window.input(), window.partitionKeys(), window.order());
+          case Window window ->
+              OrderInheritance.dependsOnPositions(window)
+                  && canTie(window.input(), window.partitionKeys(), window.order());
           default -> false;
         };
     return choosesRows || Plans.getInputs(plan).stream().anyMatch(TieBreaking::dependsOnTies);
   }
 
   private static boolean canTie(LogicalPlan input, List<Expression> keys, List<OrderKey> order) {
-    return !PlanProperties.isUnique(input, Lists.concatenate(keys, Lists.mapList(order, OrderKey::expression)));
+    return !PlanProperties.isUnique(
+        input, Lists.concatenate(keys, Lists.mapList(order, OrderKey::expression)));
   }
 
   private static List<OrderKey> appendColumns(

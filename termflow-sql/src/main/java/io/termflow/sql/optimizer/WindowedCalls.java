@@ -1,6 +1,5 @@
 package io.termflow.sql.optimizer;
 
-import io.termflow.dataflow.value.DateTimes;
 import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.Expressions;
@@ -9,6 +8,7 @@ import io.termflow.dataflow.plan.Expression.Call;
 import io.termflow.dataflow.plan.Expression.Column;
 import io.termflow.dataflow.plan.Expression.Literal;
 import io.termflow.dataflow.plan.JoinKind;
+import io.termflow.dataflow.value.DateTimes;
 import io.termflow.sql.logical.AggregateFunction;
 import io.termflow.sql.logical.AggregateSignatures;
 import io.termflow.sql.logical.Assignment;
@@ -52,7 +52,8 @@ final class WindowedCalls {
                 context);
     LogicalPlan plan =
         new AggregateNormalizer(context)
-            .normalizeAggregate(new Aggregate(delayFailingRows(input, List.of()), aggregate.keys(), plainCalls));
+            .normalizeAggregate(
+                new Aggregate(delayFailingRows(input, List.of()), aggregate.keys(), plainCalls));
     for (Map.Entry<List<Expression>, List<AggregateFunction>> window : callsByWindow.entrySet()) {
       context.appliedRules().add(WindowedCalls.class);
       List<Assignment> keys =
@@ -64,7 +65,10 @@ final class WindowedCalls {
               new AggregateNormalizer(context)
                   .normalizeAggregate(
                       new Aggregate(
-                          Plans.addFilter(delayFailingRows(input, window.getKey()), window.getKey()), keys, window.getValue())),
+                          Plans.addFilter(
+                              delayFailingRows(input, window.getKey()), window.getKey()),
+                          keys,
+                          window.getValue())),
               Expressions.joinConjuncts(
                   EquiCondition.createNotDistinct(
                       Assignment.getColumns(aggregate.keys()), Assignment.getColumns(keys))));
@@ -90,12 +94,19 @@ final class WindowedCalls {
                   .toList();
           TemporalBounds bounds =
               window.stream()
-                  .map(conjunct -> Objects.requireNonNull(TemporalBounds.solvePredicate(conjunct, context)))
+                  .map(
+                      conjunct ->
+                          Objects.requireNonNull(TemporalBounds.solvePredicate(conjunct, context)))
                   .reduce(new TemporalBounds(null, null), TemporalBounds::intersectBounds);
           Expression expiry = bounds.expiry();
           if (!operands.isEmpty() && expiry != null && bounds.validFrom() == null) {
-            times.add(Expressions.createIf(Failures.createIsFailing(operands), expiry, Expressions.createNull(expiry.type())));
-            if (operands.stream().anyMatch(operand -> Failures.hasPartialFunctionInside(operand, input))) {
+            times.add(
+                Expressions.createIf(
+                    Failures.createIsFailing(operands),
+                    expiry,
+                    Expressions.createNull(expiry.type())));
+            if (operands.stream()
+                .anyMatch(operand -> Failures.hasPartialFunctionInside(operand, input))) {
               context.avoidedDefects().add(PlanDefect.SKIPPED_ROW_COUNTED);
             }
           }
@@ -106,7 +117,11 @@ final class WindowedCalls {
     times.add(new Literal(Value.of(-DateTimes.INFINITE_MICROS), DataType.TIMESTAMPTZ));
     return new LogicalPlan.Filter(
         input,
-        Expressions.createCall(Expressions.GREATER_OR_EQUAL, DataType.BOOLEAN, new Expression.Now(), new Call(Expressions.GREATEST, times, DataType.TIMESTAMPTZ)));
+        Expressions.createCall(
+            Expressions.GREATER_OR_EQUAL,
+            DataType.BOOLEAN,
+            new Expression.Now(),
+            new Call(Expressions.GREATEST, times, DataType.TIMESTAMPTZ)));
   }
 
   private void classifyCall(AggregateFunction call) {

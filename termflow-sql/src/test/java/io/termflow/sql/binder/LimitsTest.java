@@ -61,6 +61,10 @@ class LimitsTest {
     assertEquals(
         "54001",
         planStatement(
+            "SELECT " + "nullif(".repeat(60) + "s::char(3)" + ", 'a')".repeat(60) + " FROM t"));
+    assertEquals(
+        "54001",
+        planStatement(
             "WITH p0 AS (SELECT 1)"
                 + repeatNumbered(", p# AS (TABLE p@ UNION ALL TABLE p@)", 25)
                 + " TABLE p25"));

@@ -1,14 +1,15 @@
 package io.termflow.sql.optimizer;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import io.termflow.sql.binder.Binder;
-import io.termflow.sql.binder.BoundStatement;
-import io.termflow.sql.binder.Binding;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.List;
-import io.termflow.sql.parser.SqlParser;
-import io.termflow.dataflow.plan.DataflowPlan;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.termflow.dataflow.plan.DataflowPlan;
+import io.termflow.sql.binder.Binder;
+import io.termflow.sql.binder.Binding;
+import io.termflow.sql.binder.BoundStatement;
+import io.termflow.sql.parser.SqlParser;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What an upgrade does with a view whose plan the second release stored. */
 final class PlanDefectTest {
@@ -51,13 +52,16 @@ UNREADABLE_IF_SKIPPING | SELECT count(DISTINCT k * k), count(DISTINCT s) FROM e
 UNREADABLE_IF_SKIPPING | SELECT CASE WHEN k > 0 THEN (SELECT sum(i.k / e.k) FROM e i) END FROM e
 """)
   void defectPreventsReadsIfNewRowsAreWrong(Effect expected, String sql) {
-    Binding binding = Binder.bindStatement(SqlParser.parseStatements(sql).getFirst(), List.of(), database, database.zone);
+    Binding binding =
+        Binder.bindStatement(
+            SqlParser.parseStatements(sql).getFirst(), List.of(), database, database.zone);
     DataflowPlan other = database.planView("SELECT 1");
     List<PlanDefect> defects =
         Planner.findDefects(
             ((BoundStatement.Query) binding.statement()).plan(),
             binding.avoidedDefects(),
-            new DataflowPlan(other.sources(), other.root(), null, null, other.timeZone(), false, 2));
+            new DataflowPlan(
+                other.sources(), other.root(), null, null, other.timeZone(), false, 2));
     Effect actual = defects.isEmpty() ? Effect.KEPT : Effect.REPLACED;
     if (defects.stream().anyMatch(defect -> defect.preventsReads(false))) {
       actual = Effect.UNREADABLE;

@@ -77,6 +77,19 @@ class PlannerTest {
   }
 
   @Test
+  void failingRowsAloneAreStoredForLaterEvaluation() {
+    for (String sql :
+        List.of(
+            "SELECT CASE WHEN a > 0 THEN (SELECT max(100 / b) FROM e) END FROM t",
+            "SELECT a > 0 OR a IN (SELECT 100 / b FROM e WHERE " + RECENT + ") FROM t",
+            "SELECT CASE WHEN a > 0 THEN (SELECT max(100 / a) FROM t) END FROM e WHERE " + RECENT,
+            "SELECT max(a), sum(100 / b) FILTER (WHERE " + RECENT + ") FROM e")) {
+      String plan = database.explainView(sql);
+      assertFalse(plan.contains("unbounded state"), plan);
+    }
+  }
+
+  @Test
   void latestRowExpiresInTopN() {
     assertOperators(
         "SELECT DISTINCT ON (a) a, b FROM e WHERE " + RECENT + " ORDER BY a, ts DESC",

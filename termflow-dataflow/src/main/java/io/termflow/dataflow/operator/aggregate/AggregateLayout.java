@@ -1,13 +1,12 @@
 package io.termflow.dataflow.operator.aggregate;
 
-import io.termflow.core.batch.VectorBuilder;
-import io.termflow.dataflow.value.SumOverflows;
 import io.termflow.core.TermflowException;
-import io.termflow.dataflow.failure.FailureSearch;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Batches;
 import io.termflow.core.batch.Vector;
+import io.termflow.core.batch.VectorBuilder;
 import io.termflow.core.type.DataType;
+import io.termflow.dataflow.failure.FailureSearch;
 import io.termflow.dataflow.plan.AggregateCall;
 import io.termflow.dataflow.plan.ColumnLists;
 import io.termflow.dataflow.plan.PlanNode;
@@ -15,6 +14,7 @@ import io.termflow.dataflow.state.RowReader;
 import io.termflow.dataflow.state.RowStore;
 import io.termflow.dataflow.state.StateTable;
 import io.termflow.dataflow.state.TableSpec;
+import io.termflow.dataflow.value.SumOverflows;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -113,7 +113,8 @@ final class AggregateLayout implements RowReader {
     }
   }
 
-  private static Vector readPartialSums(Accumulator sum, DataType type, RowStore store, int[] rows, int count) {
+  private static Vector readPartialSums(
+      Accumulator sum, DataType type, RowStore store, int[] rows, int count) {
     VectorBuilder sums = VectorBuilder.create(type, count);
     for (int index = 0; index < count; index++) {
       try {

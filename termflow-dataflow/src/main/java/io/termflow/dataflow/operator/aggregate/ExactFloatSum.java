@@ -1,6 +1,5 @@
 package io.termflow.dataflow.operator.aggregate;
 
-import io.termflow.dataflow.value.SumOverflows;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.LongVector;
 import io.termflow.core.batch.LongVectorBuilder;
@@ -12,6 +11,7 @@ import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.state.RowStore;
 import io.termflow.dataflow.state.StateTable;
+import io.termflow.dataflow.value.SumOverflows;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

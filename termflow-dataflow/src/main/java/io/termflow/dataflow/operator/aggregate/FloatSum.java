@@ -1,6 +1,5 @@
 package io.termflow.dataflow.operator.aggregate;
 
-import io.termflow.dataflow.value.SumOverflows;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.LongVector;
 import io.termflow.core.batch.Vector;
@@ -8,11 +7,11 @@ import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.state.RowStore;
 import io.termflow.dataflow.state.StateTable;
+import io.termflow.dataflow.value.SumOverflows;
 import java.util.List;
 
 /** Sums the floating-point values of an append-only input in one double. */
 final class FloatSum extends Accumulator {
-  
 
   private final DataType resultType;
 
@@ -83,7 +82,8 @@ final class FloatSum extends Accumulator {
                 && ((Double.isFinite(old) && Double.isFinite(value))
                     || table.getWord(row, column) == SumOverflows.FLOAT_BITS
                     || vector.values()[position] == SumOverflows.FLOAT_BITS);
-        table.setLong(row, column, hasOverflowed ? SumOverflows.FLOAT_BITS : Double.doubleToLongBits(sum));
+        table.setLong(
+            row, column, hasOverflowed ? SumOverflows.FLOAT_BITS : Double.doubleToLongBits(sum));
       }
     }
   }

@@ -1,10 +1,10 @@
 package io.termflow.dataflow.operator.aggregate;
 
-import io.termflow.dataflow.value.SumOverflows;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.LongVector;
 import io.termflow.dataflow.state.StateStore;
 import io.termflow.dataflow.state.StateTable;
+import io.termflow.dataflow.value.SumOverflows;
 
 /**
  * The floating-point sums of a sliding window. A pane's sum is rounded, but its group adds and

@@ -1,6 +1,5 @@
 package io.termflow.dataflow.operator.aggregate;
 
-import io.termflow.dataflow.value.SumOverflows;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
@@ -12,6 +11,7 @@ import io.termflow.dataflow.state.RowStore;
 import io.termflow.dataflow.state.StateTable;
 import io.termflow.dataflow.value.Interval;
 import io.termflow.dataflow.value.Intervals;
+import io.termflow.dataflow.value.SumOverflows;
 
 /** Sums the months, days and microseconds of intervals separately, in two digits each. */
 final class IntervalSum extends SumAccumulator {
