@@ -26,6 +26,10 @@ final class GroupAssignment {
     recordedPosition = assignment.recordedPosition();
   }
 
+  boolean isRegistered() {
+    return recordedPosition != null;
+  }
+
   /** Returns null before the first registration. */
   @Nullable EntryPosition getRecordedPosition() {
     return recordedPosition;

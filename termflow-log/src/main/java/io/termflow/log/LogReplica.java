@@ -53,6 +53,8 @@ final class LogReplica implements ConsensusGroup.StateMachine {
   private static final long PROGRESS_TIMEOUT_MILLIS = 2_000;
   private static final long MAX_LEADER_CATCH_UP_MILLIS = 300;
 
+  private static final long REGISTRATION_CHECK_MILLIS = 500;
+
   /** Bounds the entries that wait behind one whose rows are being copied. */
   private static final long MAX_BACKLOG_BYTES = 16 << 20;
 
@@ -452,7 +454,26 @@ final class LogReplica implements ConsensusGroup.StateMachine {
           environment::halt);
     } else {
       startLeading(term);
+      scheduleRegistrationCheck(term);
     }
+  }
+
+  /**
+   * A leader that has not registered refuses every client, so it transfers its leadership. It may
+   * still be elected, because it can be the only running member with the latest entries.
+   */
+  private void scheduleRegistrationCheck(long term) {
+    if (assignment.isRegistered()) {
+      return;
+    }
+    loop.schedule(
+        REGISTRATION_CHECK_MILLIS,
+        () -> {
+          if (leaderTerm == term && !assignment.isRegistered()) {
+            var _ = requireNonNull(group).transferLeadership(term, ConsensusGroup.ANY_MEMBER);
+            scheduleRegistrationCheck(term);
+          }
+        });
   }
 
   private void startLeading(long term) {
