@@ -1,4 +1,3 @@
-# Expected failure: WRONG-28
 """Exits 1 if a restore after the loss of all coordinators succeeds on top of the previous cluster's log."""
 from operator_support import *
 

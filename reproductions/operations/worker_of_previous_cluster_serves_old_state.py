@@ -1,4 +1,3 @@
-# Expected failure: WRONG-27
 """Exits 1 if a worker directory from before a restore is accepted, and its checkpoints replace a restored view's state."""
 from operator_support import *
 

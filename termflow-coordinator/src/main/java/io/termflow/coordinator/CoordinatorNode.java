@@ -22,8 +22,10 @@ import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeEnvironment;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -72,11 +74,15 @@ public final class CoordinatorNode {
   private @Nullable Leader leader;
   private @Nullable LeaderStatus announcedStatus;
 
-  /** The latest entry that a node has reported in its search for the leader. */
-  private volatile EntryPosition observedEntry = EntryPosition.NONE;
+  /**
+   * The entry that each log server last reported in its search for the leader, by node id. Only log
+   * servers store every acknowledged position. Any other node that is ahead of the coordinators is
+   * refused when it registers.
+   */
+  private final Map<String, EntryPosition> reportedEntries = new HashMap<>();
 
-  /** Only log servers store every acknowledged position, so other reports are not sufficient. */
-  private volatile boolean hasLogServerReport;
+  /** The latest of {@link #reportedEntries}, or null without a report. */
+  private volatile @Nullable EntryPosition witnessedEntry;
 
   private CoordinatorNode(NodeEnvironment environment) {
     this.environment = environment;
@@ -180,6 +186,21 @@ public final class CoordinatorNode {
     }
   }
 
+  /** A report replaces the server's previous one, because its directory may have been emptied. */
+  private void recordReport(String logServerId, EntryPosition entry) {
+    EntryPosition previous = reportedEntries.put(logServerId, entry);
+    witnessedEntry =
+        reportedEntries.values().stream().reduce(EntryPosition.NONE, EntryPosition::selectLater);
+    ConsensusGroup member = group;
+    if (!entry.equals(previous) && (member == null || member.isRecovering())) {
+      LOGGER.info(
+          "log server {} has seen entry {} of the coordinators, in term {}",
+          logServerId,
+          entry.index(),
+          entry.term());
+    }
+  }
+
   private final class Replica implements ConsensusGroup.StateMachine {
     @Override
     public void applyEntry(long index, byte[] bytes) {
@@ -206,7 +227,7 @@ public final class CoordinatorNode {
 
     @Override
     public @Nullable EntryPosition getWitnessedPosition() {
-      return hasLogServerReport ? observedEntry : null;
+      return witnessedEntry;
     }
 
     @Override
@@ -243,9 +264,8 @@ public final class CoordinatorNode {
     public CompletableFuture<? extends Message> handleRequest(
         Connection connection, Request<?> request) {
       if (request instanceof GetLeader probe) {
-        observedEntry = observedEntry.selectLater(probe.observedEntry());
-        if (probe.isFromLogServer()) {
-          hasLogServerReport = true;
+        if (probe.logServerId() != null) {
+          recordReport(probe.logServerId(), probe.observedEntry());
         }
         subscribers.add(connection);
         return CompletableFuture.completedFuture(describeStatus());

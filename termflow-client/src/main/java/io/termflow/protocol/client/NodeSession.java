@@ -153,7 +153,9 @@ public final class NodeSession {
   }
 
   private GetLeader createProbe() {
-    return new GetLeader(witness.getPosition().toEntryPosition(), nodeInfo.role() == Role.LOG);
+    return nodeInfo.role() == Role.LOG
+        ? new GetLeader(witness.getPosition().toEntryPosition(), nodeInfo.nodeId())
+        : new GetLeader();
   }
 
   private void warnIfUnregistered() {

@@ -77,6 +77,7 @@ public final class Membership {
   private final Map<String, CompletableFuture<Boolean>> awaitedRegistrations = new HashMap<>();
   private @Nullable Listener listener;
   private boolean isConfirmingFailures;
+  private boolean hasLeadershipId;
 
   public Membership(
       EventLoop loop, ClusterState state, Proposer proposer, ActiveClock clock, long leaderTerm) {
@@ -220,6 +221,18 @@ public final class Membership {
         && node.info().equals(request.node());
   }
 
+  /**
+   * Another history of replicated coordinators begins with new processes, so a leader records its
+   * id in the entry of its first registration. A single coordinator does that when it starts.
+   */
+  private void proposeLeadershipId(NodeInfo node) {
+    if (!hasLeadershipId && proposer.getCoordinators().size() > 1) {
+      hasLeadershipId = true;
+      proposer.proposeChange(
+          new Change.StartLeadership((node.storageId() ^ loop.getWallMicros()) | 1), _ -> {});
+    }
+  }
+
   private void recordRegistration(
       Connection connection, Register request, CompletableFuture<Registered> response) {
     NodeInfo info = request.node();
@@ -229,6 +242,7 @@ public final class Membership {
         CompletableFuture.completedFuture(true)
             .thenRun(validation)
             .exceptionallyCompose(_ -> proposer.confirmLeadership().thenRun(validation))
+            .thenRun(() -> proposeLeadershipId(info))
             .thenCompose(
                 _ ->
                     proposer.commitChange(

@@ -55,6 +55,16 @@ final class RegistrationCheck {
               + state.getLeaders().getLastIndex()
               + "; restore their current directories, or start this node with an empty one");
     }
+    if (!state.getLeaders().containsPosition(request.observedPosition())) {
+      throw new TermflowException(
+          SqlState.DATA_CORRUPTED,
+          "node "
+              + node.nodeId()
+              + " has seen entry "
+              + request.observedPosition().index()
+              + " of another history of the coordinators"
+              + "; restore their current directories, or start this node with an empty one");
+    }
     NodeRecord record = state.getNodes().findNode(node.nodeId());
     NodeInfo previous =
         record == null || state.getNodes().isReplaced(record) ? null : record.info();

@@ -123,7 +123,7 @@ public sealed interface Change {
     }
   }
 
-  /** The first change of each leadership of a single coordinator; see {@link LeaderHistory}. */
+  /** Gives the following entries a new leadership id; see {@link LeaderHistory}. */
   @StoredName("StartLeadership")
   record StartLeadership(long leadershipId) implements Change {}
 

@@ -7,8 +7,9 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The recent leaderships of a single coordinator, and the last entry of each. A position that
- * another node has seen is missing from it only if the coordinator's directory lost entries.
+ * The recent leaderships of the coordinators, and the last entry of each. A position that another
+ * node has seen is missing from it only if the coordinators lost entries, or if that node belongs
+ * to another cluster.
  */
 public final class LeaderHistory {
   private static final int MAX_LEADERSHIP_COUNT = 256;

@@ -29,11 +29,12 @@ public sealed interface MembershipMessage extends Message {
    * LeaderStatus} on the same connection.
    *
    * @param observedEntry the latest entry of the coordinators that the sender has seen
+   * @param logServerId the sender's node id, or null if it is not a log server
    */
-  record GetLeader(EntryPosition observedEntry, boolean isFromLogServer)
+  record GetLeader(EntryPosition observedEntry, @Nullable String logServerId)
       implements MembershipMessage, Request<LeaderStatus> {
     public GetLeader() {
-      this(EntryPosition.NONE, false);
+      this(EntryPosition.NONE, null);
     }
   }
 
@@ -130,7 +131,7 @@ public sealed interface MembershipMessage extends Message {
    * An applied entry of the coordinators' log. The leader sends each one to the log servers before
    * it acts on the entry.
    *
-   * @param leadershipId random; 0 if the group has never led with a single member
+   * @param leadershipId unique; 0 before the first recorded leadership
    * @param term the entry's Raft term; 0 if it is unknown
    */
   record CoordinatorPosition(long leadershipId, long index, @Added long term)
