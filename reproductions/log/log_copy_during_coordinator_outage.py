@@ -1,4 +1,3 @@
-# Expected failure: LOSS-14
 """Exits 1 if the only log server accepts a copy that was made while the coordinator was down, and that lacks a write of that outage."""
 from harness import *
 from log_support import *
@@ -15,12 +14,10 @@ with Cluster("log_copy_during_outage", 17720, workers=1) as cluster:
                 copy.write("2\n")
                 cluster.kill_nodes("coordinator-0")
                 time.sleep(1)
-                cluster.signal_node("log-0", signal.SIGSTOP)
-                shutil.copytree(node_directory, copy_directory, symlinks=True)
-                cluster.signal_node("log-0", signal.SIGCONT)
+                copy_node_directory(cluster, "log-0", copy_directory)
         except psycopg.Error as error:
             print("COPY was not acknowledged:", error)
-            sys.exit(0)
+            sys.exit(error.sqlstate != "40003")
     cluster.kill_nodes(*cluster.list_nodes())
     if not IS_CONTROL:
         shutil.rmtree(node_directory)

@@ -73,6 +73,7 @@ final class Leader {
 
   private final NodeConfig config;
   private final StorageCheck storageCheck;
+  private final CatalogWitnesses witnesses;
   private final ClockQuorum clocks;
 
   /** Its wall clock is the cluster's time. */
@@ -131,6 +132,7 @@ final class Leader {
     changes = new ChangeRequests(loop, state, proposer);
     drains = new DrainRequests(loop, state, proposer, membership);
     storageCheck = new StorageCheck(environment, state, proposer, membership, clock, term);
+    witnesses = new CatalogWitnesses(loop, state, group, membership, term);
     views =
         new ViewRegistry(
             new LeaderContext(
@@ -298,6 +300,15 @@ final class Leader {
   }
 
   private CompletableFuture<CatalogChanged> changeCatalog(ChangeCatalog request) {
+    boolean requiresWitness = witnesses.requiresWitness(request.change());
+    return witnesses.awaitWitness(requiresWitness).thenCompose(_ -> commitCatalogChange(request))
+        .thenCompose(changed -> witnesses.recordPosition(requiresWitness).thenApply(_ -> changed));
+  }
+
+  private CompletableFuture<CatalogChanged> commitCatalogChange(ChangeCatalog request) {
+    if (isStopped) {
+      throw new TermflowException(SqlState.CANNOT_CONNECT_NOW, "coordinator " + config.nodeId() + " no longer leads term " + term);
+    }
     CompletableFuture<CatalogChanged> response = new CompletableFuture<>();
     long admittedBytes =
         state.findResponse(request.requestId()) == null
@@ -316,7 +327,7 @@ final class Leader {
             views.handleCatalogChange(request.change(), changed.relationId());
             drains.removeEndedHandovers();
           }
-          var _ = storageCheck.savePosition().thenRun(() -> response.complete(changed));
+          response.complete(changed);
         });
     return response;
   }

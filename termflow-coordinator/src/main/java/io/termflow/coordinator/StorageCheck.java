@@ -32,7 +32,6 @@ final class StorageCheck {
   /** How long a restarted coordinator serves nothing while no log server has confirmed its log. */
   private static final long WITNESS_TIMEOUT_MILLIS = 5000;
 
-  private static final long SAVE_TIMEOUT_MILLIS = 2000;
 
   private final NodeEnvironment environment;
   private final long term;
@@ -105,33 +104,6 @@ final class StorageCheck {
       announcedIndex = position.index();
       membership.sendToLogServers(position);
     }
-  }
-
-  /**
-   * Completes when a majority of the responsive log servers has synced the current position, or all
-   * have answered or timed out. It never fails, because the entry is committed.
-   */
-  CompletableFuture<?> savePosition() {
-    var request = new SaveCoordinatorPosition(state.getLeaders().getPosition(term));
-    List<CompletableFuture<Done>> saves =
-        membership.listLogConnections().stream()
-            .map(connection -> connection.call(request, SAVE_TIMEOUT_MILLIS))
-            .toList();
-    CompletableFuture<Done> result = new CompletableFuture<>();
-    AtomicInteger missingCount = new AtomicInteger(saves.size() / 2 + 1);
-    for (CompletableFuture<Done> save : saves) {
-      var _ =
-          save.thenRun(
-              () -> {
-                if (missingCount.decrementAndGet() == 0) {
-                  result.complete(Message.DONE);
-                }
-              });
-    }
-    var _ =
-        CompletableFuture.allOf(saves.toArray(CompletableFuture<?>[]::new))
-            .whenComplete((_, _) -> result.complete(Message.DONE));
-    return result;
   }
 
   CompletableFuture<Done> recordLogPosition(RecordLogPosition request) {

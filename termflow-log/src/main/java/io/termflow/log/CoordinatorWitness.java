@@ -14,22 +14,18 @@ import java.util.concurrent.CompletableFuture;
 final class CoordinatorWitness implements LogReplica.Witness {
   private static final long ADMISSION_TIMEOUT_MILLIS = 10_000;
 
-  private static final long SINGLE_RECORD_TIMEOUT_MILLIS = 1000;
 
   private final String nodeId;
   private final CoordinatorClient coordinator;
   private final CompletableFuture<Done> registration = new CompletableFuture<>();
-  private CompletableFuture<Boolean> lastRecord = CompletableFuture.completedFuture(true);
 
   CoordinatorWitness(String nodeId, CoordinatorClient coordinator) {
     this.nodeId = nodeId;
     this.coordinator = coordinator;
   }
 
-  /** A new session shows that the coordinator answers again. */
   void handleRegistered() {
     registration.complete(Message.DONE);
-    lastRecord = CompletableFuture.completedFuture(true);
   }
 
   @Override
@@ -53,23 +49,9 @@ final class CoordinatorWitness implements LogReplica.Witness {
             failure -> {
               throw new TermflowException(
                   SqlState.STATEMENT_COMPLETION_UNKNOWN,
-                  "neither every member of the log group nor the coordinator has confirmed entry "
+                  "the coordinator has not confirmed log entry "
                       + position.index(),
                   failure);
             });
-  }
-
-  /** After a timeout, writes do not wait until the coordinator has answered again. */
-  @Override
-  public CompletableFuture<?> tryRecordPosition(EntryPosition position) {
-    if (!lastRecord.isDone()) {
-      return CompletableFuture.completedFuture(Message.DONE);
-    }
-    boolean wasRecorded = lastRecord.join();
-    lastRecord =
-        coordinator
-            .call(new RecordLogPosition(nodeId, position), SINGLE_RECORD_TIMEOUT_MILLIS)
-            .handle((_, failure) -> failure == null);
-    return wasRecorded ? lastRecord : CompletableFuture.completedFuture(Message.DONE);
   }
 }

@@ -34,7 +34,6 @@ public final class LogNode {
   /** The caches of filters together use this part of the heap. */
   private static final int FILTER_MEMORY_DIVISOR = 12;
 
-  private static final long MARKER_INTERVAL_MILLIS = 1000;
 
   private LogNode() {}
 
@@ -66,7 +65,6 @@ public final class LogNode {
             limits,
             witness,
             new GroupAssignment(true));
-    loop.execute(() -> loop.scheduleRepeating(MARKER_INTERVAL_MILLIS, replica::appendMarkerEntry));
     NodeSession.start(
         environment,
         loop,

@@ -72,12 +72,7 @@ final class LogReplica implements ConsensusGroup.StateMachine {
       return CompletableFuture.completedFuture(Message.DONE);
     }
 
-    /** Makes a single server's {@code position} durable, or completes after a timeout. */
-    default CompletableFuture<?> tryRecordPosition(EntryPosition position) {
-      return CompletableFuture.completedFuture(Message.DONE);
-    }
-
-    /** Makes durable that this server's replicated group has committed {@code position}. */
+    /** Makes durable that this server's group has committed {@code position}. */
     default CompletableFuture<?> recordPosition(EntryPosition position) {
       return CompletableFuture.completedFuture(Message.DONE);
     }
@@ -111,7 +106,6 @@ final class LogReplica implements ConsensusGroup.StateMachine {
   private @Nullable LogLeader leader;
   private @Nullable AcknowledgementGate gate;
   private volatile @Nullable StoreRepair repair;
-  private CompletableFuture<?> markerEntry = CompletableFuture.completedFuture(Message.DONE);
   private volatile long leaderTerm;
 
   LogReplica(
@@ -162,7 +156,7 @@ final class LogReplica implements ConsensusGroup.StateMachine {
       group = new LocalJournal(environment, loop, this, limits.snapshotIntervalBytes());
       gate =
           new AcknowledgementGate(
-              loop, group, _ -> new CompletableFuture<>(), witness::tryRecordPosition);
+              loop, group, _ -> new CompletableFuture<>(), witness::recordPosition);
       startReclaiming(address, List::of);
       return;
     }
@@ -207,16 +201,6 @@ final class LogReplica implements ConsensusGroup.StateMachine {
                     new LocalJournal(environment, loop, recorder, limits.snapshotIntervalBytes()));
     return seeded.thenCompose(
         _ -> stores.submitChange(() -> LocalJournal.deleteJournal(getDisk())));
-  }
-
-  /**
-   * Makes every earlier copy of a single server's directory an older one, also for the writes that
-   * it acknowledges later while the coordinator is down.
-   */
-  void appendMarkerEntry() {
-    if (isSingle && leader != null && markerEntry.isDone()) {
-      markerEntry = leader.appendBarrier();
-    }
   }
 
   Disk getDisk() {

@@ -1,5 +1,8 @@
 package io.termflow.testkit.simulation;
 
+import io.termflow.protocol.message.CatalogMessage.DropRelations;
+import java.util.concurrent.CompletableFuture;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -114,6 +117,32 @@ final class OlderDiskTest {
       copiedLog.run();
     }
     assertCopyIsRefused(machine, copy, expectedError);
+  }
+
+  @Test
+  void writeIsAcknowledgedOnlyAfterTheCoordinatorReturns() {
+    startCluster(1);
+    writeAndCreateView();
+    cluster.getMachine("coordinator-0").killProcess();
+    client.writeEvents("producer", ++writeCount, 10, false);
+    cluster.runFor(15_000);
+    assertFalse(client.isIdle());
+    startStoppedNodes();
+    cluster.runUntil(client::isIdle, TIMEOUT_MILLIS);
+  }
+
+  @Test
+  void catalogChangeIsAcknowledgedOnlyAfterTheLogServerReturns() {
+    startCluster(1);
+    cluster.getMachine("log-0").killProcess();
+    cluster.runFor(1000);
+    cluster.await(client.changeCatalog(new SetRetention(1, 1000)), 1000);
+    cluster.await(client.changeCatalog(new DropRelations(List.of(2L), false)), 1000);
+    CompletableFuture<?> extension = client.changeCatalog(new SetRetention(1, 2000));
+    cluster.runFor(8000);
+    assertFalse(extension.isDone());
+    startStoppedNodes();
+    cluster.await(extension, TIMEOUT_MILLIS);
   }
 
   @Test
