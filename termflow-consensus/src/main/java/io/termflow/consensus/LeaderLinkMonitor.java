@@ -34,7 +34,7 @@ final class LeaderLinkMonitor {
     boolean isDelayed(long nowMillis) {
       long silenceMillis = nowMillis - lastResponseMillis;
       return silenceMillis < MAX_SILENCE_MILLIS
-          && delayMillis + computeDelayMillis(silenceMillis - LeaderLease.RENEWAL_INTERVAL_MILLIS)
+          && delayMillis + computeDelayMillis(silenceMillis - PeerMonitors.RENEWAL_INTERVAL_MILLIS)
               >= MAX_DELAY_MILLIS;
     }
 

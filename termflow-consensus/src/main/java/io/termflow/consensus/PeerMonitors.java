@@ -22,10 +22,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One thread per peer, which renews the lease, starts elections, and makes a slow leader resign.
+ * One thread per peer, which renews the lease, starts elections, and makes a slow leader resign. A second one confirms the leadership for reads.
  */
 final class PeerMonitors {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerMonitors.class);
+
+  static final long RENEWAL_INTERVAL_MILLIS = 30;
+
+  private static final long CONFIRMER_EXIT_CHECK_MILLIS = 1000;
 
   /** Replaces the lease renewal interval while an election is imminent or in progress. */
   static final long ELECTION_POLL_MILLIS = 10;
@@ -69,7 +73,7 @@ final class PeerMonitors {
   private final Set<Integer> possibleSuccessors = ConcurrentHashMap.newKeySet();
   private final LeaderDiskMonitor diskMonitor;
   private final LeaderLinkMonitor linkMonitor;
-  private final LeaderLease lease;
+  private final ConfirmationRounds rounds = new ConfirmationRounds();
   private final CandidateSelector selector;
   private volatile RaftServer.@Nullable Division division;
 
@@ -88,7 +92,6 @@ final class PeerMonitors {
     this.guard = guard;
     this.candidacy = candidacy;
     this.transport = transport;
-    lease = new LeaderLease();
     selector =
         new CandidateSelector(layout.selfIndex(), () -> members.getLoggedMembers().getMajority());
     linkMonitor = new LeaderLinkMonitor(() -> members.getLoggedMembers().getMemberCount() - 1);
@@ -111,9 +114,8 @@ final class PeerMonitors {
     return !monitoredIndexes.isEmpty();
   }
 
-  /** The caller checks that this member still leads {@code term}. */
-  boolean isLeaseValid(long term) {
-    return lease.isValid(term, members.getLoggedMembers(), loop.getMonotonicMillis());
+  ConfirmationRounds getRounds() {
+    return rounds;
   }
 
   /** Starts a thread for each new peer, and with the first peer one for the storage marker. */
@@ -139,10 +141,8 @@ final class PeerMonitors {
                     .start(() -> owner.renewMarker(member));
               } else {
                 transport.addPeer(index, address);
-                Thread.ofPlatform()
-                    .daemon()
-                    .name("raft-probe-" + index)
-                    .start(() -> monitorPeer(index, member.getInfo()));
+Thread monitor = Thread.ofPlatform().daemon().name("raft-probe-" + index).start(() -> monitorPeer(index, member.getInfo()));
+Thread.ofPlatform().daemon().name("raft-confirm-" + index).start(() -> confirmRounds(index, member.getInfo(), monitor));
               }
             });
   }
@@ -219,7 +219,7 @@ final class PeerMonitors {
         if (!guard.needsPeerStatus() && owner.isLeading(term)) {
           renewalDueMillis = Math.min(renewalDueMillis, loop.getMonotonicMillis());
           if (renewLease(peerIndex, term, renewalDueMillis)) {
-            renewalDueMillis = loop.getMonotonicMillis() + LeaderLease.RENEWAL_INTERVAL_MILLIS;
+            renewalDueMillis = loop.getMonotonicMillis() + RENEWAL_INTERVAL_MILLIS;
           }
         } else {
           renewalDueMillis = Long.MAX_VALUE;
@@ -240,7 +240,7 @@ final class PeerMonitors {
         LockSupport.parkNanos(
             TimeUnit.MILLISECONDS.toNanos(
                 info.isLeader()
-                    ? LeaderLease.RENEWAL_INTERVAL_MILLIS
+                    ? RENEWAL_INTERVAL_MILLIS
                     : overdueMillis > VoteGuard.VOTE_DELAY_MILLIS
                         ? FOLLOWER_POLL_MILLIS
                         : Math.clamp(-overdueMillis, ELECTION_POLL_MILLIS, FOLLOWER_POLL_MILLIS)));
@@ -256,6 +256,40 @@ final class PeerMonitors {
     linkMonitor.removeFollower(peerIndex);
     monitorThreads.remove(Thread.currentThread());
     monitoredIndexes.remove(peerIndex);
+  }
+
+  /** Probes the peer as soon as a read waits. The renewals repeat a round whose probe fails. */
+  private void confirmRounds(int peerIndex, DivisionInfo info, Thread monitor) {
+    try {
+      for (long probedRound = 0; monitor.isAlive(); ) {
+        long round = rounds.awaitRoundAfter(probedRound, CONFIRMER_EXIT_CHECK_MILLIS);
+        long term = info.getCurrentTerm();
+        if (round > probedRound && owner.isLeading(term) && requestLease(peerIndex, term) == null) {
+          Thread.sleep(RENEWAL_INTERVAL_MILLIS);
+        }
+        probedRound = round;
+      }
+    } catch (InterruptedException | RuntimeException failure) {
+      if (info.isAlive()) {
+        owner.handleFailure(failure);
+      }
+    }
+  }
+
+  /** Returns null if the peer does not answer. */
+  private @Nullable MemberStatus requestLease(int peerIndex, long term) {
+    long round = rounds.getLatestRound();
+    try {
+      MemberStatus status = transport.probePeer(peerIndex, term);
+      if (status.isLeaseGranted()) {
+        rounds.addGrant(peerIndex, term, round);
+        owner.handleLeaseGrant();
+      }
+      return status;
+    } catch (IOException failure) {
+      LOGGER.debug("cannot renew the lease with member {}", peerIndex, failure);
+      return null;
+    }
   }
 
   /**
@@ -317,12 +351,8 @@ final class PeerMonitors {
 
   /** Returns whether the peer granted the lease. */
   private boolean renewLease(int peerIndex, long term, long dueMillis) {
-    long requestMillis = loop.getMonotonicMillis();
-    MemberStatus status;
-    try {
-      status = transport.probePeer(peerIndex, term);
-    } catch (IOException failure) {
-      LOGGER.debug("cannot renew the lease with member {}", peerIndex, failure);
+    MemberStatus status = requestLease(peerIndex, term);
+    if (status == null) {
       possibleSuccessors.remove(peerIndex);
       return false;
     }
@@ -334,7 +364,6 @@ final class PeerMonitors {
     if (!status.isLeaseGranted()) {
       return false;
     }
-    lease.addGrant(peerIndex, term, requestMillis);
     // With fewer than three members, the followers cannot do without the leader.
     if (linkMonitor.addRenewal(term, peerIndex, dueMillis, loop.getMonotonicMillis())
         && members.getLoggedMembers().current().size() > 2) {
@@ -345,7 +374,6 @@ final class PeerMonitors {
           LeaderLinkMonitor.MAX_DELAY_MILLIS);
       resignAsSlow(term);
     }
-    owner.handleLeaseGrant();
     return true;
   }
 }

@@ -48,6 +48,8 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener, Pe
    */
   private static final long COMMIT_NOTICE_DELAY_MILLIS = 8;
 
+  private record WaitingRead(long round, CompletableFuture<Boolean> result) {}
+
   private record AwaitedEntry(long index, CompletableFuture<Boolean> result) {}
 
   private final NodeEnvironment environment;
@@ -85,7 +87,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener, Pe
 
   // Confined to the loop.
   private final Queue<CompletableFuture<Boolean>> pendingAppends = new ArrayDeque<>();
-  private final Queue<CompletableFuture<Boolean>> waitingReads = new ArrayDeque<>();
+  private final Queue<WaitingRead> waitingReads = new ArrayDeque<>();
   private long leaderTerm;
   private EventLoop.Timer commitNotice = () -> {};
 
@@ -396,11 +398,13 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener, Pe
       return CompletableFuture.failedFuture(createNotLeaderError(term));
     }
     CompletableFuture<Boolean> result = new CompletableFuture<>();
-    if (hasLease()) {
+    // Set first, because the grant can arrive before the read is queued.
+    hasWaitingReads = true;
+    long round = monitors.getRounds().startRound();
+    if (isConfirmed(round)) {
       result.complete(true);
     } else {
-      waitingReads.add(result);
-      hasWaitingReads = true;
+      waitingReads.add(new WaitingRead(round, result));
     }
     return result;
   }
@@ -515,13 +519,13 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener, Pe
     return isClosed || !hasRecovered;
   }
 
-  private boolean hasLease() {
-    return monitors.isLeaseValid(leaderTerm) && isLeading(leaderTerm);
+  private boolean isConfirmed(long round) {
+    return monitors.getRounds().isConfirmed(leaderTerm, round, members.getLoggedMembers()) && isLeading(leaderTerm);
   }
 
   private void completeWaitingReads() {
-    while (!waitingReads.isEmpty() && hasLease()) {
-      waitingReads.remove().complete(true);
+    while (!waitingReads.isEmpty() && isConfirmed(waitingReads.element().round())) {
+      waitingReads.remove().result().complete(true);
     }
     hasWaitingReads = !waitingReads.isEmpty();
   }
@@ -542,6 +546,8 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener, Pe
   public void handleEntryApplied(long term) {
     if (term == leaderTerm) {
       pendingAppends.remove().complete(true);
+      // No grant follows the removal of the last peer.
+      completeWaitingReads();
       if (environment.getConfig().role() == Role.LOG && pendingAppends.isEmpty()) {
         commitNotice = loop.schedule(COMMIT_NOTICE_DELAY_MILLIS, transport::triggerHeartbeats);
       }
@@ -581,10 +587,11 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener, Pe
     LOGGER.info("Raft member {} no longer leads term {}", layout.selfIndex(), leaderTerm);
     TermflowException error = createNotLeaderError(leaderTerm);
     leaderTerm = 0;
-    for (Queue<CompletableFuture<Boolean>> futures : List.of(pendingAppends, waitingReads)) {
-      while (!futures.isEmpty()) {
-        futures.remove().completeExceptionally(error);
-      }
+    while (!pendingAppends.isEmpty()) {
+      pendingAppends.remove().completeExceptionally(error);
+    }
+    while (!waitingReads.isEmpty()) {
+      waitingReads.remove().result().completeExceptionally(error);
     }
     target.handleStepDown();
   }

@@ -79,6 +79,18 @@ class RatisConsensusTest {
     }
   }
 
+  /** The leader's clock may have missed a pause, so no earlier grant may confirm a read. */
+  @Test
+  void leaderConfirmsNothingRightAfterItsIsolation() throws Exception {
+    try (TestGroup group = startGroupOfThree()) {
+      Replica leader = group.appendValues(1, 4);
+      long term = leader.leaderTerm;
+      leader.confirmLeadership(term).handle((_, _) -> true).get();
+      group.setIsolated(leader.index, true);
+      assertThrows(ExecutionException.class, leader.confirmLeadership(term)::get);
+    }
+  }
+
   @Test
   void leadershipMovesToTheChosenMemberAndEndsTheOldLease() throws Exception {
     try (TestGroup group = startGroupOfThree()) {

@@ -131,19 +131,21 @@ class VoteGuardTest {
   }
 
   @Test
-  void leaseEndsBeforeItsGrantorVotes() {
+  void memberThatHasVotedConfirmsNoFurtherRound() {
     VoteGuard guard = createGuard(3, true);
     reportPeers(guard);
-    LeaderLease lease = new LeaderLease();
+    var rounds = new ConfirmationRounds();
+    long round = rounds.startRound();
     assertTrue(guard.grantLease(5, 5));
-    lease.addGrant(1, 5, nowMillis);
-    assertTrue(lease.isValid(5, createMembers(3), nowMillis));
-    assertFalse(lease.isValid(6, createMembers(3), nowMillis));
+    rounds.addGrant(1, 5, round);
+    assertTrue(rounds.isConfirmed(5, round, createMembers(3)));
+    assertFalse(rounds.isConfirmed(6, round, createMembers(3)));
+    assertFalse(rounds.isConfirmed(5, round, createMembers(5)));
+    assertFalse(rounds.isConfirmed(5, rounds.startRound(), createMembers(3)));
 
     while (!guard.admitVote(6, LATEST_ENTRY, false)) {
       nowMillis++;
     }
-    assertFalse(lease.isValid(5, createMembers(3), nowMillis));
     assertFalse(guard.grantLease(5, 5));
   }
 
