@@ -1,4 +1,3 @@
-# Expected failure: PROMISE-17 (intermittent)
 """Exits 1 if two former leaders of five log servers, resumed together, cannot vote when the current leader fails a second later."""
 import threading
 from log_support import *

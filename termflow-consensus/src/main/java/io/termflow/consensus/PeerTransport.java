@@ -1,5 +1,6 @@
 package io.termflow.consensus;
 
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.consensus.PeerSocket.Frame;
@@ -374,6 +375,9 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
     } finally {
       appendingPeers.remove(peerIndex);
     }
+    if (reply.getResult() == AppendEntriesReplyProto.AppendResult.NOT_LEADER) {
+      throw reportFollowerTerm(peerIndex, reply.getTerm());
+    }
     FollowerInfo follower = requireNonNull(appenders.get(peerIndex)).getFollower();
     if (reply.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY
         && reply.getNextIndex() <= follower.getMatchIndex()) {
@@ -391,11 +395,25 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
   @Override
   public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
       throws IOException {
-    return InstallSnapshotReplyProto.parseFrom(
+    InstallSnapshotReplyProto reply = InstallSnapshotReplyProto.parseFrom(
         sendRequest(
             request.getServerRequest(),
             FrameKind.INSTALL_SNAPSHOT,
             addConfiguration(request).toByteArray()));
+    if (reply.getResult() == InstallSnapshotResult.NOT_LEADER) {
+      throw reportFollowerTerm(getTargetIndex(request.getServerRequest()), reply.getTerm());
+    }
+    return reply;
+  }
+
+  /**
+   * Replaces the appender's own report, which needs the server's lock. A leader that steps down
+   * holds that lock while it waits up to 5 s for its appenders, and cannot vote meanwhile.
+   */
+  private IOException reportFollowerTerm(int peerIndex, long term) {
+    LogAppender appender = requireNonNull(appenders.get(peerIndex));
+    appender.getLeaderState().onFollowerTerm(appender.getFollower(), term);
+    return new IOException("member " + peerIndex + " refuses this leader in term " + term);
   }
 
   /** Ratis sends none, so the follower would miss the changes of members before the snapshot. */
