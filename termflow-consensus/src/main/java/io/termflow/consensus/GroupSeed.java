@@ -88,6 +88,11 @@ public final class GroupSeed {
     }
 
     @Override
+    public boolean isBacklogFull() {
+ return target.isBacklogFull();
+}
+
+    @Override
     public CompletableFuture<byte[]> takeSnapshot() {
       return target.takeSnapshot();
     }

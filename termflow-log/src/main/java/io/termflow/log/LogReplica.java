@@ -382,7 +382,8 @@ final class LogReplica implements ConsensusGroup.StateMachine {
 
   @Override
   public boolean isBacklogFull() {
-    return backlogBytes > MAX_BACKLOG_BYTES;
+    // A replay is not paced by the leader, and would otherwise outrun the disk.
+    return backlogBytes + (leader != null || lease.wasGranted() ? 0 : state.getUnwrittenBytes()) > MAX_BACKLOG_BYTES;
   }
 
   private void finishEntry(long entryBytes) {

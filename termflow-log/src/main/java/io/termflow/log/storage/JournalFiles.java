@@ -25,8 +25,14 @@ final class JournalFiles {
   private static final String SNAPSHOT_PATH = DIRECTORY + "/snapshot";
   private static final Logger LOGGER = LoggerFactory.getLogger(JournalFiles.class);
 
-  /** {@code entries} follow the entry {@code snapshotIndex}, which is 0 without a snapshot. */
-  record Recovered(long snapshotIndex, byte @Nullable [] snapshot, List<byte[]> entries) {}
+  /** Recovery reads about this much at a time, because a journal can be larger than the heap. */
+  private static final int READ_BYTES = 1 << 20;
+
+  /** Consecutive verified frames. */
+  record FrameRange(String path, long position, int byteCount) {}
+
+  /** {@code ranges} follow the entry {@code snapshotIndex}, which is 0 without a snapshot. */
+  record Recovered(long snapshotIndex, byte @Nullable [] snapshot, List<FrameRange> ranges) {}
 
   private final Disk disk;
   private final NumberedFiles files;
@@ -56,16 +62,19 @@ final class JournalFiles {
     if (snapshot != null && numbers.isEmpty()) {
       throw Frame.createCorruption(files.getPath(nextIndex), "the file is missing");
     }
-    List<byte[]> entries = new ArrayList<>();
+    List<FrameRange> ranges = new ArrayList<>();
     long validSize = 0;
     for (long number : numbers) {
       if (number != nextIndex) {
         throw Frame.createCorruption(files.getPath(nextIndex), "the file is missing");
       }
-      validSize = readEntries(files.getPath(number), number == numbers.last(), entries);
+      String path = files.getPath(number);
+try (Disk.File file = disk.openFile(path)) {
+validSize = verifyFrames(file, path, number == numbers.last(), ranges);
+}
     }
     openFile(numbers.isEmpty() ? nextIndex : numbers.last(), validSize);
-    return new Recovered(snapshotIndex, snapshot, entries);
+    return new Recovered(snapshotIndex, snapshot, ranges);
   }
 
   /** Writes and syncs one frame. One without entries marks the previous frame as complete. */
@@ -119,42 +128,71 @@ final class JournalFiles {
     disk.syncDirectory(DIRECTORY);
   }
 
-  /** Returns the length of the intact frames. */
-  private int readEntries(String path, boolean isLast, List<byte[]> entries) {
-    byte[] bytes = disk.readFile(path);
-    int position = 0;
-    while (position < bytes.length) {
-      Frame frame = Frame.parseFrame(bytes, position, path);
-      if (frame == null || frame.first() != nextIndex) {
-        if (!isLast || hasLaterFrame(bytes, position, path)) {
-          throw Frame.createCorruption(
-              path, "checksum mismatch at byte " + position + ", before later entries");
-        }
-        LOGGER.info(
-            "Removing {} bytes of an incomplete frame from {}", bytes.length - position, path);
-        break;
+  List<byte[]> readEntries(FrameRange range) {
+    byte[] bytes;
+    try (Disk.File file = disk.openFile(range.path())) {
+      bytes = file.read(range.position(), range.byteCount());
+    }
+    List<byte[]> entries = new ArrayList<>();
+    for (int position = 0; position < bytes.length; ) {
+      Frame frame = Frame.parseFrame(bytes, position, range.path());
+      if (frame == null) {
+        throw Frame.createCorruption(range.path(), "checksum mismatch at byte " + (range.position() + position));
       }
       ByteReader payload = frame.openPayload(bytes, position);
       for (int entry = 0; entry < frame.count(); entry++) {
         entries.add(payload.readBytes());
       }
+      position += frame.getByteCount();
+    }
+    return entries;
+  }
+
+  /** Adds the intact frames to {@code ranges}, and returns their length. */
+  private long verifyFrames(Disk.File file, String path, boolean isLast, List<FrameRange> ranges) {
+    long size = file.getSize();
+    long position = 0;
+    long rangeStart = 0;
+    while (position < size) {
+      Frame frame = Frame.verifyFrame(file, position, size, path);
+      if (frame == null || frame.first() != nextIndex) {
+        if (!isLast || hasLaterFrame(file, position, path)) {
+          throw Frame.createCorruption(
+              path, "checksum mismatch at byte " + position + ", before later entries");
+        }
+        LOGGER.info("Removing {} bytes of an incomplete frame from {}", size - position, path);
+        break;
+      }
+      if (position - rangeStart >= READ_BYTES) {
+        ranges.add(new FrameRange(path, rangeStart, Math.toIntExact(position - rangeStart)));
+        rangeStart = position;
+      }
       nextIndex = frame.getEnd();
       position += frame.getByteCount();
+    }
+    if (position > rangeStart) {
+      ranges.add(new FrameRange(path, rangeStart, Math.toIntExact(position - rangeStart)));
     }
     return position;
   }
 
-  private boolean hasLaterFrame(byte[] bytes, int damagedPosition, String path) {
-    Frame damaged = Frame.parseHeader(bytes, damagedPosition, path);
-    long start = (long) damagedPosition + (damaged == null ? 1 : damaged.getByteCount());
-    for (long position = start; position < bytes.length; position++) {
-      if (DiskFormat.LOG.isReadable(bytes[(int) position])) {
-        Frame frame = Frame.parseHeader(bytes, (int) position, path);
-        if (frame != null && frame.first() >= nextIndex) {
-          return true;
+  private boolean hasLaterFrame(Disk.File file, long damagedPosition, String path) {
+    Frame damaged = Frame.parseHeader(readAtMost(file, damagedPosition, Frame.HEADER_BYTES), 0, path);
+    for (long start = damagedPosition + (damaged == null ? 1 : damaged.getByteCount()); start < file.getSize(); start += READ_BYTES) {
+      byte[] bytes = readAtMost(file, start, READ_BYTES + Frame.HEADER_BYTES);
+      for (int position = 0; position < bytes.length; position++) {
+        if (DiskFormat.LOG.isReadable(bytes[position])) {
+          Frame frame = Frame.parseHeader(bytes, position, path);
+          if (frame != null && frame.first() >= nextIndex) {
+            return true;
+          }
         }
       }
     }
     return false;
+  }
+
+  private static byte[] readAtMost(Disk.File file, long position, int maxBytes) {
+    return file.read(position, (int) Math.min(maxBytes, file.getSize() - position));
   }
 }

@@ -22,6 +22,7 @@ public final class LocalJournal implements ConsensusGroup {
   private static final long TERM = 1;
   private static final int MAX_GROUP_BYTES = 8 << 20;
   private static final long IDLE_MARK_DELAY_MILLIS = 200;
+  private static final long BACKLOG_POLL_MILLIS = 5;
 
   private record PendingEntry(byte[] bytes, CompletableFuture<Done> result) {}
 
@@ -98,11 +99,23 @@ public final class LocalJournal implements ConsensusGroup {
         snapshot == null
             ? CompletableFuture.completedFuture(Message.DONE)
             : stateMachine.restoreSnapshot(appliedIndex, snapshot);
-    return restored.thenRun(
-        () -> {
-          recovered.entries().forEach(this::applyEntry);
-          stateMachine.handleLeadership(TERM);
-        });
+    for (JournalFiles.FrameRange range : recovered.ranges()) {
+      restored = restored
+          .thenCompose(_ -> awaitBacklog(new CompletableFuture<>()))
+          .thenCompose(_ -> loop.runBlocking(() -> files.readEntries(range)))
+          .thenAccept(entries -> entries.forEach(this::applyEntry));
+    }
+    return restored.thenRun(() -> stateMachine.handleLeadership(TERM));
+  }
+
+  /** Completes and returns {@code result} once the state machine accepts further entries. */
+  private CompletableFuture<Done> awaitBacklog(CompletableFuture<Done> result) {
+    if (stateMachine.isBacklogFull()) {
+      loop.schedule(BACKLOG_POLL_MILLIS, () -> { var _ = awaitBacklog(result); });
+    } else {
+      result.complete(Message.DONE);
+    }
+    return result;
   }
 
   private void applyEntry(byte[] entry) {

@@ -40,10 +40,11 @@ final class SegmentIndex {
   }
 
   /** Indexes the content of a segment up to the first damaged header or payload. */
-  static SegmentIndex verifyBlocks(byte[] bytes, long startOffset, String path) {
+  static SegmentIndex verifyBlocks(Disk.File file, long startOffset, String path) {
     SegmentIndex index = new SegmentIndex(startOffset);
+    long size = file.getSize();
     while (true) {
-      Frame frame = Frame.parseFrame(bytes, (int) index.getByteCount(), path);
+      Frame frame = Frame.verifyFrame(file, index.getByteCount(), size, path);
       if (frame == null || frame.first() != index.getEndOffset()) {
         return index;
       }

@@ -86,10 +86,12 @@ public final class SegmentStore {
     segmentStarts = files.listNumbers();
     long lastStart = segmentStarts.isEmpty() ? floorOffset : segmentStarts.last();
     String path = files.getPath(lastStart);
-    SegmentIndex last =
-        segmentStarts.isEmpty()
-            ? null
-            : SegmentIndex.verifyBlocks(disk.readFile(path), lastStart, path);
+    SegmentIndex last = null;
+    if (!segmentStarts.isEmpty()) {
+      try (Disk.File file = disk.openFile(path)) {
+        last = SegmentIndex.verifyBlocks(file, lastStart, path);
+      }
+    }
     long endOffset = Math.max(floorOffset, last == null ? 0 : last.getEndOffset());
     if (endOffset < requiredEndOffset) {
       throw Frame.createCorruption(
