@@ -1,4 +1,3 @@
-# Expected failure: HANG-22
 """Exits 1 if a view stops for as long as its machine, which also has a log follower, is cut off from the other log servers."""
 import sys, tempfile
 from history_support import *

@@ -39,10 +39,14 @@ final class AcknowledgementGate {
     this.positionRecorder = positionRecorder;
   }
 
+  boolean isReleased(EntryPosition position) {
+    return !position.isAfter(releasedPosition);
+  }
+
   /** Completes when the entries that were applied before the call may be acknowledged. */
   CompletableFuture<?> awaitAppliedEntries() {
     EntryPosition applied = group.getAppliedPosition();
-    if (!applied.isAfter(releasedPosition)) {
+    if (isReleased(applied)) {
       return CompletableFuture.completedFuture(Message.DONE);
     } else if (round.isDone()) {
       return startRound();

@@ -168,7 +168,7 @@ final class LogReplica implements ConsensusGroup.StateMachine {
     ownAddress = address;
     recovery = new PeerRecovery(loop, stores, diskSpace, this::updatePeers);
     group = consensus.joinGroup(environment, loop, members, this);
-    gate = new AcknowledgementGate(loop, group, group::awaitAllMembers, witness::recordPosition);
+    gate = new AcknowledgementGate(loop, group, group::awaitAllMembers, this::recordGroupPosition);
     repair = new StoreRepair(loop, state, stores, this::updatePeers);
     repair.startWhen(lease::wasGranted);
     startReclaiming(address, this::updatePeers);
@@ -180,6 +180,20 @@ final class LogReplica implements ConsensusGroup.StateMachine {
                 : updatePeers().stream()
                     .map(peer -> askProgress(connections.getConnection(peer)))
                     .toList());
+  }
+
+  /** A leader that reaches no coordinator cannot acknowledge writes, but a follower may. */
+  private CompletableFuture<?> recordGroupPosition(EntryPosition position) {
+    return witness
+        .recordPosition(position)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null && !requireNonNull(gate).isReleased(position)) {
+                var _ =
+                    requireNonNull(group)
+                        .transferLeadership(position.term(), ConsensusGroup.ANY_MEMBER);
+              }
+            });
   }
 
   private void startReclaiming(Address address, Supplier<List<Address>> peers) {

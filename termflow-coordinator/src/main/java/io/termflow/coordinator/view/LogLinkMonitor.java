@@ -1,5 +1,11 @@
 package io.termflow.coordinator.view;
 
+import java.util.ArrayList;
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.protocol.message.LogMessage.FetchPartitions;
+import io.termflow.protocol.runtime.Connection;
+import io.termflow.protocol.runtime.ConnectionPool;
 import io.termflow.coordinator.context.LeaderContext;
 import io.termflow.coordinator.membership.DegradedWorkers;
 import io.termflow.coordinator.membership.NodeProbes;
@@ -28,12 +34,14 @@ final class LogLinkMonitor {
 
   private final LeaderContext context;
   private final DegradedWorkers degraded;
+  private final ConnectionPool connections;
   private final Map<String, Long> nextProbeMillis = new HashMap<>();
   private final Set<String> probingIds = new HashSet<>();
 
   LogLinkMonitor(LeaderContext context) {
     this.context = context;
     degraded = context.membership().getDegradedWorkers();
+    connections = new ConnectionPool(context.loop(), Connection.Handler.NONE);
   }
 
   /** Probes those of {@code workerIds} that are due. */
@@ -87,7 +95,7 @@ final class LogLinkMonitor {
                             }));
   }
 
-  /** Considers only the servers that answer the coordinator. Null if the worker fails. */
+  /** Considers only the servers that answer the coordinator and serve reads. Null if the worker fails. */
   private CompletableFuture<@Nullable Set<Integer>> findUnreachableGroups(String workerId) {
     NodeTable nodes = context.state().getNodes();
     List<NodeRecord> servers = NodeProbes.listResponsiveLogServers(context.membership(), nodes);
@@ -99,10 +107,37 @@ final class LogLinkMonitor {
                 servers,
                 CoordinatorTiming.PARTITION_TIMEOUT.getMillis())
             .thenAccept(
-                nodeIds ->
-                    result.complete(
-                        nodeIds == null ? null : selectGroups(nodes, servers, nodeIds)));
+                nodeIds -> {
+                  if (nodeIds == null || nodeIds.isEmpty()) {
+                    result.complete(nodeIds == null ? null : Set.of());
+                  } else {
+                    var _ =
+                        listReadableServers(servers)
+                            .thenAccept(
+                                readable -> result.complete(selectGroups(nodes, readable, nodeIds)));
+                  }
+                });
     return result;
+  }
+
+  /** Omits the replicas that refuse reads, because they lag or are cut off from their leader. */
+  private CompletableFuture<List<NodeRecord>> listReadableServers(List<NodeRecord> servers) {
+    List<NodeRecord> readable = new ArrayList<>(servers);
+    List<CompletableFuture<?>> fetches = new ArrayList<>();
+    for (NodeRecord server : servers) {
+      fetches.add(
+          connections
+              .getConnection(server.info().address())
+              .call(new FetchPartitions(List.of()), CoordinatorTiming.PARTITION_TIMEOUT.getMillis())
+              .handle(
+                  (_, failure) ->
+                      failure != null
+                          && TermflowException.from(failure).getSqlState()
+                              == SqlState.CANNOT_CONNECT_NOW
+                          && readable.remove(server)));
+    }
+    return CompletableFuture.allOf(fetches.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> readable);
   }
 
   /** Returns the groups of which all {@code servers} that still answer are in {@code nodeIds}. */
