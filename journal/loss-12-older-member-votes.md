@@ -19,10 +19,21 @@ can tell an older directory from a crash at that time.
 Waiting for all members after every restart would need no such record, but a majority could then not
 resume while one machine stays down. The birth times remain as a second check.
 
-**Remaining.** With every role on three machines, one can be down, one behind, and one rolled back as a whole
-(`rolled_back_machine_loses_writes.py`). The two that run then have exactly the disks that a power loss at the
-time of the copy would have left, and after that they must resume. No check can give both results. The coordinators also
-do not wait for the log servers before an epoch's commit, or if none answers.
+**Remaining.** With every role on the machines A, B and C, a write can be lost
+(`rolled_back_machine_loses_writes.py`). No fix exists that keeps the other promises. Compare two histories:
+
+1. C is cut off. B's disk is copied. A and B acknowledge a write. A and B fail, and B starts from the copy.
+2. C is cut off. A and B lose power at the moment of that copy. B starts again, and A is destroyed.
+
+If the copy is an image, B and C have the same bytes and receive the same messages in both, so they act alike. In the second they
+must resume, because a majority has intact disks (P4, P7). In the first they then resume without the write. Refusing the
+write instead would break P4 too, as only C had failed. Coordinators on other machines than the log servers tell the two apart.
+
+For the same reason, no finite value of `VoteGuard`'s timeout of 5 s helps, and an infinite one stops the second history for good. The timeout does not replace
+evidence: it applies only after the other role has reported, and gives the running peers time to answer.
+
+The coordinators also do not wait for the log servers before an epoch's commit, or before the
+[changes that must work without a log](loss-14-older-copy-of-single-node.md).
 
 **Cost.** A write waits for the slowest member, for at most 10 ms, and while one lags or is down for a commit
 of the coordinators; with both down it fails with `40003`. For single-row inserts on one connection, with three

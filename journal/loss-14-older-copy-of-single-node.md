@@ -8,18 +8,24 @@ the lost one's rows. An older log server lacked a `COPY` that had been acknowled
 **Cause.** Each told the other its position without waiting, and the other stored it later. An idle log
 server's position did not advance, so a copy of any age matched it.
 
-**Fix.** A catalog change is acknowledged after the log server has synced its position, and a write after the
-coordinator has committed the log's. If the coordinator does not answer in 1 s, writes that have begun
-still finish. The log server therefore also appends an entry every second, which dates every copy.
+**Fix.** A write is acknowledged only after the coordinator has committed the log's position, and a catalog change
+only after a log server has synced the coordinator's (`CatalogWitnesses`). Without the other node, the statement
+waits, and fails with `40003` after 30 s.
 
-**Remaining.** A copy that was made while the coordinator was unreachable, or in the 1.2 s before, is accepted
-although it lacks the writes of that outage. No third node with a disk takes part in a write, so the only
-remedy is to fail every write in progress when the coordinator stops. The coordinator has the same gap
-for catalog changes while no log server answers, and for its last 2 s of epochs.
+**Failed attempt.** At first each gave up on the other after 1 or 2 s, and the log server dated its copies with an entry
+per second. A copy from the outage itself still lost the writes of that outage.
+
+**Remaining.** `DROP` of a relation, a shorter retention, `RESET`, `drain` and `rebalance` do not wait for a log server that
+is down, because they are the remedies for a lost or full log. A copy of the coordinator from that outage can undo them, which
+removes no data. Workers cannot be the witnesses instead: one that had saved the position of a wrong directory would later stop
+the right one. A copy can also lack the last 2 s of epochs, which the views compute again.
 
 **Cost.** Each write to a single log server waits for a commit of the coordinator. In one run on four busy cores, the
-median of single-row inserts on one connection rose from 2.1 to 3.5 ms. An idle server writes one entry per second.
+median of single-row inserts on one connection rose from 2.1 to 3.5 ms. A write in progress no longer finishes while the only
+coordinator is down, and neither does `CREATE TABLE` or a change of roles with one coordinator and no log server.
 
-**Tests.** `OlderDiskTest.copyThatLacksOnlyTheLastChangeIsRefusedAfterAPowerLoss`, and in `reproductions/log/`:
-`old_log_copy_reuses_offsets.py` and `old_coordinator_copy_reuses_table_id.py`.
-`log_copy_during_coordinator_outage.py` shows what remains.
+**Tests.** In `OlderDiskTest`, `copyThatLacksOnlyTheLastChangeIsRefusedAfterAPowerLoss`,
+`writeIsAcknowledgedOnlyAfterTheCoordinatorReturns` and `catalogChangeIsAcknowledgedOnlyAfterTheLogServerReturns`. In
+`reproductions/log/`: `old_log_copy_reuses_offsets.py`, `old_coordinator_copy_reuses_table_id.py`,
+`log_copy_during_coordinator_outage.py` and `coordinator_copy_during_log_outage.py`.
+`coordinator_copy_restores_dropped_table.py` shows what remains.

@@ -23,7 +23,9 @@ final class ConfirmationRounds {
     return latestRound;
   }
 
-  /** Returns the latest round, which is still {@code round} after a timeout or a spurious wakeup. */
+  /**
+   * Returns the latest round, which is still {@code round} after a timeout or a spurious wakeup.
+   */
   @SuppressWarnings("WaitNotInLoop")
   synchronized long awaitRoundAfter(long round, long timeoutMillis) throws InterruptedException {
     if (latestRound == round) {
@@ -35,7 +37,9 @@ final class ConfirmationRounds {
   /** {@code round} was read before the probe was sent. */
   synchronized void addGrant(int peerIndex, long term, long round) {
     Grant previous = grants.get(peerIndex);
-    if (previous == null || term > previous.term() || (term == previous.term() && round > previous.round())) {
+    if (previous == null
+        || term > previous.term()
+        || (term == previous.term() && round > previous.round())) {
       grants.put(peerIndex, new Grant(term, round));
     }
   }

@@ -89,8 +89,8 @@ public final class GroupSeed {
 
     @Override
     public boolean isBacklogFull() {
- return target.isBacklogFull();
-}
+      return target.isBacklogFull();
+    }
 
     @Override
     public CompletableFuture<byte[]> takeSnapshot() {

@@ -22,7 +22,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One thread per peer, which renews the lease, starts elections, and makes a slow leader resign. A second one confirms the leadership for reads.
+ * One thread per peer, which renews the lease, starts elections, and makes a slow leader resign. A
+ * second one confirms the leadership for reads.
  */
 final class PeerMonitors {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerMonitors.class);
@@ -141,8 +142,15 @@ final class PeerMonitors {
                     .start(() -> owner.renewMarker(member));
               } else {
                 transport.addPeer(index, address);
-Thread monitor = Thread.ofPlatform().daemon().name("raft-probe-" + index).start(() -> monitorPeer(index, member.getInfo()));
-Thread.ofPlatform().daemon().name("raft-confirm-" + index).start(() -> confirmRounds(index, member.getInfo(), monitor));
+                Thread monitor =
+                    Thread.ofPlatform()
+                        .daemon()
+                        .name("raft-probe-" + index)
+                        .start(() -> monitorPeer(index, member.getInfo()));
+                Thread.ofPlatform()
+                    .daemon()
+                    .name("raft-confirm-" + index)
+                    .start(() -> confirmRounds(index, member.getInfo(), monitor));
               }
             });
   }

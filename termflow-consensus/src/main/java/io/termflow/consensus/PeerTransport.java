@@ -1,6 +1,5 @@
 package io.termflow.consensus;
 
-import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.consensus.PeerSocket.Frame;
@@ -20,6 +19,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -395,11 +395,12 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
   @Override
   public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
       throws IOException {
-    InstallSnapshotReplyProto reply = InstallSnapshotReplyProto.parseFrom(
-        sendRequest(
-            request.getServerRequest(),
-            FrameKind.INSTALL_SNAPSHOT,
-            addConfiguration(request).toByteArray()));
+    InstallSnapshotReplyProto reply =
+        InstallSnapshotReplyProto.parseFrom(
+            sendRequest(
+                request.getServerRequest(),
+                FrameKind.INSTALL_SNAPSHOT,
+                addConfiguration(request).toByteArray()));
     if (reply.getResult() == InstallSnapshotResult.NOT_LEADER) {
       throw reportFollowerTerm(getTargetIndex(request.getServerRequest()), reply.getTerm());
     }

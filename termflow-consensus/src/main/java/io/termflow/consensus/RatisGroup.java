@@ -138,7 +138,14 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener, Pe
     monitors = new PeerMonitors(this, loop, layout, members, guard, candidacy, transport);
 
     stateMachine =
-        new RatisStateMachine(loop, target, this, logFiles, snapshotIntervalBytes, appliedEntry);
+        new RatisStateMachine(
+            loop,
+            target,
+            this,
+            logFiles,
+            snapshotIntervalBytes,
+            environment.getMemoryBytes(),
+            appliedEntry);
   }
 
   void start() {
@@ -169,6 +176,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener, Pe
                     marker.getRaftDirectory(),
                     isConfiguredAsSingle(),
                     snapshotIntervalBytes,
+                    environment.getMemoryBytes(),
                     environment.getConfig().role() == Role.LOG))
             .setParameters(transport.createParameters())
             .build();
@@ -520,7 +528,8 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener, Pe
   }
 
   private boolean isConfirmed(long round) {
-    return monitors.getRounds().isConfirmed(leaderTerm, round, members.getLoggedMembers()) && isLeading(leaderTerm);
+    return monitors.getRounds().isConfirmed(leaderTerm, round, members.getLoggedMembers())
+        && isLeading(leaderTerm);
   }
 
   private void completeWaitingReads() {

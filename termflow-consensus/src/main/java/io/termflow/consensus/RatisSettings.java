@@ -27,7 +27,11 @@ final class RatisSettings {
   private RatisSettings() {}
 
   static RaftProperties createProperties(
-      Path directory, boolean isSingle, long snapshotIntervalBytes, boolean hasLargeEntries) {
+      Path directory,
+      boolean isSingle,
+      long snapshotIntervalBytes,
+      long memoryBytes,
+      boolean hasLargeEntries) {
     RaftProperties properties = new RaftProperties();
     RaftConfigKeys.Rpc.setType(properties, new PeerTransport.Type());
     RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
@@ -49,7 +53,9 @@ final class RatisSettings {
     RaftServerConfigKeys.RetryCache.setExpiryTime(properties, toDuration(1000));
 
     RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
-    long segmentBytes = Math.clamp(snapshotIntervalBytes / 4, 64L << 10, 16L << 20);
+    // Ratis caches whole segments: the open one and at least two others.
+    long segmentBytes =
+        Math.clamp(Math.min(snapshotIntervalBytes / 4, memoryBytes / 32), 64L << 10, 16L << 20);
     RaftServerConfigKeys.Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(segmentBytes));
     // Zeros beyond the end of the latest entry are synced with it, and written again as entries.
     RaftServerConfigKeys.Log.setPreallocatedSize(properties, SizeInBytes.valueOf("64KB"));

@@ -66,7 +66,7 @@ final class RatisStateMachine extends BaseStateMachine {
   private final RaftLogFiles logFiles;
   private final long snapshotIntervalBytes;
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
-  private final Semaphore queueCapacity = new Semaphore(MAX_QUEUED_BYTES);
+  private final Semaphore queueCapacity;
 
   /** Ratis repeats the entries up to this one after it is restarted in a running node. */
   private volatile LogPosition appliedEntry;
@@ -89,6 +89,7 @@ final class RatisStateMachine extends BaseStateMachine {
       Listener listener,
       RaftLogFiles logFiles,
       long snapshotIntervalBytes,
+      long memoryBytes,
       LogPosition appliedEntry) {
     this.appliedEntry = appliedEntry;
     this.loop = loop;
@@ -96,6 +97,12 @@ final class RatisStateMachine extends BaseStateMachine {
     this.listener = listener;
     this.logFiles = logFiles;
     this.snapshotIntervalBytes = snapshotIntervalBytes;
+    queueCapacity =
+        new Semaphore(
+            Math.clamp(
+                memoryBytes / 32,
+                ConsensusGroup.MAX_ENTRY_BYTES + ENTRY_OVERHEAD_BYTES,
+                MAX_QUEUED_BYTES));
   }
 
   /** Returns the last entry that the node's state machine contains. */

@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * entry, it votes only for logs that reach it.
  *
  * <p>Leases: after granting a lease to a leader, the member refuses all votes for a while, or until
- * it learns of that leader's {@link Resignation}. That only prevents needless elections; reads use {@link ConfirmationRounds}.
+ * it learns of that leader's {@link Resignation}. That only prevents needless elections; reads use
+ * {@link ConfirmationRounds}.
  */
 final class VoteGuard {
   /** Also the silence after which followers replace their leader. */

@@ -1,9 +1,9 @@
 package io.termflow.coordinator;
 
-import io.termflow.core.SqlState;
-import io.termflow.core.TermflowException;
 import io.termflow.coordinator.membership.Membership;
 import io.termflow.coordinator.state.ClusterState;
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
 import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.message.CatalogMessage.CatalogChange;
 import io.termflow.protocol.message.MembershipMessage.SaveCoordinatorPosition;
@@ -63,7 +63,10 @@ final class CatalogWitnesses {
     return state.getCatalog().listTables().stream()
         .filter(table -> table.id() == change.tableId())
         .mapToLong(Relation.Table::retentionMillis)
-        .anyMatch(millis -> change.retentionMillis() >= 0 && (millis < 0 || change.retentionMillis() <= millis));
+        .anyMatch(
+            millis ->
+                change.retentionMillis() >= 0
+                    && (millis < 0 || change.retentionMillis() <= millis));
   }
 
   /** Precedes the proposal, so that a change that cannot be acknowledged is not applied either. */
@@ -100,7 +103,8 @@ final class CatalogWitnesses {
   private CompletableFuture<Boolean> awaitMembers() {
     CompletableFuture<Boolean> result = loop.createDelay(RETRY_DELAY_MILLIS).thenApply(_ -> false);
     if (group.getMembers().size() > 1) {
-      var _ = group.awaitAllMembers(group.getAppliedPosition()).thenRun(() -> result.complete(true));
+      var _ =
+          group.awaitAllMembers(group.getAppliedPosition()).thenRun(() -> result.complete(true));
     }
     return result;
   }
@@ -123,7 +127,9 @@ final class CatalogWitnesses {
     var _ =
         CompletableFuture.allOf(
                 connections.stream()
-                    .map(connection -> connection.call(request, SAVE_TIMEOUT_MILLIS).thenRun(saveListener))
+                    .map(
+                        connection ->
+                            connection.call(request, SAVE_TIMEOUT_MILLIS).thenRun(saveListener))
                     .toArray(CompletableFuture<?>[]::new))
             .whenComplete((_, _) -> result.complete(savedCount.get() > 0));
     return result;

@@ -301,13 +301,17 @@ final class Leader {
 
   private CompletableFuture<CatalogChanged> changeCatalog(ChangeCatalog request) {
     boolean requiresWitness = witnesses.requiresWitness(request.change());
-    return witnesses.awaitWitness(requiresWitness).thenCompose(_ -> commitCatalogChange(request))
+    return witnesses
+        .awaitWitness(requiresWitness)
+        .thenCompose(_ -> commitCatalogChange(request))
         .thenCompose(changed -> witnesses.recordPosition(requiresWitness).thenApply(_ -> changed));
   }
 
   private CompletableFuture<CatalogChanged> commitCatalogChange(ChangeCatalog request) {
     if (isStopped) {
-      throw new TermflowException(SqlState.CANNOT_CONNECT_NOW, "coordinator " + config.nodeId() + " no longer leads term " + term);
+      throw new TermflowException(
+          SqlState.CANNOT_CONNECT_NOW,
+          "coordinator " + config.nodeId() + " no longer leads term " + term);
     }
     CompletableFuture<CatalogChanged> response = new CompletableFuture<>();
     long admittedBytes =

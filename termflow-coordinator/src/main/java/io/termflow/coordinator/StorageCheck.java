@@ -12,15 +12,12 @@ import io.termflow.protocol.message.MembershipMessage.AdmitLogServer;
 import io.termflow.protocol.message.MembershipMessage.CoordinatorPosition;
 import io.termflow.protocol.message.MembershipMessage.RecordLogPosition;
 import io.termflow.protocol.message.MembershipMessage.Register;
-import io.termflow.protocol.message.MembershipMessage.SaveCoordinatorPosition;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Message.Done;
 import io.termflow.protocol.message.Request;
 import io.termflow.protocol.model.Role;
 import io.termflow.protocol.runtime.NodeEnvironment;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Keeps the coordinators and the log servers informed of each other's progress, which is the
@@ -31,7 +28,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class StorageCheck {
   /** How long a restarted coordinator serves nothing while no log server has confirmed its log. */
   private static final long WITNESS_TIMEOUT_MILLIS = 5000;
-
 
   private final NodeEnvironment environment;
   private final long term;

@@ -14,7 +14,6 @@ import java.util.concurrent.CompletableFuture;
 final class CoordinatorWitness implements LogReplica.Witness {
   private static final long ADMISSION_TIMEOUT_MILLIS = 10_000;
 
-
   private final String nodeId;
   private final CoordinatorClient coordinator;
   private final CompletableFuture<Done> registration = new CompletableFuture<>();
@@ -49,8 +48,7 @@ final class CoordinatorWitness implements LogReplica.Witness {
             failure -> {
               throw new TermflowException(
                   SqlState.STATEMENT_COMPLETION_UNKNOWN,
-                  "the coordinator has not confirmed log entry "
-                      + position.index(),
+                  "the coordinator has not confirmed log entry " + position.index(),
                   failure);
             });
   }

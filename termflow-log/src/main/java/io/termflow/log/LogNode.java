@@ -34,7 +34,6 @@ public final class LogNode {
   /** The caches of filters together use this part of the heap. */
   private static final int FILTER_MEMORY_DIVISOR = 12;
 
-
   private LogNode() {}
 
   /**

@@ -397,7 +397,10 @@ final class LogReplica implements ConsensusGroup.StateMachine {
   @Override
   public boolean isBacklogFull() {
     // A replay is not paced by the leader, and would otherwise outrun the disk.
-    return backlogBytes + (leader != null || lease.wasGranted() ? 0 : state.getUnwrittenBytes()) > MAX_BACKLOG_BYTES;
+    return backlogBytes > MAX_BACKLOG_BYTES
+        || (leader == null
+            && !lease.wasGranted()
+            && state.getUnwrittenBytes() > limits.cacheBytes() / 2);
   }
 
   private void finishEntry(long entryBytes) {

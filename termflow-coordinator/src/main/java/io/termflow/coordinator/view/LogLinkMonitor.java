@@ -1,17 +1,17 @@
 package io.termflow.coordinator.view;
 
-import java.util.ArrayList;
-import io.termflow.core.SqlState;
-import io.termflow.core.TermflowException;
-import io.termflow.protocol.message.LogMessage.FetchPartitions;
-import io.termflow.protocol.runtime.Connection;
-import io.termflow.protocol.runtime.ConnectionPool;
 import io.termflow.coordinator.context.LeaderContext;
 import io.termflow.coordinator.membership.DegradedWorkers;
 import io.termflow.coordinator.membership.NodeProbes;
 import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.NodeTable;
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.protocol.message.LogMessage.FetchPartitions;
+import io.termflow.protocol.runtime.Connection;
+import io.termflow.protocol.runtime.ConnectionPool;
 import io.termflow.protocol.timing.CoordinatorTiming;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -95,7 +95,10 @@ final class LogLinkMonitor {
                             }));
   }
 
-  /** Considers only the servers that answer the coordinator and serve reads. Null if the worker fails. */
+  /**
+   * Considers only the servers that answer the coordinator and serve reads. Null if the worker
+   * fails.
+   */
   private CompletableFuture<@Nullable Set<Integer>> findUnreachableGroups(String workerId) {
     NodeTable nodes = context.state().getNodes();
     List<NodeRecord> servers = NodeProbes.listResponsiveLogServers(context.membership(), nodes);
@@ -114,7 +117,8 @@ final class LogLinkMonitor {
                     var _ =
                         listReadableServers(servers)
                             .thenAccept(
-                                readable -> result.complete(selectGroups(nodes, readable, nodeIds)));
+                                readable ->
+                                    result.complete(selectGroups(nodes, readable, nodeIds)));
                   }
                 });
     return result;

@@ -86,7 +86,10 @@ record Frame(
 
   /** Returns null unless {@code file} has an intact header and payload at {@code position}. */
   static @Nullable Frame verifyFrame(Disk.File file, long position, long fileBytes, String path) {
-    Frame header = position + HEADER_BYTES > fileBytes ? null : parseHeader(file.read(position, HEADER_BYTES), 0, path);
+    Frame header =
+        position + HEADER_BYTES > fileBytes
+            ? null
+            : parseHeader(file.read(position, HEADER_BYTES), 0, path);
     return header == null || header.payloadLength > fileBytes - position - HEADER_BYTES
         ? null
         : parseFrame(file.read(position, header.getByteCount()), 0, path);

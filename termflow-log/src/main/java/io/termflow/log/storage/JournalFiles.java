@@ -69,9 +69,9 @@ final class JournalFiles {
         throw Frame.createCorruption(files.getPath(nextIndex), "the file is missing");
       }
       String path = files.getPath(number);
-try (Disk.File file = disk.openFile(path)) {
-validSize = verifyFrames(file, path, number == numbers.last(), ranges);
-}
+      try (Disk.File file = disk.openFile(path)) {
+        validSize = verifyFrames(file, path, number == numbers.last(), ranges);
+      }
     }
     openFile(numbers.isEmpty() ? nextIndex : numbers.last(), validSize);
     return new Recovered(snapshotIndex, snapshot, ranges);
@@ -137,7 +137,8 @@ validSize = verifyFrames(file, path, number == numbers.last(), ranges);
     for (int position = 0; position < bytes.length; ) {
       Frame frame = Frame.parseFrame(bytes, position, range.path());
       if (frame == null) {
-        throw Frame.createCorruption(range.path(), "checksum mismatch at byte " + (range.position() + position));
+        throw Frame.createCorruption(
+            range.path(), "checksum mismatch at byte " + (range.position() + position));
       }
       ByteReader payload = frame.openPayload(bytes, position);
       for (int entry = 0; entry < frame.count(); entry++) {
@@ -177,8 +178,11 @@ validSize = verifyFrames(file, path, number == numbers.last(), ranges);
   }
 
   private boolean hasLaterFrame(Disk.File file, long damagedPosition, String path) {
-    Frame damaged = Frame.parseHeader(readAtMost(file, damagedPosition, Frame.HEADER_BYTES), 0, path);
-    for (long start = damagedPosition + (damaged == null ? 1 : damaged.getByteCount()); start < file.getSize(); start += READ_BYTES) {
+    Frame damaged =
+        Frame.parseHeader(readAtMost(file, damagedPosition, Frame.HEADER_BYTES), 0, path);
+    for (long start = damagedPosition + (damaged == null ? 1 : damaged.getByteCount());
+        start < file.getSize();
+        start += READ_BYTES) {
       byte[] bytes = readAtMost(file, start, READ_BYTES + Frame.HEADER_BYTES);
       for (int position = 0; position < bytes.length; position++) {
         if (DiskFormat.LOG.isReadable(bytes[position])) {

@@ -100,10 +100,11 @@ public final class LocalJournal implements ConsensusGroup {
             ? CompletableFuture.completedFuture(Message.DONE)
             : stateMachine.restoreSnapshot(appliedIndex, snapshot);
     for (JournalFiles.FrameRange range : recovered.ranges()) {
-      restored = restored
-          .thenCompose(_ -> awaitBacklog(new CompletableFuture<>()))
-          .thenCompose(_ -> loop.runBlocking(() -> files.readEntries(range)))
-          .thenAccept(entries -> entries.forEach(this::applyEntry));
+      restored =
+          restored
+              .thenCompose(_ -> awaitBacklog(new CompletableFuture<>()))
+              .thenCompose(_ -> loop.runBlocking(() -> files.readEntries(range)))
+              .thenAccept(entries -> entries.forEach(this::applyEntry));
     }
     return restored.thenRun(() -> stateMachine.handleLeadership(TERM));
   }
@@ -111,7 +112,11 @@ public final class LocalJournal implements ConsensusGroup {
   /** Completes and returns {@code result} once the state machine accepts further entries. */
   private CompletableFuture<Done> awaitBacklog(CompletableFuture<Done> result) {
     if (stateMachine.isBacklogFull()) {
-      loop.schedule(BACKLOG_POLL_MILLIS, () -> { var _ = awaitBacklog(result); });
+      loop.schedule(
+          BACKLOG_POLL_MILLIS,
+          () -> {
+            var _ = awaitBacklog(result);
+          });
     } else {
       result.complete(Message.DONE);
     }
