@@ -1,4 +1,3 @@
-# Expected failure: PROMISE-3 (intermittent)
 """Exits 1 if a read of a large view fails or takes over 2 s while two of its three holders are frozen."""
 from recovery_support import *
 

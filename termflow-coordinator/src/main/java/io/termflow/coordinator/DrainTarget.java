@@ -2,15 +2,19 @@ package io.termflow.coordinator;
 
 import io.termflow.coordinator.state.ClusterState;
 import io.termflow.coordinator.state.NodeRecord;
+import io.termflow.coordinator.state.ViewInputs;
 import io.termflow.coordinator.state.ViewRecord;
+import io.termflow.coordinator.view.CheckpointLocations;
 import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.ViewState;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -19,14 +23,13 @@ import java.util.stream.IntStream;
 final class DrainTarget {
   private final ClusterState state;
   private final Set<String> targetIds = new HashSet<>();
-  private final Set<String> destinationIds = new HashSet<>();
+  private final Map<String, String> domainsByDestinationId = new HashMap<>();
   private final int destinationDomainCount;
   private boolean isDraining = true;
 
   DrainTarget(ClusterState state, String target) {
     this.state = state;
     Set<String> knownHosts = new HashSet<>();
-    Set<String> destinationHosts = new HashSet<>();
     for (NodeRecord worker : state.getNodes().listWorkers()) {
       if (worker.isAlive() || !worker.isDraining()) {
         knownHosts.add(worker.getHostId());
@@ -35,12 +38,13 @@ final class DrainTarget {
         targetIds.add(worker.getNodeId());
         isDraining &= worker.isDraining();
       } else if (worker.isAlive() && !worker.isDraining()) {
-        destinationIds.add(worker.getNodeId());
-        destinationHosts.add(worker.getHostId());
+        domainsByDestinationId.put(worker.getNodeId(), worker.getHostId());
       }
     }
-    destinationDomainCount =
-        knownHosts.size() == 1 ? destinationIds.size() : destinationHosts.size();
+    if (knownHosts.size() == 1) {
+      domainsByDestinationId.replaceAll((nodeId, _) -> nodeId);
+    }
+    destinationDomainCount = Set.copyOf(domainsByDestinationId.values()).size();
   }
 
   /** {@code hasHandedOver} is asked about each live worker, once no latest epoch needs them. */
@@ -62,11 +66,19 @@ final class DrainTarget {
       }
       if (view.state() == ViewState.SUSPENDED) {
         suspendedViews.add(state.getCatalog().getView(view.viewId()).name());
+      } else if (CheckpointLocations.isInputLost(state, view, view.getCommittedEpoch())
+          && ViewInputs.findSuspendedInput(state, view.viewId()) instanceof ViewRecord input) {
+        // The view can neither be rebuilt nor move before that input has resumed.
+        suspendedViews.add(
+            state.getCatalog().getView(view.viewId()).name()
+                + " (waits for "
+                + state.getCatalog().getView(input.viewId()).name()
+                + ")");
       } else {
         movableViewCount++;
       }
     }
-    if (isDraining && taskCount + checkpointCount == 0 && !destinationIds.isEmpty()) {
+    if (isDraining && taskCount + checkpointCount == 0 && destinationDomainCount > 0) {
       checkpointCount = countRetainedCheckpoints(hasHandedOver);
       movableViewCount = Math.min(1, checkpointCount);
     }
@@ -116,7 +128,11 @@ final class DrainTarget {
             .filter(nodeId -> state.getNodes().hasKeptStorage(nodeId, holderIndex))
             .toList();
     return !Collections.disjoint(holderIds, targetIds)
-        && holderIds.stream().filter(destinationIds::contains).count()
+        && holderIds.stream()
+                .filter(domainsByDestinationId::containsKey)
+                .map(domainsByDestinationId::get)
+                .distinct()
+                .count()
             < Math.clamp(destinationDomainCount, 1, Checkpoint.COPY_COUNT);
   }
 }

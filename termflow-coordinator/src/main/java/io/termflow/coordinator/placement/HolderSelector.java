@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the checkpoint holders of tasks, given the workers at one moment. */
@@ -58,7 +59,11 @@ public final class HolderSelector {
 
   /** Returns whether {@code policy} needs no change. */
   public boolean isCurrent(HolderPolicy policy) {
-    if (policy.copyCount() != copyCount || policy.candidates().size() != candidateCount) {
+    int expectedCount =
+        policy.candidates().isEmpty()
+            ? candidateCount
+            : candidateCount + listNeighborSubstitutes(0, policy.candidates().getFirst()).size();
+    if (policy.copyCount() != copyCount || policy.candidates().size() != expectedCount) {
       return false;
     }
     for (WorkerEndpoint candidate : policy.candidates()) {
@@ -69,7 +74,27 @@ public final class HolderSelector {
         return false;
       }
     }
-    return true;
+    return hasOneHost
+        || policy.candidates().stream().map(WorkerEndpoint::hostId).distinct().count()
+            == candidateCount;
+  }
+
+  /** With only two live hosts, the substitutes of {@code holder} are other workers of its host. */
+  private List<WorkerEndpoint> listNeighborSubstitutes(long key, WorkerEndpoint holder) {
+    if (hasOneHost || candidateCount != 1) {
+      return List.of();
+    }
+    return liveWorkers.values().stream()
+        .filter(
+            worker ->
+                worker.getHostId().equals(holder.hostId())
+                    && !worker.getNodeId().equals(holder.nodeId())
+                    && !deprioritizedIds.contains(worker.getNodeId()))
+        .sorted(
+            Comparator.comparingDouble(worker -> Rendezvous.computeRank(key, worker.getNodeId())))
+        .limit(SUBSTITUTE_COUNT)
+        .map(NodeRecord::toEndpoint)
+        .toList();
   }
 
   /**
@@ -118,6 +143,9 @@ public final class HolderSelector {
         rankedWorkers.stream()
             .limit(candidateCount)
             .map(ranked -> ranked.worker().toEndpoint())
+            .flatMap(
+                holder ->
+                    Stream.concat(Stream.of(holder), listNeighborSubstitutes(key, holder).stream()))
             .toList();
     return new HolderPolicy(candidates, copyCount);
   }

@@ -78,7 +78,7 @@ public final class CheckpointLocations {
   }
 
   /** Returns whether an input epoch is lost that {@code epoch} of the view contains. */
-  static boolean isInputLost(ClusterState state, ViewRecord view, long epoch) {
+  public static boolean isInputLost(ClusterState state, ViewRecord view, long epoch) {
     List<PinnedEpoch> inputs = state.getRetainedEpochs().findInputs(view, epoch);
     return inputs != null
         && inputs.stream()

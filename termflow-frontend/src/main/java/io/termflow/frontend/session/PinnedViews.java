@@ -40,6 +40,10 @@ final class PinnedViews {
     pins.put(pin.definition().getFirstViewId(), pin);
   }
 
+  void removePin(Relation.View view) {
+    pins.remove(view.getFirstViewId());
+  }
+
   /** Returns {@code catalog} with the pinned definition of each view that was replaced since. */
   CatalogVersion applyTo(CatalogVersion catalog) {
     if (pins.values().stream()

@@ -33,6 +33,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,7 @@ final class QueryExecutor {
   private static final long UNPINNED_RETRY_MILLIS = 500;
 
   private static final long STATEMENT_RETRY_MILLIS = 60_000;
+  private static final long RETRY_DELAY_NANOS = 20_000_000;
 
   private static final long MAX_BUFFERED_BYTES = 64 << 20;
 
@@ -54,6 +56,7 @@ final class QueryExecutor {
   private final ClusterGateway cluster;
   private final StatementPlan.PlannedQuery query;
   private final QueryRunner runner;
+  private Relation.@Nullable View unavailableView;
   private @Nullable SystemSnapshot systemSnapshot;
 
   QueryExecutor(Execution execution) {
@@ -125,6 +128,8 @@ final class QueryExecutor {
     session.implicit.prepareRead(query.relations());
     execution.awaitFirstCommits();
     execution.awaitPredecessors();
+    List<Relation.View> unpinnedViews =
+        execution.views.views().stream().filter(view -> execution.findPin(view) == null).toList();
     sendViewWarnings();
     long deadlineMillis = cluster.getMonotonicMillis() + STATEMENT_RETRY_MILLIS;
     while (true) {
@@ -136,14 +141,31 @@ final class QueryExecutor {
         } else if (failure.getSqlState() == SqlState.UNDEFINED_TABLE && session.isInTransaction()) {
           checkReplacedViewIsPinned(failure);
         } else if (failure.getSqlState() != SqlState.SERIALIZATION_FAILURE
-            || session.isInTransaction()
-            || cluster.getMonotonicMillis() > deadlineMillis) {
+            || cluster.getMonotonicMillis() > deadlineMillis
+            || (session.isInTransaction() && !unpinUnavailableView(unpinnedViews))) {
           throw failure;
         }
         execution.memory.releaseAll();
+        LockSupport.parkNanos(RETRY_DELAY_NANOS);
         execution.loadEpochs();
       }
     }
+  }
+
+  /**
+   * Returns whether the failed read was of one of {@code unpinnedViews}. The client has seen
+   * nothing of that epoch, so the block can pin a later one, such as the first after a rebuild.
+   */
+  private boolean unpinUnavailableView(List<Relation.View> unpinnedViews) {
+    Relation.View view = unavailableView;
+    unavailableView = null;
+    if (view == null
+        || !unpinnedViews.contains(view)
+        || execution.getEpoch(view).errorState() != null) {
+      return false;
+    }
+    requireNonNull(session.transaction).pinnedViews.removePin(view);
+    return true;
   }
 
   /**
@@ -159,8 +181,11 @@ final class QueryExecutor {
         throw failure;
       }
       if (current.id() != view.id()) {
-        if (cluster.getMonotonicMillis()
-            > requireNonNull(execution.findPin(view)).getExpiryMillis()) {
+        PinnedViews.Pin pin = execution.findPin(view);
+        if (pin == null) {
+          throw failure;
+        }
+        if (cluster.getMonotonicMillis() > pin.getExpiryMillis()) {
           throw new TermflowException(
               SqlState.SERIALIZATION_FAILURE,
               "the pinned epoch of materialized view \""
@@ -349,8 +374,9 @@ final class QueryExecutor {
         .scanTasks(
             tasks,
             scan,
-            (missingTasks, maxWholeValueCount) ->
-                cluster.readTasks(
+            (missingTasks, maxWholeValueCount) -> {
+              try {
+                return cluster.readTasks(
                     new ViewReader.ViewRead(
                         view.id(),
                         view.name(),
@@ -361,7 +387,12 @@ final class QueryExecutor {
                         retryMillis),
                     maxWholeValueCount,
                     execution.memory,
-                    execution.cancellation));
+                    execution.cancellation);
+              } catch (TermflowException failure) {
+                unavailableView = view;
+                throw failure;
+              }
+            });
   }
 
   private long getRetryMillis(Relation.View view) {

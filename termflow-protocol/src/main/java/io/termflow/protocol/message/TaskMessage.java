@@ -70,7 +70,7 @@ public sealed interface TaskMessage extends Message {
    *
    * @param candidates live workers, preferred first, each in a different failure domain that is not
    *     the task's own; includes a few substitutes. In a cluster with one domain, each worker
-   *     counts as a domain
+   *     counts as a domain. With two live domains, all are in the other one
    * @param copyCount the copies that an acknowledgement needs, the task's own included
    */
   record HolderPolicy(List<WorkerEndpoint> candidates, int copyCount) {}

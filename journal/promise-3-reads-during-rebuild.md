@@ -1,0 +1,20 @@
+# PROMISE-3: reads failed during a rebuild
+
+A review of the project's records found it in the documents.
+
+**Symptom.** After the loss of every checkpoint copy, a read in a transaction block failed at once with `40001` until
+the view was rebuilt, also on `6d0b823e`. Many drivers open such a block by default. A read outside a block waited.
+
+**Cause.** The statement pinned the lost epoch before reading it, and a pinned read is not repeated.
+
+**Fix.** If the statement itself made the pin, the client has seen nothing of that epoch. `QueryExecutor` then removes
+the pin, and repeats the read as outside a block.
+
+**Limits.** No copy exists in these cases, so the read still fails: an earlier statement of the block, such as
+`get_epoch`, has pinned the lost epoch; the view is suspended; the rebuild takes over 60 s.
+
+**Attempts that showed no failure.** With a reachable copy, reads succeeded while two of three holders were frozen
+(119 reads), and on the last of three workers with 512 MB while it restored 589 MiB (at most 1.7 s). The slow
+recoveries of the records, in storms on 400 workers, were not measured again.
+
+**Tests.** `read_in_block_fails_during_rebuild.py` and `reads_fail_during_long_reset.py` in `reproductions/recovery`.
