@@ -22,9 +22,6 @@ only if the position was last at the partition's end longer ago than that.
 The consumer's interface hides markers, so a compacted topic with transactions can be reported although nothing is
 missing. A single offset directly after a record of the last 5 s is taken for a marker.
 
-A Debezium key change that omits a large value is still reported as `MALFORMED`, and its row is missing. The old row's
-deletion and the new row's event can be in different partitions, in either order.
-
 ## Tests
 
 `MissingRecordsTest.compactedRecordsAndTombstonesAreReported`.

@@ -1,4 +1,3 @@
-# Expected failure: LOSS-22
 """Exits 1 if a Debezium key change loses a row whose unchanged large value the event omits."""
 import json, sys
 from harness import *

@@ -8,15 +8,21 @@ import io.termflow.cli.cluster.LocalCluster;
 import io.termflow.cli.cluster.NodeProcess.Signal;
 import io.termflow.cli.cluster.Ports;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -26,11 +32,14 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Records that a broker loses or compacts, and rows that a truncate event deletes. */
 @Timeout(value = 5, unit = TimeUnit.MINUTES)
 final class MissingRecordsTest {
   private static final String FRONTEND = "frontend-0";
+  private static final String UNAVAILABLE = "__debezium_unavailable_value";
 
   @TempDir static Path directory;
   private static TestBroker broker;
@@ -145,6 +154,134 @@ final class MissingRecordsTest {
     sendInsert(1, 22);
     sql.waitForResult(ids, "21,22");
     assertEquals("", sql.execute(selectErrors("changes")));
+  }
+
+  @Test
+  void truncateReportsOnlyLaterChangesThatKafkaHasDeleted() throws Exception {
+    broker.createTopic("expired", 3);
+    createTable("expired", "id integer PRIMARY KEY", ", envelope = 'debezium'");
+    String insert = "{\"op\":\"c\",\"after\":{\"id\":%1$d},\"source\":{\"lsn\":%1$d}}";
+    sendRecord("expired", 1, null, insert.formatted(1));
+    sql.waitForResult("TABLE expired", "1");
+    sendRecord("expired", 1, null, insert.formatted(11));
+    sendRecord("expired", 2, null, insert.formatted(12));
+    sql.waitForResult("SELECT count(*) FROM expired", "3");
+    for (int partition = 1; partition <= 2; partition++) {
+      broker
+          .getAdmin()
+          .deleteRecords(
+              Map.of(new TopicPartition("expired", partition), RecordsToDelete.beforeOffset(1)))
+          .all()
+          .get();
+    }
+    sendRecord("expired", 0, null, "{\"op\":\"t\",\"source\":{\"lsn\":10}}");
+    sql.waitForResult("TABLE expired", "11");
+    assertEquals("GAP|0|1", sql.execute(selectErrors("expired")));
+    sql.execute("DROP TABLE expired");
+  }
+
+  @Test
+  void mysqlStatementsThatWaitedForALockKeepTheirBinlogOrder() throws Exception {
+    broker.createTopic("locked", 2);
+    createTable("locked", "id integer PRIMARY KEY", ", envelope = 'debezium'");
+    String event =
+        """
+        {"op":"%s","after":{"id":%2$d},"ts_ms":900000,
+        "source":{"file":"binlog.000001","pos":%2$d,"ts_ms":%3$d}}""";
+    sendRecord("locked", 0, null, event.formatted("t", 2, 500_000));
+    sendRecord("locked", 0, null, event.formatted("c", 3, 900_000));
+    sql.waitForResult("TABLE locked", "3");
+    sendRecord("locked", 1, null, event.formatted("c", 1, 800_000));
+    sendRecord("locked", 1, null, event.formatted("c", 4, 100_000));
+    sendRecord("locked", 1, null, event.formatted("c", 5, 900_000));
+    sql.waitForResult("SELECT max(id) FROM locked", "5");
+    assertEquals("3\n4\n5", sql.execute("SELECT id FROM locked ORDER BY 1"));
+    sql.execute("DROP TABLE locked");
+  }
+
+  @Test
+  void keyChangesKeepOmittedValuesThroughReusedKeysAndAFailure() throws Exception {
+    broker.createTopic("moved", 3);
+    // Each change moves a row to the only free key.
+    List<String> notes =
+        new ArrayList<>(IntStream.range(0, 10).mapToObj(id -> "note" + id).toList());
+    int freeId = 0;
+    try (var producer = broker.createProducer(Map.of())) {
+      for (int id = 1; id < notes.size(); id++) {
+        var _ = producer.send(createEvent("moved", "c", id, notes.get(id), 0));
+      }
+      var random = new Random(1);
+      for (int lsn = 1; lsn <= 150; lsn++) {
+        int id = (freeId + 1 + random.nextInt(notes.size() - 1)) % notes.size();
+        for (var record :
+            createKeyChange("moved", id, freeId, lsn % 4 == 0 ? notes.get(id) : UNAVAILABLE, lsn)) {
+          var _ = producer.send(record);
+        }
+        Collections.swap(notes, id, freeId);
+        freeId = id;
+      }
+      var _ = producer.send(createEvent("moved", "c", freeId, notes.get(freeId), 151));
+    }
+    createTable(
+        "moved",
+        "id integer PRIMARY KEY, note text NOT NULL, lsn integer",
+        ", envelope = 'debezium'");
+    sql.waitForResult("SELECT 1 FROM moved WHERE lsn > 10 LIMIT 1", "1");
+    cluster.signalNode(FRONTEND, Signal.KILL);
+    cluster.startNode(FRONTEND);
+    sql.waitForResult("SELECT note FROM moved ORDER BY id", String.join("\n", notes));
+    assertEquals("", sql.execute(selectErrors("moved")));
+    sql.execute("DROP TABLE moved");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keyChangeKeepsOmittedValueIfOneEventIsLate(boolean isDeletionLate) throws Exception {
+    String name = "late_" + isDeletionLate;
+    broker.createTopic(name, 3);
+    createTable(name, "id integer PRIMARY KEY, note text", ", envelope = 'debezium'");
+    try (var producer = broker.createProducer(Map.of())) {
+      var _ = producer.send(createEvent(name, "c", 1, "moved", 1));
+      var change = createKeyChange(name, 1, 2, UNAVAILABLE, 2);
+      var oldPartition =
+          List.of(change.get(0), change.get(1), createEvent(name, "c", 1, "reused", 3));
+      var newPartition = List.of(change.get(2));
+      for (var record : isDeletionLate ? newPartition : oldPartition) {
+        producer.send(record).get();
+      }
+      sql.waitForResult(
+          "SELECT * FROM " + name + " ORDER BY id",
+          isDeletionLate ? "1|moved\n2|moved" : "1|reused");
+      for (var record : isDeletionLate ? oldPartition : newPartition) {
+        producer.send(record).get();
+      }
+    }
+    sql.waitForResult("SELECT * FROM " + name + " ORDER BY id", "1|reused\n2|moved");
+    sql.execute("DROP TABLE " + name);
+  }
+
+  private static List<ProducerRecord<String, String>> createKeyChange(
+      String topic, int oldId, int newId, String note, int lsn) {
+    var deletion = createEvent(topic, "d", oldId, "", lsn);
+    var creation = createEvent(topic, "c", newId, note, lsn);
+    deletion.headers().add("__debezium.newkey", creation.key().getBytes(StandardCharsets.UTF_8));
+    creation.headers().add("__debezium.oldkey", deletion.key().getBytes(StandardCharsets.UTF_8));
+    return List.of(
+        deletion,
+        new ProducerRecord<String, String>(
+            topic, deletion.partition(), deletion.key(), null, deletion.headers()),
+        creation);
+  }
+
+  private static ProducerRecord<String, String> createEvent(
+      String topic, String operation, int id, String note, int lsn) {
+    return new ProducerRecord<>(
+        topic,
+        id % 3,
+        "{\"id\":" + id + "}",
+        """
+        {"op":"%s","%s":{"id":%d,"note":"%s","lsn":%5$d},"source":{"lsn":%5$d}}"""
+            .formatted(operation, operation.equals("d") ? "before" : "after", id, note, lsn));
   }
 
   private static void sendInsert(int partition, int id) throws Exception {

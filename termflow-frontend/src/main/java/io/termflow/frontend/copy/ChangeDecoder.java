@@ -3,6 +3,7 @@ package io.termflow.frontend.copy;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.TermflowException;
+import io.termflow.core.batch.Value;
 import io.termflow.dataflow.value.Json;
 import io.termflow.dataflow.value.JsonText;
 import io.termflow.dataflow.value.Utf8;
@@ -12,7 +13,9 @@ import io.termflow.protocol.message.LogMessage.TruncateRows;
 import io.termflow.protocol.model.KafkaPosition.ChangePosition;
 import io.termflow.protocol.model.Relation;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -53,27 +56,33 @@ public final class ChangeDecoder {
   /**
    * Returns the {@link MergeRows} of the added row, a truncation, or null if the record has no
    * effect, as with a row event that {@code isTruncated}. Fails with a {@link TermflowException} if
-   * the record is malformed.
+   * the record is malformed. {@code previousRow} is called for a creation that omits values, and
+   * returns the row whose key it changes, if that is known.
    */
   public @Nullable Mutation appendRecord(
-      @Nullable ByteBuffer key, @Nullable ByteBuffer value, Predicate<ChangePosition> isTruncated) {
+      @Nullable ByteBuffer key,
+      @Nullable ByteBuffer value,
+      Predicate<ChangePosition> isTruncated,
+      Supplier<@Nullable List<Value>> previousRow) {
     changePosition = null;
     if (value == null) {
       return table.primaryKey().isEmpty() ? null : appendTombstone(key);
     }
     Mutation change = MergeRows.STORE;
     if (debezium != null) {
-      DebeziumDecoder.Event event = DebeziumDecoder.parseEvent(readText(value));
+      DebeziumDecoder.Event event = DebeziumDecoder.parseEvent(readText(value, jsonConverter));
       changePosition = event.getPosition();
       if (event.isTruncate()) {
         return new TruncateRows();
       } else if (isTruncated.test(changePosition)) {
         return null;
       }
-      change = debezium.appendEvent(event);
+      change = debezium.appendEvent(event, previousRow);
     } else {
       ByteBuffer text =
-          jsonConverter == null && value.hasArray() ? value : ByteBuffer.wrap(readText(value));
+          jsonConverter == null && value.hasArray()
+              ? value
+              : ByteBuffer.wrap(readText(value, jsonConverter));
       rows.appendRecord(
           text.array(), text.arrayOffset() + text.position(), text.arrayOffset() + text.limit());
     }
@@ -94,7 +103,7 @@ public final class ChangeDecoder {
     }
     // Confluent's framing starts with a zero byte, which no text contains.
     boolean isAvro = jsonConverter != null && key.hasRemaining() && key.get(key.position()) == 0;
-    byte[] bytes = isAvro ? readText(key) : copyBytes(key);
+    byte[] bytes = isAvro ? readText(key, jsonConverter) : copyBytes(key);
     Utf8.validate(bytes, 0, bytes.length);
     String text = Utf8.decode(bytes, 0, bytes.length);
     boolean isJson = isAvro || (!hasTextKeys && canBeJson(key) && isValidJson(text));
@@ -127,7 +136,7 @@ public final class ChangeDecoder {
     }
   }
 
-  private byte[] readText(ByteBuffer buffer) {
+  static byte[] readText(ByteBuffer buffer, @Nullable UnaryOperator<byte[]> jsonConverter) {
     return jsonConverter == null ? copyBytes(buffer) : jsonConverter.apply(copyBytes(buffer));
   }
 

@@ -13,6 +13,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import io.termflow.core.TermflowException;
+import io.termflow.core.batch.Value;
 import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.value.Utf8;
 import io.termflow.protocol.message.LogMessage.MergeRows;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -78,17 +80,25 @@ final class DebeziumDecoder {
       return operation.equals("t");
     }
 
+    boolean isDeletion() {
+      return operation.equals("d");
+    }
+
     /** Reads the log positions of the connectors for PostgreSQL, Oracle, MySQL and MariaDB. */
     ChangePosition getPosition() {
       JsonNode source = payload.path("source");
       long logOffset = source.path(source.hasNonNull("lsn") ? "lsn" : "scn").asLong(-1);
+      long timeMillis = source.path("ts_ms").asLong();
+      long latestTimeMillis = timeMillis;
       Matcher binlog = BINLOG_NUMBER.matcher(source.path("file").asText());
       if (binlog.find() && source.hasNonNull("pos")) {
         logOffset =
             (Long.parseLong(binlog.group(1)) << BINLOG_OFFSET_BITS) + source.path("pos").asLong();
+        // A binlog has the start of a statement, which committed before the connector read it.
+        latestTimeMillis = Math.max(timeMillis, payload.path("ts_ms").asLong());
       }
       return new ChangePosition(
-          logOffset < 0 ? ChangePosition.NO_OFFSET : logOffset, source.path("ts_ms").asLong());
+          logOffset < 0 ? ChangePosition.NO_OFFSET : logOffset, timeMillis, latestTimeMillis);
     }
   }
 
@@ -102,33 +112,38 @@ final class DebeziumDecoder {
     return new Event(operation, payload, record.path("schema"));
   }
 
-  /** Adds the row of an event that is no truncate. */
-  MergeRows appendEvent(Event event) {
-    String operation = event.operation();
-    String member = operation.equals("d") ? "before" : "after";
+  /** Adds the row of an event that is no truncate. See {@link ChangeDecoder#appendRecord}. */
+  MergeRows appendEvent(Event event, Supplier<@Nullable List<Value>> previousRow) {
     List<Integer> unavailable = new ArrayList<>();
-    byte[] row =
-        convertRow(
-            getMember(event.payload(), member),
-            mapFields(event.schema()).getOrDefault(member, MissingNode.getInstance()),
-            operation.equals("d"),
-            unavailable);
-    if (operation.equals("d")) {
+    byte[] row = convertEvent(event, unavailable);
+    if (event.isDeletion()) {
       rows.appendKey(row);
       return MergeRows.DELETE;
     }
-    if (!unavailable.isEmpty() && !operation.equals("u")) {
-      throw RowSplitter.createFormatError(
-          "the new row lacks the value of column \""
-              + table.columns().get(unavailable.getFirst()).name()
-              + "\"; set REPLICA IDENTITY FULL on the source table");
+    if (!unavailable.isEmpty() && event.operation().equals("c")) {
+      List<Value> omittedValues = previousRow.get();
+      if (omittedValues != null) {
+        rows.appendFields(row, 0, row.length, unavailable, omittedValues);
+        return MergeRows.STORE;
+      }
     }
     rows.appendFields(
         row,
         0,
         row.length,
-        unavailable.stream().filter(column -> !table.primaryKey().contains(column)).toList());
+        unavailable.stream().filter(column -> !table.primaryKey().contains(column)).toList(),
+        null);
     return new MergeRows(false, unavailable);
+  }
+
+  /** Returns the key of a deletion, or the new row. See {@link #convertRow}. */
+  byte[] convertEvent(Event event, List<Integer> unavailable) {
+    String member = event.isDeletion() ? "before" : "after";
+    return convertRow(
+        getMember(event.payload(), member),
+        mapFields(event.schema()).getOrDefault(member, MissingNode.getInstance()),
+        event.isDeletion(),
+        unavailable);
   }
 
   byte[] convertKey(byte[] text) {

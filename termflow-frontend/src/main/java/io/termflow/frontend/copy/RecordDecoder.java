@@ -3,6 +3,7 @@ package io.termflow.frontend.copy;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.Value;
 import io.termflow.core.batch.VectorBuilder;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.value.ArrayText;
@@ -77,7 +78,7 @@ public final class RecordDecoder {
    * Adds a row, or fails with a {@link TermflowException} that says what is wrong with the record.
    */
   public void appendRecord(byte[] data, int start, int end) {
-    appendFields(data, start, end, List.of());
+    appendFields(data, start, end, List.of(), null);
   }
 
   /** Returns the text of {@code column} in the latest record, or null. */
@@ -97,11 +98,19 @@ public final class RecordDecoder {
         IntStream.range(0, types.length)
             .boxed()
             .filter(column -> !table.primaryKey().contains(column))
-            .toList());
+            .toList(),
+        null);
   }
 
-  /** Adds a row in which {@code omittedColumns} are NULL. */
-  void appendFields(byte[] data, int start, int end, List<Integer> omittedColumns) {
+  /**
+   * Adds a row in which {@code omittedColumns} are those of the row {@code omittedValues}, or NULL.
+   */
+  void appendFields(
+      byte[] data,
+      int start,
+      int end,
+      List<Integer> omittedColumns,
+      @Nullable List<Value> omittedValues) {
     boolean isPartial = !omittedColumns.isEmpty();
     splitter.splitRecord(data, start, end);
     if (end - start > Limits.MAX_VALUE_LENGTH) {
@@ -118,7 +127,8 @@ public final class RecordDecoder {
       for (; column < builders.length; column++) {
         int fieldStart = splitter.fieldStarts[column];
         if (isPartial && omittedColumns.contains(column)) {
-          builders[column].appendNull();
+          builders[column].appendValue(
+              omittedValues == null ? Value.NULL : omittedValues.get(column));
         } else if (fieldStart != RowSplitter.NULL_FIELD) {
           appendField(column, fieldStart, splitter.fieldEnds[column]);
         } else if (isNotNull[column]) {

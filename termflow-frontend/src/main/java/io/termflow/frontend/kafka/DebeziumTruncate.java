@@ -27,8 +27,7 @@ final class DebeziumTruncate {
 
     for (PartitionWriter writer : writers) {
       if (writer != eventWriter) {
-        writer.position.truncate = truncate;
-        writer.position.isTruncatePending = true;
+        writer.position.setPendingTruncate(truncate, writer.startOffset);
       }
       writer.storeRecords();
     }
@@ -47,7 +46,14 @@ final class DebeziumTruncate {
       ReadPosition position = writer.position;
       if (applied != null && position.isTruncatePending && applied.equals(position.truncate)) {
         if (position.latestChange != null && position.latestChange.isAfter(applied)) {
-          position.rewindTo(Math.min(position.offset, firstOffsets.applyAsLong(writer)));
+          long offset =
+              Math.min(
+                  position.offset,
+                  Math.max(position.rewindOffset, firstOffsets.applyAsLong(writer)));
+          if (offset > position.rewindOffset) {
+            writer.storeRewindGap(offset);
+          }
+          position.rewindTo(offset);
           position.latestChange = null;
         }
         position.isTruncatePending = false;

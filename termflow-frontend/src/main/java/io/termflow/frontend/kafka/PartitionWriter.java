@@ -192,6 +192,21 @@ final class PartitionWriter {
     position.offset = nextOffset;
   }
 
+  long getChangeCount() {
+    return changeCount;
+  }
+
+  /**
+   * Waits for the submitted changes, and returns the others without their last run of deletions.
+   */
+  MutationSequence getChangesBeforeDeletions() {
+    write.join();
+    boolean endsWithDeletions =
+        !steps.isEmpty() && steps.getLast().mutation().equals(MergeRows.DELETE);
+    return new MutationSequence(
+        batches, steps.subList(0, steps.size() - (endsWithDeletions ? 1 : 0)));
+  }
+
   /** Deletes all rows for the next record. The earlier records must be stored. */
   void truncateTable() {
     position.offset++;
@@ -248,6 +263,25 @@ final class PartitionWriter {
     submittedErrorOffset = 0;
     reportedGapOffset = 0;
     storeRecords();
+  }
+
+  /**
+   * Reports, once, that the records to read again after a truncate event are deleted up to {@code
+   * endOffset}.
+   */
+  void storeRewindGap(long endOffset) {
+    var gap =
+        new KafkaError(
+            KafkaError.Kind.GAP,
+            partition,
+            position.rewindOffset,
+            endOffset,
+            "Kafka deleted these offsets before the table read them again after a truncate event, so it can lack the changes that followed that event",
+            null,
+            cluster.getWallMicros());
+    writeErrors(List.of(gap), formatProducer("kafka-rewind/") + "/" + submittedSequence, 0, 1)
+        .join();
+    errorCount.incrementAndGet();
   }
 
   /** Stores reports about the whole topic as the only write of {@code producer}. */

@@ -3,11 +3,17 @@ package io.termflow.frontend.kafka;
 import io.termflow.protocol.message.LogMessage.ProducerPosition;
 import io.termflow.protocol.model.KafkaPosition;
 import io.termflow.protocol.model.KafkaPosition.ChangePosition;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A reader's {@link KafkaPosition}, which runs ahead of the stored one. */
 final class ReadPosition {
   static final int NO_EPOCH = -1;
+  private static final int MAX_SAMPLE_COUNT = 256;
 
   long offset;
   int leaderEpoch = NO_EPOCH;
@@ -18,6 +24,10 @@ final class ReadPosition {
   @Nullable ChangePosition latestChange;
   @Nullable ChangePosition truncate;
   boolean isTruncatePending;
+  long rewindOffset;
+
+  /** For some offsets of this session, the {@link #latestChange} of the records below them. */
+  private final NavigableMap<Long, Optional<ChangePosition>> samples = new TreeMap<>();
 
   /** {@code stored} is null before the partition's first write. */
   ReadPosition(@Nullable ProducerPosition stored, long startOffset) {
@@ -32,6 +42,7 @@ final class ReadPosition {
       latestChange = position.latestChange();
       truncate = position.truncate();
       isTruncatePending = position.isTruncatePending();
+      rewindOffset = position.rewindOffset();
     } else if (stored != null && stored.sequence() > 0) {
       // Earlier releases stored only the offset, as the sequence.
       offset = stored.sequence();
@@ -51,7 +62,8 @@ final class ReadPosition {
         hasTextKeys,
         latestChange,
         truncate,
-        isTruncatePending);
+        isTruncatePending,
+        rewindOffset);
   }
 
   /** Records that what is read from {@code startOffset} on has {@code epoch}. */
@@ -74,6 +86,7 @@ final class ReadPosition {
   /** Moves back to {@code newOffset}, whose leader epoch is not known yet. */
   void rewindTo(long newOffset) {
     offset = newOffset;
+    samples.tailMap(newOffset, false).clear();
     recordEpoch(NO_EPOCH, newOffset);
   }
 
@@ -84,5 +97,34 @@ final class ReadPosition {
 
   void recordChange(ChangePosition change) {
     latestChange = latestChange == null ? change : latestChange.getUpperBound(change);
+  }
+
+  /** Precedes the decoding of records. Older samples become sparser. */
+  void recordSample() {
+    samples.put(offset, Optional.ofNullable(latestChange));
+    if (samples.size() > MAX_SAMPLE_COUNT) {
+      List<Long> offsets = List.copyOf(samples.keySet());
+      for (int index = 1; index < offsets.size(); index += 2) {
+        samples.remove(offsets.get(index));
+      }
+    }
+  }
+
+  /**
+   * {@code startOffset} is where the table started, and is used if no sample precedes {@code
+   * pending}.
+   */
+  void setPendingTruncate(ChangePosition pending, long startOffset) {
+    if (!isTruncatePending || !pending.equals(truncate)) {
+      rewindOffset =
+          samples.reversed().entrySet().stream()
+              .filter(
+                  sample -> sample.getValue().filter(change -> change.isAfter(pending)).isEmpty())
+              .mapToLong(Map.Entry::getKey)
+              .findFirst()
+              .orElse(startOffset);
+    }
+    truncate = pending;
+    isTruncatePending = true;
   }
 }

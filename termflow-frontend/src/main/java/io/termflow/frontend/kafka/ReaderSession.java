@@ -3,9 +3,11 @@ package io.termflow.frontend.kafka;
 import io.termflow.core.Checks;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.core.batch.Value;
 import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.cluster.ClusterGateway;
 import io.termflow.frontend.copy.ChangeDecoder;
+import io.termflow.frontend.copy.KeyChangeParser;
 import io.termflow.frontend.copy.RecordDecoder;
 import io.termflow.protocol.message.KafkaMessage.GetKafkaTables;
 import io.termflow.protocol.message.KafkaMessage.PartitionStatus;
@@ -22,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,9 +33,12 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -57,9 +63,12 @@ final class ReaderSession {
   private static final Duration IDLE_POLL_TIMEOUT = Duration.ofMillis(250);
   private static final Duration OFFSET_TIMEOUT = Duration.ofSeconds(10);
   private static final String MISSING_ROW_MESSAGE =
-      "the update omits unchanged large values, and the table lacks its row; set REPLICA IDENTITY FULL on the source table";
+      "the event omits unchanged large values, and the table lacks its row; set REPLICA IDENTITY FULL on the source table";
   private static final String UNORDERED_TRUNCATE_MESSAGE =
       "the truncate event is not applied, because its member \"source\" has no log position that orders it with the records of the topic's other partitions";
+
+  /** The log has the deleted row unless an earlier change of the same write has replaced it. */
+  private record Deletion(ByteBuffer event, boolean isFirstChange) {}
 
   private final ClusterGateway cluster;
   private final Relation.Table table;
@@ -73,6 +82,12 @@ final class ReaderSession {
   private final AtomicLong errorCount;
   private final Map<TopicPartition, PartitionWriter> writers = new LinkedHashMap<>();
   private final CompactionCheck compactionCheck;
+  private final StoredRows storedRows;
+  private final KeyChangeSequencer keyChanges;
+
+  /** Each partition's latest Debezium event, if that is a deletion. */
+  private final Map<TopicPartition, Deletion> latestDeletions = new HashMap<>();
+
   private boolean isTableTruncated;
   private String topicId = "";
   private Relation.Table latestTable;
@@ -101,7 +116,16 @@ final class ReaderSession {
     source = Objects.requireNonNull(table.kafka());
     compactionCheck = new CompactionCheck(admin, table);
     decoder = new RecordDecoder(table, source);
-    changeDecoder = new ChangeDecoder(table, decoder, connection.createJsonConverter());
+    UnaryOperator<byte[]> jsonConverter = connection.createJsonConverter();
+    changeDecoder = new ChangeDecoder(table, decoder, jsonConverter);
+    storedRows = new StoredRows(cluster, table);
+    keyChanges =
+        new KeyChangeSequencer(
+            consumer,
+            writers,
+            new KeyChangeParser(table, jsonConverter),
+            storedRows,
+            this::decodeRecords);
   }
 
   /**
@@ -248,7 +272,7 @@ final class ReaderSession {
       LockSupport.parkNanos(IDLE_POLL_TIMEOUT.toNanos());
       return;
     }
-    connection.beginPoll(countUnstoredBytes());
+    connection.beginPoll(countUnstoredBytes() + keyChanges.getQueuedBytes());
     ConsumerRecords<ByteBuffer, ByteBuffer> records;
     try {
       records =
@@ -271,14 +295,15 @@ final class ReaderSession {
     Checks.checkState(
         records.nextOffsets().keySet().containsAll(records.partitions()),
         "the consumer returned records without their next offset");
-    records
-        .nextOffsets()
-        .forEach(
-            (partition, next) -> {
-              if (!isTableTruncated) {
-                decodeRecords(partition, records.records(partition), next);
-              }
-            });
+    if (source.isDebezium()) {
+      keyChanges.addRecords(records);
+    } else {
+      records
+          .nextOffsets()
+          .forEach(
+              (partition, next) ->
+                  decodeRecords(partition, records.records(partition), next, null));
+    }
   }
 
   /** Follows each poll, so that a record sent after ADD COLUMN is decoded with that column. */
@@ -294,28 +319,43 @@ final class ReaderSession {
     }
   }
 
-  private void decodeRecords(
+  /** See {@link KeyChangeSequencer.RecordHandler}. */
+  private boolean decodeRecords(
       TopicPartition partition,
       List<ConsumerRecord<ByteBuffer, ByteBuffer>> records,
-      OffsetAndMetadata next) {
+      OffsetAndMetadata next,
+      @Nullable Supplier<@Nullable List<Value>> previousRow) {
     PartitionWriter writer = getWriter(partition);
     ReadPosition position = writer.position;
     long nowMicros = cluster.getWallMicros();
     compactionCheck.checkRecords(writer, records, next.offset(), nowMicros);
     decoder.beginBatch(records.size());
+    if (source.isDebezium()) {
+      position.recordSample();
+    }
     changeDecoder.setTextKeys(position.hasTextKeys);
     Predicate<ChangePosition> isTruncated = position::isTruncated;
     for (ConsumerRecord<ByteBuffer, ByteBuffer> record : records) {
       position.recordEpoch(record.leaderEpoch().orElse(ReadPosition.NO_EPOCH), record.offset());
       Mutation change;
       try {
-        change = changeDecoder.appendRecord(record.key(), record.value(), isTruncated);
+        change =
+            changeDecoder.appendRecord(
+                record.key(),
+                record.value(),
+                isTruncated,
+                previousRow != null ? previousRow : () -> findDeletedRow(partition, record));
       } catch (TermflowException failure) {
         writer.addError(createMalformed(record, failure.getMessage()));
         continue;
       }
       position.hasTextKeys = changeDecoder.hasTextKeys();
       ChangePosition changePosition = changeDecoder.getChangePosition();
+      if (changePosition != null && MergeRows.DELETE.equals(change)) {
+        latestDeletions.put(partition, new Deletion(record.value(), writer.getChangeCount() == 0));
+      } else if (changePosition != null) {
+        latestDeletions.remove(partition);
+      }
       if (change instanceof MergeRows merge && !table.primaryKey().isEmpty()) {
         writer.addChange(
             merge,
@@ -325,15 +365,38 @@ final class ReaderSession {
         }
       } else if (change instanceof TruncateRows
           && applyTruncate(writer, record, Objects.requireNonNull(changePosition))) {
-        return;
+        return false;
       }
     }
     writer.addRows(decoder.finishBatch(), next.offset());
     position.recordEpoch(
         next.leaderEpoch().orElse(ReadPosition.NO_EPOCH),
         records.isEmpty() ? next.offset() : records.getLast().offset() + 1);
-    if (position.caughtUpMillis == 0 || consumer.currentLag(partition).orElse(1) <= 0) {
+    if (position.caughtUpMillis == 0
+        || consumer.currentLag(partition).orElse(1) + keyChanges.getQueuedCount(partition) <= 0) {
       position.caughtUpMillis = nowMicros / 1000;
+    }
+    return true;
+  }
+
+  /** Returns the old row of a key change without headers, or null. */
+  private @Nullable List<Value> findDeletedRow(
+      TopicPartition partition, ConsumerRecord<ByteBuffer, ByteBuffer> creation) {
+    Deletion deletion = latestDeletions.get(partition);
+    List<Value> key =
+        deletion == null ? null : keyChanges.findDeletedKey(deletion.event(), creation.value());
+    if (deletion == null || key == null) {
+      return null;
+    }
+    try {
+      getWriter(partition).addRows(decoder.finishBatch(), creation.offset());
+      decoder.beginBatch(1);
+      List<Value> row =
+          storedRows.findRowAfter(getWriter(partition).getChangesBeforeDeletions(), key);
+      return row == null && deletion.isFirstChange() ? storedRows.findLatestRemovedRow(key) : row;
+    } catch (TermflowException failure) {
+      // A failure of the log must end the session, and not mark the record as malformed.
+      throw new CompletionException(failure);
     }
   }
 
@@ -373,6 +436,10 @@ final class ReaderSession {
     // The offsets could be those of a new topic with the same name.
     applyMetadata(connection.describeTopic(admin).join());
     for (TopicPartition partition : failure.partitions()) {
+      if (keyChanges.discardRecords(partition)) {
+        // The consumer was ahead of the position, which may still exist.
+        continue;
+      }
       PartitionWriter writer = getWriter(partition);
       long offset = writer.getReadOffset();
       long startOffset = Objects.requireNonNull(startOffsets.get(partition));
@@ -422,7 +489,11 @@ final class ReaderSession {
               new PartitionStatus(
                   partition.partition(),
                   writer.getStoredOffset(),
-                  lag.isPresent() ? writer.getReadOffset() + lag.getAsLong() : null));
+                  lag.isPresent()
+                      ? writer.getReadOffset()
+                          + keyChanges.getQueuedCount(partition)
+                          + lag.getAsLong()
+                      : null));
         });
     return partitions;
   }

@@ -97,7 +97,8 @@ final class ChangeDecoderTest {
       decoder.appendRecord(
           ByteBuffer.wrap(Utf8.encode(key)),
           value == null ? null : ByteBuffer.wrap(Utf8.encode(value)),
-          _ -> false);
+          _ -> false,
+          () -> null);
     }
     Batch batch = rows.finishBatch();
     Value last = batch.getRow(values.length - 1).getFirst();

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param latestChange no Debezium event that was read is after it; null before the first
  * @param truncate the latest Debezium truncate of a topic with several partitions
  * @param isTruncatePending whether {@code truncate} can still delete later rows of this partition
+ * @param rewindOffset no change below it is after the pending {@code truncate}
  */
 public record KafkaPosition(
     long offset,
@@ -25,19 +26,21 @@ public record KafkaPosition(
     boolean hasTextKeys,
     @Nullable ChangePosition latestChange,
     @Nullable ChangePosition truncate,
-    boolean isTruncatePending) {
+    boolean isTruncatePending,
+    long rewindOffset) {
 
   /**
    * Where a change is in the log of its source database.
    *
    * @param logOffset {@link #NO_OFFSET} if the event has none, as in an incremental snapshot
-   * @param timeMillis of its commit, or 0 if unknown
+   * @param timeMillis the earliest time of its commit, or 0 if unknown
+   * @param latestTimeMillis the latest time of its commit
    */
-  public record ChangePosition(long logOffset, long timeMillis) {
+  public record ChangePosition(long logOffset, long timeMillis, long latestTimeMillis) {
     public static final long NO_OFFSET = Long.MAX_VALUE;
 
     /** Counts as after every other position. */
-    public static final ChangePosition UNKNOWN = new ChangePosition(NO_OFFSET, 0);
+    public static final ChangePosition UNKNOWN = new ChangePosition(NO_OFFSET, 0, 0);
 
     private static final long MAX_CLOCK_ERROR_MILLIS = 60_000;
 
@@ -46,7 +49,8 @@ public record KafkaPosition(
       return timeMillis != 0
               && other.timeMillis != 0
               && (logOffset == NO_OFFSET
-                  || Math.abs(timeMillis - other.timeMillis) > MAX_CLOCK_ERROR_MILLIS)
+                  || timeMillis - other.latestTimeMillis > MAX_CLOCK_ERROR_MILLIS
+                  || other.timeMillis - latestTimeMillis > MAX_CLOCK_ERROR_MILLIS)
           ? timeMillis > other.timeMillis
           : logOffset > other.logOffset;
     }
@@ -56,7 +60,9 @@ public record KafkaPosition(
       return logOffset == NO_OFFSET || other.logOffset == NO_OFFSET
           ? UNKNOWN
           : new ChangePosition(
-              Math.max(logOffset, other.logOffset), Math.max(timeMillis, other.timeMillis));
+              Math.max(logOffset, other.logOffset),
+              Math.max(timeMillis, other.timeMillis),
+              Math.max(latestTimeMillis, other.latestTimeMillis));
     }
   }
 }

@@ -1,0 +1,24 @@
+# LOSS-22: a Debezium key change lost its row
+
+Found in the project's own documents, which admitted it.
+
+**Symptom.** After an `UPDATE` of the primary key of a row with an unchanged large value, the table had neither the old nor the new row.
+
+**Cause.** Debezium sends a deletion and a creation, often to different partitions. The creation has a placeholder for the value.
+
+**Fix.** `KeyChangeSequencer` pairs the events by the headers `__debezium.newkey` and `__debezium.oldkey`. Each partition waits at its event
+for the other. The creation then takes the values from the stored old row, and is stored first, so a failure loses nothing.
+An event whose counterpart is not in the topic continues after 5 s; a late creation finds the deleted row in the table's log.
+A creation without a header is paired with a deletion that directly precedes it.
+
+**Rejected.** Copying the row at the deletion would restore a row whose creation and later deletion were already read. Searching the topic for
+the value fails after Kafka's retention.
+
+**Limits.** The creation is still `MALFORMED` if the row exceeds 32 MiB, if headers were removed and the partitions differ, or if it is late
+and the log was compacted meanwhile. Rows do not store their source position, so a replay of changes that swap keys, or an update of the value
+that arrives over 5 s after the creation, can leave another value. `REPLICA IDENTITY FULL` avoids all of these.
+
+**Cost.** Two dry runs and up to two rounds of writes per key change that omits a value.
+
+**Tests.** `reproductions/clients/debezium_key_change_loses_row.py`; in `MissingRecordsTest`, `keyChangesKeepOmittedValuesThroughReusedKeysAndAFailure`
+and `keyChangeKeepsOmittedValueIfOneEventIsLate`.

@@ -1,0 +1,63 @@
+package io.termflow.frontend.copy;
+
+import static java.util.Objects.requireNonNull;
+
+import io.termflow.core.TermflowException;
+import io.termflow.core.batch.Value;
+import io.termflow.protocol.model.KafkaPosition.ChangePosition;
+import io.termflow.protocol.model.Relation;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the keys of Debezium's deletions and creations, without adding a row to any batch. */
+public final class KeyChangeParser {
+  /** {@code omittedColumns} are those for which a creation has a placeholder. */
+  public record KeyEvent(
+      boolean isDeletion, List<Value> key, List<Integer> omittedColumns, ChangePosition position) {}
+
+  private final Relation.Table table;
+  private final RecordDecoder rows;
+  private final DebeziumDecoder debezium;
+  private final @Nullable UnaryOperator<byte[]> jsonConverter;
+
+  public KeyChangeParser(Relation.Table table, @Nullable UnaryOperator<byte[]> jsonConverter) {
+    this.table = table;
+    this.jsonConverter = jsonConverter;
+    rows = new RecordDecoder(table, requireNonNull(table.kafka()));
+    debezium = new DebeziumDecoder(table, rows);
+  }
+
+  /** Returns null for another operation, and for a malformed event. */
+  public @Nullable KeyEvent parseEvent(ByteBuffer value) {
+    try {
+      DebeziumDecoder.Event event =
+          DebeziumDecoder.parseEvent(ChangeDecoder.readText(value, jsonConverter));
+      if (!event.isDeletion() && !event.operation().equals("c")) {
+        return null;
+      }
+      List<Integer> omittedColumns = new ArrayList<>();
+      List<Value> key = decodeKey(debezium.convertEvent(event, omittedColumns));
+      return new KeyEvent(event.isDeletion(), key, omittedColumns, event.getPosition());
+    } catch (TermflowException _) {
+      return null;
+    }
+  }
+
+  /** Returns null unless {@code json} is an object with the key columns. */
+  public @Nullable List<Value> parseKey(byte[] json) {
+    try {
+      return decodeKey(debezium.convertKey(json));
+    } catch (TermflowException _) {
+      return null;
+    }
+  }
+
+  private List<Value> decodeKey(byte[] row) {
+    rows.beginBatch(1);
+    rows.appendKey(row);
+    return rows.finishBatch().selectColumns(table.primaryKey()).getRow(0);
+  }
+}

@@ -1,0 +1,131 @@
+package io.termflow.frontend.kafka;
+
+import static java.util.Objects.requireNonNull;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.Value;
+import io.termflow.core.type.DataType;
+import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.plan.ScanSpec;
+import io.termflow.frontend.cluster.Cancellation;
+import io.termflow.frontend.cluster.ClusterGateway;
+import io.termflow.protocol.message.LogMessage.CheckedMutation;
+import io.termflow.protocol.message.LogMessage.DeleteRows;
+import io.termflow.protocol.message.LogMessage.MutationSequence;
+import io.termflow.protocol.message.LogMessage.MutationStep;
+import io.termflow.protocol.message.LogMessage.PartitionData;
+import io.termflow.protocol.message.LogMessage.PartitionRead;
+import io.termflow.protocol.message.LogMessage.ReturnRows;
+import io.termflow.protocol.message.LogMessage.WriteResult;
+import io.termflow.protocol.model.PartitionRange;
+import io.termflow.protocol.model.Relation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Looks up current and recently removed rows of a table by their primary key. */
+final class StoredRows {
+  /** How many logged rows count as recent. */
+  private static final long RECENT_ROW_COUNT = 100_000;
+
+  private final ClusterGateway cluster;
+  private final Relation.Table table;
+  private final List<Integer> columns;
+
+  StoredRows(ClusterGateway cluster, Relation.Table table) {
+    this.cluster = cluster;
+    this.table = table;
+    columns = IntStream.range(0, table.columns().size()).boxed().toList();
+  }
+
+  @Nullable List<Value> findCurrentRow(List<Value> key) {
+    return findRowAfter(new MutationSequence(List.of(), List.of()), key);
+  }
+
+  /** Also returns null for a row above the size limit of a dry run. */
+  @Nullable List<Value> findRowAfter(MutationSequence changes, List<Value> key) {
+    List<MutationStep> steps = new ArrayList<>(changes.steps());
+    steps.add(
+        new MutationStep(
+            new ReturnRows(new DeleteRows(createFilter(key), "Z"), columns, null), 0, -1));
+    var read = new MutationSequence(changes.rows(), steps);
+    try {
+      WriteResult result =
+          cluster.write(table, new CheckedMutation(read, CheckedMutation.DRY_RUN), null);
+      return requireNonNull(result.returned()).rows().stream().findFirst().orElse(null);
+    } catch (TermflowException failure) {
+      if (failure.getSqlState() != SqlState.PROGRAM_LIMIT_EXCEEDED) {
+        throw failure;
+      }
+      return null;
+    }
+  }
+
+  PartitionRange getRange() {
+    return cluster.getOffsets(List.of(table), new Cancellation()).getFirst();
+  }
+
+  /** Returns the row that {@code key} had at {@code offset}, if it was removed after that. */
+  @Nullable List<Value> findRemovedRow(List<Value> key, long offset) {
+    return scanRetractions(key, offset, getRange().endOffset(), true);
+  }
+
+  /** Returns the latest row with {@code key} that was recently deleted or replaced. */
+  @Nullable List<Value> findLatestRemovedRow(List<Value> key) {
+    PartitionRange range = getRange();
+    long startOffset = Math.max(range.startOffset(), range.endOffset() - RECENT_ROW_COUNT);
+    return scanRetractions(key, startOffset, range.endOffset(), false);
+  }
+
+  /** Returns null if a compaction has deleted a part of the range. */
+  private @Nullable List<Value> scanRetractions(
+      List<Value> key, long startOffset, long endOffset, boolean returnsFirst) {
+    var scans = List.of(new ScanSpec(columns, createFilter(key), List.of(), -1, "Z"));
+    List<Value> removedRow = null;
+    for (long offset = startOffset; offset < endOffset; ) {
+      PartitionData data;
+      try {
+        data =
+            cluster.fetch(
+                new PartitionRead(
+                    table.id(), 0, offset, endOffset, scans, table.listMissingValues()),
+                new Cancellation());
+      } catch (TermflowException failure) {
+        if (failure.getSqlState() != SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE) {
+          throw failure;
+        }
+        return null;
+      }
+      for (Batch batch : data.batches().getFirst()) {
+        for (int row = 0; row < batch.rowCount(); row++) {
+          if (batch.getWeight(row) < 0) {
+            removedRow = batch.getRow(row);
+            if (returnsFirst) {
+              return removedRow;
+            }
+          }
+        }
+      }
+      offset = data.nextOffset();
+    }
+    return removedRow;
+  }
+
+  private Expression createFilter(List<Value> key) {
+    List<Expression> equalities = new ArrayList<>();
+    for (int column : table.primaryKey()) {
+      DataType type = table.columns().get(column).type();
+      equalities.add(
+          Expressions.createCall(
+              Expressions.EQUAL,
+              DataType.BOOLEAN,
+              new Expression.Column(column, type),
+              new Expression.Literal(key.get(equalities.size()), type)));
+    }
+    return Expressions.joinConjuncts(equalities);
+  }
+}
