@@ -27,6 +27,9 @@ import java.util.function.ToLongFunction;
  */
 public final class RatisConsensus implements ConsensusGroup.Factory, AutoCloseable {
 
+  /** Ratis caches most entries since the latest snapshot, outside the memory budget. */
+  private static final int MEMORY_PER_CACHED_BYTE = 16;
+
   private final long snapshotIntervalBytes;
   private final ToLongFunction<Disk> freeBytes;
   private final List<RestartingGroup> groups = new CopyOnWriteArrayList<>();
@@ -170,7 +173,9 @@ public final class RatisConsensus implements ConsensusGroup.Factory, AutoCloseab
                       loop,
                       loadCurrentLayout(environment, layout),
                       stateMachine,
-                      snapshotIntervalBytes,
+                      Math.min(
+                          snapshotIntervalBytes,
+                          environment.getMemoryBytes() / MEMORY_PER_CACHED_BYTE),
                       applied,
                       failureHandler));
       groups.add(group);
