@@ -95,6 +95,11 @@ final class ResultCursor implements ResultStore.Cursor {
   @Override
   public @Nullable Batch readBatch() {
     Checks.checkState(closeAction != null, "the result cursor is closed");
+    if (topRows != null && topRows.isOverLimit()) {
+      // The reader sorts in any case, and does so within its own memory budget.
+      topRows = null;
+      nextCandidate = 0;
+    }
     if (nextCandidate == candidateCount || remainingRowCount <= 0) {
       if (topRows != null) {
         int[] rows = topRows.getRowIds();

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * columns alone.
  */
 final class TopRows {
+  /** No budget covers the sort columns that a read holds. */
+  private static final long MAX_BYTES = 8 << 20;
+
   private final RowReader reader;
   private final UndoLog undoLog;
   private final List<SortKey> order;
@@ -33,6 +36,7 @@ final class TopRows {
   private final List<Batch> batches = new ArrayList<>();
 
   private int rowCount;
+  private long byteCount;
 
   /** Once {@code limit} rows are known, the last of them. */
   private @Nullable Batch threshold;
@@ -65,6 +69,7 @@ final class TopRows {
         batches.add(
             Batches.appendColumn(reader.readRows(columns, store, selected, selectedCount), ids));
         rowCount += selectedCount;
+        byteCount += batches.getLast().estimateBytes();
       }
       if (rowCount >= 2L * limit) {
         discardExcessRows();
@@ -72,7 +77,11 @@ final class TopRows {
     }
   }
 
-  /** Returns the ids of the first rows, unsorted. */
+  boolean isOverLimit() {
+    return byteCount > MAX_BYTES;
+  }
+
+  /** Returns the ids of the first rows in ascending order, so each spilled page is read once. */
   int[] getRowIds() {
     if (batches.isEmpty()) {
       return new int[0];
@@ -83,6 +92,7 @@ final class TopRows {
     long[] ids = ((LongVector) Batch.concatenate(batches).getColumn(columns.size())).values();
     int[] rowIds = new int[rowCount];
     Arrays.setAll(rowIds, index -> (int) ids[index]);
+    Arrays.sort(rowIds);
     return rowIds;
   }
 
@@ -147,6 +157,7 @@ final class TopRows {
     batches.clear();
     batches.add(batch.gather(positions, limit));
     rowCount = limit;
+    byteCount = batches.getFirst().estimateBytes();
     threshold = batch.gather(new int[] {positions[limit - 1]}, 1);
   }
 

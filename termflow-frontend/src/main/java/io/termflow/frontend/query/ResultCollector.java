@@ -25,6 +25,8 @@ final class ResultCollector implements BatchSource {
   /** With a limit, the rows kept for sorting are pruned whenever this many more have arrived. */
   private static final int PRUNE_ROW_COUNT = 1 << 16;
 
+  private static final long PRUNE_BYTES = 32 << 20;
+
   private final QueryPlan query;
   private final MemoryPool.Reservation memory;
   private final Cancellation cancellation;
@@ -110,6 +112,7 @@ final class ResultCollector implements BatchSource {
     List<Batch> batches = new ArrayList<>();
     long rowCount = 0;
     long reservedBytes = 0;
+    long keptBytes = 0;
     for (Batch batch = source.readBatch(); batch != null; batch = source.readBatch()) {
       cancellation.throwIfCanceled();
       batches.add(batch);
@@ -118,12 +121,14 @@ final class ResultCollector implements BatchSource {
       long byteCount = 2 * batch.estimateBytes() + 24L * batch.rowCount();
       reservedBytes += byteCount;
       memory.reserveBytes(byteCount);
-      if (rowCount > 2 * keptRowCount + PRUNE_ROW_COUNT) {
+      if (rowCount > 2 * keptRowCount + PRUNE_ROW_COUNT
+          || (reservedBytes > keptBytes + PRUNE_BYTES
+              && rowCount > keptRowCount + keptRowCount / 4)) {
         Batch kept = sortBatch(Batch.concatenate(batches), keptRowCount);
         batches = new ArrayList<>(List.of(kept));
         rowCount = kept.rowCount();
         memory.reserveBytes(kept.estimateBytes() - reservedBytes);
-        reservedBytes = kept.estimateBytes();
+        reservedBytes = keptBytes = kept.estimateBytes();
       }
     }
     List<Batch> sorted =
