@@ -22,6 +22,7 @@ An independent tester of recovery found two cases.
   of keyed tables before the operators see them. A task stops this epoch at twice the limit.
 - A restored state also keeps the old versions of the rows that the epoch retracts. A view that reads only
   keyed tables and views therefore starts the attempt from an empty state, like a new view.
+  One that also reads an append-only table alternates, and a rebuild that lacks input only suspends it again.
 
 Measuring only live rows was rejected: the limit would no longer bound the memory of a view.
 
@@ -30,12 +31,12 @@ Measuring only live rows was rejected: the limit would no longer bound the memor
 Each attempt reads the view's keyed tables and input views again, and holds the columns that it reads of
 those tables in spillable memory. A new coordinator leader makes one ordinary attempt first.
 
-A view that also reads an append-only table keeps its committed state. Its attempt still counts that
-state together with the rows that replace it, so it stays suspended if those two exceed the limit
-(`state_limit_counts_replaced_rows.py`, an expected failure). Starting it empty would read its whole log at
-each attempt, and would fail for good if retention has removed any of it.
+A view that also reads an append-only table reads that whole log at every second attempt. If retention has
+removed any of it, only the other attempts can succeed. Those count the committed state together with the rows
+that replace it, so such a view needs a limit that holds both.
 
 ## Tests
 
-`index_suspends_view_permanently.py`, `state_limit_suspension_outlasts_deleted_rows.py`, and
+`index_suspends_view_permanently.py`, `state_limit_suspension_outlasts_deleted_rows.py`,
+`state_limit_counts_replaced_rows.py`, `state_limit_rebuild_lacks_input.py`, and
 `SchemaChangeTest.stateLimitIgnoresDeletedRows`.

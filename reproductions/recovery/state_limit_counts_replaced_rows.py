@@ -1,4 +1,3 @@
-# Expected failure: HANG-12
 """Exits 1 if a view that also reads an append-only table stays over its state_limit, although its current rows fit."""
 from recovery_support import *
 

@@ -27,8 +27,8 @@ final class MemoryDemand {
   /** The state limit that the view exceeded in its last failure, or 0. */
   private long exceededLimitBytes;
 
-  /** Whether an epoch has committed since the limit was exceeded. */
-  private boolean hasCommitted;
+  /** The failures at the state limit since the last commit. */
+  private int limitFailureCount;
 
   private int failedTaskIndex;
   private int failedTaskCount;
@@ -53,7 +53,7 @@ final class MemoryDemand {
   void recordExceededLimit(long limitBytes, long nowMillis) {
     countFailure(nowMillis);
     exceededLimitBytes = limitBytes;
-    hasCommitted = false;
+    limitFailureCount++;
     requiredBytes = 0;
   }
 
@@ -64,11 +64,15 @@ final class MemoryDemand {
 
   /** Returns {@code limitBytes} if the view has exceeded it since its last commit, or 0. */
   long getExceededLimitBytes(long limitBytes) {
-    return hasCommitted || limitBytes != exceededLimitBytes ? 0 : limitBytes;
+    return limitFailureCount == 0 || limitBytes != exceededLimitBytes ? 0 : limitBytes;
+  }
+
+  int getLimitFailureCount() {
+    return limitFailureCount;
   }
 
   void handleCommit() {
-    hasCommitted = true;
+    limitFailureCount = 0;
   }
 
   private void countFailure(long nowMillis) {

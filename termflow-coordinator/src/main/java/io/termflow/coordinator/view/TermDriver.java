@@ -80,6 +80,7 @@ final class TermDriver {
       ViewRecord view,
       boolean isNewTerm,
       long exceededLimitBytes,
+      int limitFailureCount,
       long progressTimeoutMillis,
       LoadMeter meter,
       StandbyAssignments standbys,
@@ -95,7 +96,7 @@ final class TermDriver {
     isRebuilding =
         isNewTerm
             && (CheckpointLocations.needsRebuild(context.state(), view)
-                || (exceededLimitBytes > 0 && hasOnlyCurrentInput(context, view)));
+                || (exceededLimitBytes > 0 && shouldStartEmpty(context, view, limitFailureCount)));
     unfinishedReset = context.state().findResetInProgress(view.viewId());
     urgentCommitEndMillis =
         context.clock().getMillis() + CoordinatorTiming.URGENT_COMMIT_PERIOD.getMillis();
@@ -105,13 +106,23 @@ final class TermDriver {
   }
 
   /**
-   * Returns whether the view has committed, and reads only keyed tables and views. An empty state
-   * then needs only their current rows, while a restored one also keeps the rows that it retracts.
+   * Returns whether the attempt after {@code failureCount} failures at the state limit starts
+   * empty, because a restored state also keeps the rows that it retracts. Retention may have
+   * removed rows of an append-only table, so a view that reads one alternates between both.
    */
-  private static boolean hasOnlyCurrentInput(LeaderContext context, ViewRecord view) {
+  private static boolean shouldStartEmpty(
+      LeaderContext context, ViewRecord view, int failureCount) {
+    List<Relation.Table> tables = context.state().getCatalog().listInputTables(view.viewId());
+    List<Relation.Table> appendOnlyTables =
+        tables.stream().filter(table -> table.primaryKey().isEmpty()).toList();
+    boolean hasRetractions =
+        appendOnlyTables.size() < tables.size()
+            || !context.state().listInputViews(view.viewId()).isEmpty();
+    boolean hasRetention =
+        appendOnlyTables.stream().anyMatch(table -> table.retentionMillis() >= 0);
     return view.committed() != null
-        && context.state().getCatalog().listInputTables(view.viewId()).stream()
-            .noneMatch(table -> table.primaryKey().isEmpty());
+        && (appendOnlyTables.isEmpty()
+            || (hasRetractions && hasRetention == (failureCount % 2 == 0)));
   }
 
   private @Nullable EpochPlan planEpoch(@Nullable EpochPlan openEpoch) {

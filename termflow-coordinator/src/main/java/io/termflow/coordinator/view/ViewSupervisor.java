@@ -193,6 +193,7 @@ final class ViewSupervisor {
             view,
             isNewTerm,
             demand.getExceededLimitBytes(getStateLimitBytes()),
+            demand.getLimitFailureCount(),
             failures.getProgressTimeoutMillis(),
             meter,
             standbys,
