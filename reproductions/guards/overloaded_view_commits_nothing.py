@@ -1,4 +1,3 @@
-# Expected failure: HANG-14
 """Exits 1 if a view that cannot keep up with its input commits nothing for 20 s, instead of advancing slowly."""
 from guards_support import *
 
@@ -12,11 +11,14 @@ with Cluster("overloaded_view", 18910, workers=1) as cluster:
         for first in range(100_000, 102_000 if IS_CONTROL else 1_100_000, 1000):
             connection.execute(f"INSERT INTO events SELECT generate_series({first}, {first + 999})")
     epoch, commit_time, max_gap_seconds, end_time = None, time.time(), 0, time.time() + 50
+    row_counts = set()
     while time.time() < end_time and max_gap_seconds <= MAX_COMMIT_GAP_SECONDS:
         (latest_epoch, staleness_ms), = cluster.run_sql("SELECT committed_epoch, staleness_ms FROM termflow.views")
         if latest_epoch != epoch or staleness_ms < 1000:
             epoch, commit_time = latest_epoch, time.time()
         max_gap_seconds = max(max_gap_seconds, time.time() - commit_time)
+        row_counts.add(cluster.run_sql("SELECT count FROM digests")[0][0])
         time.sleep(0.5)
 print(f"expected: a commit at least every {MAX_COMMIT_GAP_SECONDS} s; actual: none for {max_gap_seconds:.0f} s")
-sys.exit(max_gap_seconds > MAX_COMMIT_GAP_SECONDS)
+print(f"expected: several multiples of 1000 rows; actual: {sorted(row_counts)}")
+sys.exit(max_gap_seconds > MAX_COMMIT_GAP_SECONDS or any(count % 1000 for count in row_counts) or (len(row_counts) < 3 and not IS_CONTROL))

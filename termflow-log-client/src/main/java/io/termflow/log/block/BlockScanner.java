@@ -60,6 +60,7 @@ public final class BlockScanner {
     boolean isStatementEnd = false;
     long scannedBytes = 0;
     long repeatedBytes = 0;
+    long selectedRowCount = 0;
     SharedRows sharedRows = null;
     for (Block stored : blocks) {
       Block block = stored.addMissingColumns(read.missingValues());
@@ -78,14 +79,15 @@ public final class BlockScanner {
       }
       long byteCount = 0;
       for (int scan = 0; scan < scans.size(); scan++) {
-        outputs
-            .get(scan)
-            .addRows(block, scanFilters.get(scan).selectRows(block, startRow, endRow, buffers));
+        Selection selection = scanFilters.get(scan).selectRows(block, startRow, endRow, buffers);
+        selectedRowCount += selection.getRowCount();
+        outputs.get(scan).addRows(block, selection);
         byteCount += outputs.get(scan).getByteCount();
       }
       long rowCount = offset - range.startOffset();
       if (byteCount >= maxBytes
           || rowCount >= maxRowCount
+          || (isStatementEnd && selectedRowCount >= read.targetRowCount())
           || rowCount * callCount >= MAX_EVALUATED_CALL_COUNT) {
         break;
       }

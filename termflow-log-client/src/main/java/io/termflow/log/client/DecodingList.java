@@ -70,6 +70,13 @@ public final class DecodingList extends AbstractList<Batch> {
         : batches.stream().mapToLong(Batch::estimateBytes).sum();
   }
 
+  /** Returns the number of rows in fetched {@code batches}, without decoding them. */
+  public static long countRows(List<Batch> batches) {
+    return batches instanceof DecodingList list
+        ? list.slices.stream().mapToLong(Slice::rowCount).sum()
+        : batches.stream().mapToLong(Batch::rowCount).sum();
+  }
+
   @Override
   public Batch get(int index) {
     Slice slice = slices.get(index);

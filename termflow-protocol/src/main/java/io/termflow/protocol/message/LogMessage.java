@@ -288,6 +288,8 @@ public sealed interface LogMessage extends Message {
    * @param fromOffset -1 for the oldest retained offset
    * @param toOffset the end of a statement, or -1 for the committed end
    * @param missingValues see {@link Relation.Table#listMissingValues}
+   * @param targetRowCount the read stops at the first end of a statement at which its scans
+   *     together have selected this many rows
    */
   record PartitionRead(
       long tableId,
@@ -295,9 +297,20 @@ public sealed interface LogMessage extends Message {
       long fromOffset,
       long toOffset,
       List<ScanSpec> scans,
-      List<Expression.Literal> missingValues) {
+      List<Expression.Literal> missingValues,
+      long targetRowCount) {
     /** As {@code fromOffset}: reads no rows, and only reports the committed end. */
     public static final long END = -2;
+
+    public PartitionRead(
+        long tableId,
+        int partition,
+        long fromOffset,
+        long toOffset,
+        List<ScanSpec> scans,
+        List<Expression.Literal> missingValues) {
+      this(tableId, partition, fromOffset, toOffset, scans, missingValues, Long.MAX_VALUE);
+    }
 
     /** A read of columns that every stored row has. */
     public PartitionRead(

@@ -118,6 +118,8 @@ final class SourceReader {
   /** The time limit of an epoch. It starts low, so that readers soon see progress after a reset. */
   private long epochMillis = WorkerTiming.FIRST_EPOCH.getMillis() / 2;
 
+  private long maxRowCount;
+  private long fetchedRowCount;
   private int epochCount;
   private boolean isPrefetched;
   private int fetchCount;
@@ -185,18 +187,21 @@ final class SourceReader {
   /** Starts the fetch of the first epoch, whose barrier has arrived, while the task restores. */
   void prefetchEpoch(EpochInput input) {
     if (!isPrefetched && memory.canFetchAhead()) {
-      beginEpoch(input);
+      beginEpoch(input, EpochRowLimit.FIRST_ROW_COUNT);
       isPrefetched = true;
     }
   }
 
-  void beginEpoch(EpochInput input) {
+  /** Over a backlog, the epoch ends after about {@code rowLimit} rows. */
+  void beginEpoch(EpochInput input, long rowLimit) {
     epochStartMillis = loop.getMonotonicMillis();
     if (isPrefetched) {
       isPrefetched = false;
       return;
     }
     epochMillis = Math.min(WorkerTiming.MAX_EPOCH.getMillis(), 2 * epochMillis);
+    maxRowCount = rowLimit;
+    fetchedRowCount = 0;
     epochCount++;
     finishedSourceCount = 0;
     isEpochFetched = false;
@@ -263,6 +268,10 @@ final class SourceReader {
     return false;
   }
 
+  long getFetchedRowCount() {
+    return fetchedRowCount;
+  }
+
   boolean hasFedEpoch() {
     return finishedSourceCount == sourceCount;
   }
@@ -291,13 +300,24 @@ final class SourceReader {
     }
     boolean isOverdue =
         netInput == null && loop.getMonotonicMillis() - epochStartMillis >= epochMillis;
+    long remainingRowCount = isOverdue ? 0 : Math.max(0, maxRowCount - fetchedRowCount);
+    long readRowCount =
+        Math.ceilDiv(
+            remainingRowCount,
+            Math.max(
+                1, partitions.stream().filter(partition -> !partition.hasReachedTarget()).count()));
     List<Partition> unfinished = new ArrayList<>();
     List<PartitionRead> reads = new ArrayList<>();
     // The log fills a response in order, so rotating the partitions shares it between them.
     fetchCount++;
     for (int position = 0; position < partitions.size(); position++) {
       Partition partition = partitions.get(Math.floorMod(position + fetchCount, partitions.size()));
-      if (!partition.hasReachedTarget() && !(isOverdue && canEndEarly(partition))) {
+      boolean isLimited = canEndEarly(partition) && (isOverdue || hasRowLimit(partition));
+      if (!partition.hasReachedTarget()
+          && !(isLimited
+              && readRowCount == 0
+              && partition.isStatementEnd
+              && partition.offset >= 0)) {
         unfinished.add(partition);
         reads.add(
             new PartitionRead(
@@ -306,7 +326,8 @@ final class SourceReader {
                 partition.offset,
                 partition.targetOffset > partition.offset ? partition.targetOffset : -1,
                 partition.scans,
-                partition.missingValues));
+                partition.missingValues,
+                isLimited ? readRowCount : Long.MAX_VALUE));
       }
     }
     isEpochFetched = reads.isEmpty();
@@ -321,13 +342,18 @@ final class SourceReader {
     }
   }
 
+  /** A new view should not start among the versions that a keyed table has replaced. */
+  private boolean hasRowLimit(Partition partition) {
+    return netInput == null
+        && !(partition.hasPrimaryKey && epochCount == 1 && mode instanceof RestoreMode.NewView);
+  }
+
   /**
    * A producer moves to another partition once the existing views have committed its writes. The
    * first epoch of a later view must contain those too, or it could have the later writes alone.
    */
   private boolean canEndEarly(Partition partition) {
-    return partition.isStatementEnd
-        && partition.offset >= partition.minOffset
+    return Math.max(0, partition.offset) >= partition.minOffset
         && !(partition.isResized && epochCount == 1 && mode instanceof RestoreMode.NewView);
   }
 
@@ -356,6 +382,7 @@ final class SourceReader {
         if (!batches.isEmpty()) {
           long byteCount = DecodingList.estimateBytes(batches);
           responseBytes += byteCount;
+          fetchedRowCount += DecodingList.countRows(batches);
           inputs.add(
               new Input(
                   fetchCount,

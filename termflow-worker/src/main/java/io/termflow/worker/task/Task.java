@@ -52,6 +52,7 @@ final class Task implements Scheduler.Job {
   private final Scheduler.Usage usage = new Scheduler.Usage();
   private final RecoveryTimeline timeline;
   private final SourceReader sources;
+  private final EpochRowLimit rowLimit = new EpochRowLimit();
   private final ViewSourceReader viewSources;
   private final CheckpointWriter checkpoints;
   private final StateRestorer restorer;
@@ -88,8 +89,7 @@ final class Task implements Scheduler.Job {
     RestoreMode mode = state.getRestoreMode(deployment);
     timeline = new RecoveryTimeline(services.loop(), deployment, mode);
     sources =
-        new SourceReader(
-            services, deployment, mode, wake, error -> failTask(FailureKind.QUERY, error, null));
+        new SourceReader(services, deployment, mode, wake, error -> handleLogFailure(mode, error));
     viewSources =
         new ViewSourceReader(
             services,
@@ -228,6 +228,7 @@ final class Task implements Scheduler.Job {
 
   void handleBarrier(Barrier barrier) {
     committedEpoch = Math.max(committedEpoch, barrier.committedEpoch());
+    rowLimit.handleCommit(committedEpoch, services.loop().getMonotonicMillis());
     openBarriers.removeIf(open -> open.epoch() <= committedEpoch);
     openAcknowledgements.removeIf(open -> open.epoch() <= committedEpoch);
     channels.discardCommittedData(committedEpoch);
@@ -300,6 +301,22 @@ final class Task implements Scheduler.Job {
       memory.recordSize(state.getMemoryBytes(), !restorer.isFinished());
     }
     onSliceEnd.run();
+  }
+
+  /** An attempt to fit the state limit from an empty state must not end the view for good. */
+  private void handleLogFailure(RestoreMode mode, TermflowException error) {
+    if (deployment.exceededLimitBytes() == 0 || !(mode instanceof RestoreMode.Rebuild)) {
+      failTask(FailureKind.QUERY, error, null);
+      return;
+    }
+    failTask(
+        FailureKind.STATE_LIMIT,
+        new TermflowException(
+            SqlState.OUT_OF_MEMORY,
+            "the view's state exceeds its state_limit of %s, and rebuilding it failed: %s"
+                .formatted(
+                    ByteSizes.formatSize(deployment.exceededLimitBytes()), error.getMessage())),
+        null);
   }
 
   void failTask(FailureKind kind, TermflowException error, @Nullable String peerNodeId) {
@@ -395,7 +412,7 @@ final class Task implements Scheduler.Job {
     }
     runningBarrier = barrier;
     evaluator.attachProgram(state.getProgram());
-    sources.beginEpoch(barrier.input());
+    sources.beginEpoch(barrier.input(), rowLimit.beginEpoch(services.loop().getMonotonicMillis()));
     viewSources.beginEpoch(barrier);
     channels.beginEpoch(barrier.epoch());
     state.releaseOldEpochs(committedEpoch);
@@ -411,6 +428,7 @@ final class Task implements Scheduler.Job {
     timeline.recordEpoch();
     List<PartitionRange> offsets = sources.getOffsets();
     viewSources.collectOffsets(offsets);
+    rowLimit.finishEpoch(barrier.epoch(), sources.getFetchedRowCount());
     boolean hasBacklog = sources.hasBacklog();
     FailureReport failures = program.getFailureReport();
     long deltaBytes = partialDeltaBytes + delta.countBytes();

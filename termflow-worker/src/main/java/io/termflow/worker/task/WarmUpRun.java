@@ -192,7 +192,7 @@ final class WarmUpRun implements Scheduler.Job, TaskProgram.ExchangeOutput {
     isEpochDue = false;
     isInEpoch = true;
     evaluator.attachProgram(program);
-    sources.beginEpoch(EpochInput.UNBOUNDED);
+    sources.beginEpoch(EpochInput.UNBOUNDED, Long.MAX_VALUE);
     program.beginEpoch(++epoch, timeMicros);
     return true;
   }

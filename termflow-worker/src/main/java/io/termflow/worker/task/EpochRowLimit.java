@@ -1,0 +1,67 @@
+package io.termflow.worker.task;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/**
+ * Adapts the rows that an epoch reads to the time that earlier epochs took to commit, which
+ * includes the work of other tasks. After a slow epoch, a probe epoch of minimal size measures the
+ * cost that does not depend on the input, because smaller epochs would only repeat that cost.
+ */
+final class EpochRowLimit {
+  static final long FIRST_ROW_COUNT = 1024;
+  private static final long MAX_ROW_COUNT = 1L << 40;
+  private static final long MIN_SLOW_MILLIS = 5000;
+  private static final int FIXED_COST_FACTOR = 4;
+
+  private record OpenEpoch(long epoch, long startMillis, long rowCount, boolean isProbe) {}
+
+  private final Queue<OpenEpoch> openEpochs = new ArrayDeque<>();
+  private long maxRowCount = FIRST_ROW_COUNT;
+  private long slowMillis = MIN_SLOW_MILLIS;
+  private long startMillis;
+  private long commitMillis = Long.MIN_VALUE;
+  private boolean isProbeDue;
+  private boolean isProbeRunning;
+
+  /** Returns the number of rows after which the epoch should end. */
+  long beginEpoch(long nowMillis) {
+    startMillis = nowMillis;
+    isProbeRunning = isProbeDue;
+    isProbeDue = false;
+    return isProbeRunning ? 1 : maxRowCount;
+  }
+
+  void finishEpoch(long epoch, long rowCount) {
+    openEpochs.add(new OpenEpoch(epoch, startMillis, rowCount, isProbeRunning));
+    isProbeRunning = false;
+  }
+
+  void handleCommit(long committedEpoch, long nowMillis) {
+    if (openEpochs.isEmpty() || openEpochs.element().epoch() > committedEpoch) {
+      return;
+    }
+    long elapsedMillis =
+        Math.max(1, nowMillis - Math.max(commitMillis, openEpochs.element().startMillis()));
+    commitMillis = nowMillis;
+    long rowCount = 0;
+    boolean areAllProbes = true;
+    while (!openEpochs.isEmpty() && openEpochs.element().epoch() <= committedEpoch) {
+      areAllProbes &= openEpochs.element().isProbe();
+      rowCount += openEpochs.remove().rowCount();
+    }
+    slowMillis =
+        Math.clamp(
+            FIXED_COST_FACTOR * elapsedMillis,
+            MIN_SLOW_MILLIS,
+            areAllProbes ? Long.MAX_VALUE : slowMillis);
+    long projectedCount =
+        (long) ((double) rowCount * (double) slowMillis / 2 / (double) elapsedMillis);
+    if (elapsedMillis > slowMillis && rowCount > 0) {
+      maxRowCount = Math.max(1, projectedCount);
+      isProbeDue = !isProbeRunning && openEpochs.stream().noneMatch(OpenEpoch::isProbe);
+    } else {
+      maxRowCount = Math.clamp(Math.max(2 * rowCount, projectedCount), maxRowCount, MAX_ROW_COUNT);
+    }
+  }
+}

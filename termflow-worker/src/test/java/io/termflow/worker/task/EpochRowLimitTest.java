@@ -1,0 +1,49 @@
+package io.termflow.worker.task;
+
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.LongSummaryStatistics;
+import java.util.function.LongUnaryOperator;
+import org.junit.jupiter.api.Test;
+
+class EpochRowLimitTest {
+  private final EpochRowLimit limit = new EpochRowLimit();
+  private long nowMillis;
+  private long epoch;
+
+  @Test
+  void expensiveRowsShortenEpochs() {
+    runEpochs(5, rowCount -> 10 + rowCount / 1000);
+    runEpochs(2, rowCount -> rowCount);
+    LongSummaryStatistics rowCounts = runEpochs(50, rowCount -> rowCount);
+    assertTrue(rowCounts.getMax() <= 10_000 && rowCounts.getAverage() > 2000, rowCounts::toString);
+  }
+
+  @Test
+  void fixedCostDoesNotShrinkEpochs() {
+    for (long fixedMillis : new long[] {3000, 4900, 6000, 30_000}) {
+      LongSummaryStatistics rowCounts = runEpochs(100, rowCount -> fixedMillis + rowCount);
+      assertTrue(rowCounts.getAverage() > (double) fixedMillis, rowCounts::toString);
+    }
+  }
+
+  @Test
+  void limitRecoversAfterStall() {
+    runEpochs(2, _ -> 600_000);
+    runEpochs(3, rowCount -> 20 + rowCount / 1000);
+    assertTrue(limit.beginEpoch(nowMillis) > 1_000_000);
+  }
+
+  /** Returns the row counts of epochs over an endless backlog. */
+  private LongSummaryStatistics runEpochs(int epochCount, LongUnaryOperator computeMillis) {
+    LongSummaryStatistics rowCounts = new LongSummaryStatistics();
+    for (int index = 0; index < epochCount; index++) {
+      long rowCount = limit.beginEpoch(nowMillis);
+      rowCounts.accept(rowCount);
+      nowMillis += computeMillis.applyAsLong(rowCount);
+      limit.finishEpoch(++epoch, rowCount);
+      limit.handleCommit(epoch, nowMillis);
+    }
+    return rowCounts;
+  }
+}
