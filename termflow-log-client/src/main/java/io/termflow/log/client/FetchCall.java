@@ -21,6 +21,9 @@ final class FetchCall extends RetriedCall<FetchedPartitions> {
   private static final long LATE_FETCH_MILLIS = 75;
   private static final long HEDGE_CHECK_INTERVAL_MILLIS = 40;
 
+  /** A replica with a hung disk still answers pings, so only another one's response exposes it. */
+  private static final long TRIAL_DELAY_MILLIS = 750;
+
   private final FetchPartitions request;
   private final Set<Address> replicasWithoutRows = new HashSet<>();
   private @Nullable Address replica;
@@ -54,8 +57,36 @@ final class FetchCall extends RetriedCall<FetchedPartitions> {
         callServer(servers.connectToReplica(address), request).copy();
     if (servers.getServerCount() > 1) {
       scheduleHedge(address, response, LATE_FETCH_MILLIS);
+      scheduleTrial(address, response, servers.getServerCount() - 1);
     }
     return response;
+  }
+
+  /** Repeats a very late fetch on another replica, and leaves {@code address} if that is faster. */
+  private void scheduleTrial(
+      Address address, CompletableFuture<FetchedPartitions> response, int remainingCount) {
+    if (remainingCount == 0) {
+      return;
+    }
+    EventLoop.Timer timer =
+        loop.schedule(
+            TRIAL_DELAY_MILLIS,
+            () -> {
+              Address other = servers.chooseTrialReplica();
+              if (other != null) {
+                var _ =
+                    callServer(servers.connectToReplica(other), request)
+                        .thenAccept(
+                            fetched -> {
+                              if (!response.isDone()) {
+                                servers.leaveSlowReplica(address);
+                                response.complete(fetched);
+                              }
+                            });
+              }
+              scheduleTrial(address, response, other == null ? remainingCount : remainingCount - 1);
+            });
+    var _ = response.whenComplete((_, _) -> timer.cancel());
   }
 
   private void scheduleHedge(

@@ -62,6 +62,8 @@ final class ServerDirectory {
   private @Nullable Address slowReplica;
   private long slowReplicaMillis = Long.MIN_VALUE;
   private boolean isCheckingReplica;
+  private int trialCount;
+  private long nextTrialMillis = Long.MIN_VALUE;
   private long nextComparisonMillis = Long.MIN_VALUE;
   private long nextUrgentComparisonMillis = Long.MIN_VALUE;
   private long nextSuccessorCheckMillis = Long.MIN_VALUE;
@@ -135,12 +137,27 @@ final class ServerDirectory {
         SLOW_PING_MILLIS,
         () -> {
           isCheckingReplica = false;
-          if (!ping.isDone() && isCurrentReplica(address)) {
-            slowReplica = address;
-            slowReplicaMillis = loop.getMonotonicMillis();
-            handleReplicaFailure(address, false);
+          if (!ping.isDone()) {
+            leaveSlowReplica(address);
           }
         });
+  }
+
+  void leaveSlowReplica(Address address) {
+    if (isCurrentReplica(address)) {
+      slowReplica = address;
+      slowReplicaMillis = loop.getMonotonicMillis();
+      handleReplicaFailure(address, false);
+    }
+  }
+
+  /** Returns the other replicas in turn, and null if the previous one was returned recently. */
+  @Nullable Address chooseTrialReplica() {
+    if (addresses.size() == 1 || loop.getMonotonicMillis() < nextTrialMillis) {
+      return null;
+    }
+    nextTrialMillis = loop.getMonotonicMillis() + MIN_REPLICA_CHANGE_INTERVAL_MILLIS;
+    return getAddress(replicaIndex + 1 + Math.floorMod(trialCount++, addresses.size() - 1));
   }
 
   private boolean isAvoided(Address address) {

@@ -38,6 +38,7 @@ import org.slf4j.LoggerFactory;
 /** What a log server does only while it leads, for one term. */
 public final class LogLeader {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogLeader.class);
+  private static final long DISK_CHECK_INTERVAL_MILLIS = 250;
 
   private final EventLoop loop;
   private final ConsensusGroup group;
@@ -92,6 +93,19 @@ public final class LogLeader {
             tables -> idleTables.checkTables(tables, () -> isStopped));
 
     loop.schedule(limits.retentionIntervalMillis(), this::applyRetention);
+    loop.schedule(DISK_CHECK_INTERVAL_MILLIS, this::checkDisk);
+  }
+
+  /** The group compares its members' disks by their entries, and a large statement has none yet. */
+  private void checkDisk() {
+    if (!isStopped) {
+      CompletableFuture<Done> probe =
+          replicator.isDiskStalled(DISK_CHECK_INTERVAL_MILLIS)
+              ? appendBarrier()
+              : CompletableFuture.completedFuture(Message.DONE);
+      var _ =
+          probe.whenComplete((_, _) -> loop.schedule(DISK_CHECK_INTERVAL_MILLIS, this::checkDisk));
+    }
   }
 
   public PartitionHandover getHandover() {
