@@ -144,3 +144,9 @@ SELECT string_agg(e::text, '') FROM (SELECT generate_series(3, 1, -1) AS e FROM 
 
 -- Nested calls whose first argument must not be copied
 SELECT nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif((at + id % 2 * INTERVAL '1 hour')::timestamp, at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(nullif(at::date + id % 2, at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), at), at) FROM t
+
+-- Orders through unions and windows
+SELECT ARRAY(SELECT 5 UNION ALL SELECT unnest(a) UNION ALL (SELECT id FROM t ORDER BY label DESC) UNION ALL (VALUES (2), (1))) FROM t
+SELECT e, count(*) OVER (), row_number() OVER () FROM t, unnest(a) e LIMIT 4
+SELECT substring('foobar' || label SIMILAR '%#"o+_#"%' ESCAPE '#'), substring(label || 'ab' FROM '_#"%' FOR '#'), substring(label, '_', '#') FROM t
+SELECT regexp_match('abc' || label, '(a|ab)(c|bc)?'), substring('abc', '(a|ab)(c|bc)?'), regexp_replace('abc', '(a|ab)(c|bc)?', '\1-\2') FROM t

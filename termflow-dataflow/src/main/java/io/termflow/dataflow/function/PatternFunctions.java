@@ -1,5 +1,7 @@
 package io.termflow.dataflow.function;
 
+import io.termflow.dataflow.value.ValueFormat;
+import io.termflow.dataflow.expression.Expressions;
 import static io.termflow.core.type.TypeKind.BOOLEAN;
 import static io.termflow.core.type.TypeKind.INTEGER;
 import static io.termflow.core.type.TypeKind.TEXT;
@@ -60,12 +62,17 @@ final class PatternFunctions {
             .define(TEXT, TEXT, TEXT)
             .computeObject(row -> convertSimilar(row.getString(0), getEscape(row)));
       }
-      case "substring", "regexp_substr" ->
+      case "substring", "regexp_substr" -> {
           functions
               .define(TEXT, TEXT, TEXT)
               .markExpensive()
               .computeObject(
                   row -> getRegex(row, "").findMatch(row.getString(0), name.equals("substring")));
+if (name.equals("substring")) {
+  functions.define(TEXT, TEXT, TEXT, TEXT).expandTo(arguments -> Expressions.createCall(name, DataType.TEXT, arguments.getFirst(),
+     Expressions.createCall("similar_to_escape", DataType.TEXT, arguments.get(1), arguments.getLast())));
+}
+}
       case "regexp_count" ->
           functions
               .define(INTEGER, TEXT, TEXT)
@@ -172,6 +179,7 @@ final class PatternFunctions {
     StringBuilder result = new StringBuilder("^(?:");
     boolean isEscaped = false;
     int bracketDepth = 0;
+int separatorCount = 0;
     // A bracket's first member can be ].
     boolean isFirstMember = false;
     boolean canNegate = false;
@@ -179,10 +187,11 @@ final class PatternFunctions {
       boolean opensBracket = false;
       if (isEscaped) {
         if (codePoint == '"' && bracketDepth == 0) {
-          throw TermflowException.createUnsupported(
-              "an escaped double quote in a SIMILAR TO pattern");
-        }
-        result.append('\\').appendCodePoint(codePoint);
+          if (++separatorCount > 2) {
+  throw new TermflowException(SqlState.INVALID_REGULAR_EXPRESSION, "SQL regular expression \"" + pattern + "\" has more than two escaped double quotes");
+}
+result.append(separatorCount == 1 ? "){1,1}?(" : "){1,1}(?:");
+} else { result.append('\\').appendCodePoint(codePoint); }
       } else if (codePoint != escape) {
         result.append(
             switch (bracketDepth > 0 && codePoint != '\\' ? 0 : codePoint) {

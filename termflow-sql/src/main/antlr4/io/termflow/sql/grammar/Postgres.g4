@@ -278,6 +278,7 @@ primary
     | 'POSITION' '(' operand 'IN' operand ')'                                   # position
     | 'SUBSTRING' '(' source=expression
       ('FROM' from=expression ('FOR' count=expression)? | 'FOR' count=expression ('FROM' from=expression)?
+      | 'SIMILAR' from=expression 'ESCAPE' count=expression
       | ',' expressionList) ')'                                                 # substring
     | 'OVERLAY' '(' expression 'PLACING' expression 'FROM' expression ('FOR' expression)? ')' # overlay
     | 'TRIM' '(' side=('BOTH' | 'LEADING' | 'TRAILING')?

@@ -148,7 +148,7 @@ final class ComparisonBinder {
     return joinConditions(comparison.isAll(), conditions);
   }
 
-  /** An untyped array takes the element type that the operator expects. */
+  
   /** IN would convert the elements to real or char, but the operator = widens such a value. */
   private Expression resolveElementList(Expression value, List<Expression> elements) {
     TypeKind kind = value.type().kind();
@@ -160,13 +160,16 @@ final class ComparisonBinder {
     if (!isNarrowing) {
       return resolveIn(value, elements);
     }
-    context.getAvoidedDefects().add(PlanDefect.NARROWED_ELEMENTS);
-    return resolveIn(
-        context.resolveCast(value, kind == TypeKind.CHAR ? DataType.TEXT : DataType.DOUBLE),
+    DataType wideType = kind == TypeKind.CHAR ? DataType.TEXT : DataType.DOUBLE;
+if (!elements.stream().allMatch(element -> FunctionDefects.convertsExactly(element, DataType.of(kind), wideType, context.getZone()))) {
+context.getAvoidedDefects().add(PlanDefect.NARROWED_ELEMENTS);
+}
+return resolveIn(context.resolveCast(value, wideType),
         elements);
   }
 
-  private Expression bindComparedArray(ArrayComparison comparison, DataType leftType) {
+  /** An untyped array takes the element type that the operator expects. */
+private Expression bindComparedArray(ArrayComparison comparison, DataType leftType) {
     ExpressionNode node = comparison.array();
     if ((node instanceof ExpressionNode.Cast cast ? cast.operand() : node)
         instanceof ExpressionNode.ParameterReference(int number)) {

@@ -94,6 +94,11 @@ final class Failures {
                     .allMatch(operand -> Expressions.isCall(operand, Expressions.IS_FAILING)));
   }
 
+  /** Returns {@code expression}, but {@code fallback} for the rows on which it fails. */
+  static Expression replaceFailure(Expression expression, Expression fallback) {
+    return Expressions.canFail(expression) ? Expressions.createIf(createIsFailing(List.of(expression)), fallback, expression) : expression;
+  }
+
   static boolean isPartialTableFunction(LogicalPlan node) {
     return node instanceof LogicalPlan.TableFunction function
         && (function.name().startsWith("jsonb_")

@@ -277,7 +277,7 @@ final class Normalizer {
         null);
   }
 
-  private static void collectUnionInputs(
+  static void collectUnionInputs(
       LogicalPlan plan, boolean isAll, List<LogicalPlan> inputs) {
     if (plan instanceof SetOperation operation
         && operation.kind() == SetOperation.Kind.UNION

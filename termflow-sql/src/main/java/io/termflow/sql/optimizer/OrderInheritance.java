@@ -1,5 +1,6 @@
 package io.termflow.sql.optimizer;
 
+import java.util.Iterator;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
@@ -43,9 +44,12 @@ final class OrderInheritance {
   /** A plan with further columns, on which {@code order} is defined. */
   private record Ordered(LogicalPlan plan, List<OrderKey> order) {}
 
-  private final ColumnAllocator allocator;
+  /** Every input of a union gets a column for each key of every other input. */
+private static final int MAX_UNION_KEY_COUNT = 64;
 
-  private final BitSet unusedIds;
+private final ColumnAllocator allocator;
+
+  private final LogicalPlan root;
   private final Set<PlanDefect> avoidedDefects;
 
   /** Whether the last search found an order that has {@link PlanDefect#IGNORED_INPUT_ORDER}. */
@@ -54,12 +58,22 @@ final class OrderInheritance {
   /** Whether the operator of the current search stores or returns all rows of its input. */
   private boolean keepsAllRows;
 
+/** Computed on first use, because each reference to a WITH query has its own instance. */
+private @Nullable BitSet unusedIds;
+
   private OrderInheritance(
       LogicalPlan root, ColumnAllocator allocator, Set<PlanDefect> avoidedDefects) {
     this.allocator = allocator;
     this.avoidedDefects = avoidedDefects;
+    this.root = root;
+}
+
+private boolean isUsed(Column column) {
+  if (unusedIds == null) {
     unusedIds = Plans.collectUnusedIds(root);
   }
+  return !unusedIds.get(column.index());
+}
 
   static LogicalPlan rewritePlan(LogicalPlan root) {
     return rewritePlan(root, EnumSet.noneOf(PlanDefect.class));
@@ -83,7 +97,7 @@ final class OrderInheritance {
     while (top instanceof Project project) {
       top = project.input();
     }
-    return top instanceof Filter && findOrder(top, false) != null
+    return (top instanceof Filter || top instanceof Window) && findOrder(top, false) != null
         ? rewriteNode(new Sort(plan, List.of(), null, null, false))
         : plan;
   }
@@ -232,10 +246,7 @@ final class OrderInheritance {
                 new Values(rows, Lists.concatenate(values.columns(), List.of(position))),
                 createOrder(List.of(position)));
           }
-          case SetOperation union when isUnionAll(union) -> {
-            LogicalPlan numbered = numberInputs(union, new AtomicLong());
-            yield new Ordered(numbered, createOrder(List.of(numbered.getColumns().getLast())));
-          }
+          case SetOperation union when isUnionAll(union) -> orderUnion(union);
           default -> null;
         };
     hasNewSource |=
@@ -271,7 +282,7 @@ final class OrderInheritance {
             .filter(
                 column ->
                     keys.isEmpty()
-                        ? !unusedIds.get(column.index())
+                        ? isUsed(column)
                         : keys.getFirst().get(column.index()))
             .toList();
     List<OrderKey> order = Lists.concatenate(known.order(), createOrder(columns));
@@ -303,24 +314,47 @@ final class OrderInheritance {
         : plan instanceof LogicalPlan.Scan;
   }
 
-  /** Appends the index of each input of nested unions to its columns. */
-  private LogicalPlan numberInputs(LogicalPlan plan, AtomicLong nextIndex) {
-    List<Column> index = List.of(allocator.createColumn(DataType.BIGINT));
-    if (plan instanceof SetOperation union && isUnionAll(union)) {
-      return new SetOperation(
-          union.kind(),
-          true,
-          numberInputs(union.left(), nextIndex),
-          numberInputs(union.right(), nextIndex),
-          Lists.concatenate(union.columns(), index));
+  /** Orders by the index of the input, and then by the keys of each input, which are NULL for the others. */
+  private Ordered orderUnion(SetOperation union) {
+    List<LogicalPlan> leaves = new ArrayList<>();
+    Normalizer.collectUnionInputs(union, /* isAll= */ true, leaves);
+    List<Ordered> inputs =
+        Lists.mapList(leaves, leaf -> Objects.requireNonNullElse(findOrder(leaf, true), new Ordered(leaf, List.of())));
+    List<OrderKey> keys = inputs.stream().flatMap(input -> input.order().stream()).limit(MAX_UNION_KEY_COUNT).toList();
+    List<LogicalPlan> extended = new ArrayList<>();
+    int start = 0;
+    for (Ordered input : inputs) {
+      int end = start + input.order().size();
+      List<Expression> values = new ArrayList<>(List.of(Expressions.createBigint(extended.size())));
+      for (int index = 0; index < keys.size(); index++) {
+        Expression key = keys.get(index).expression();
+        values.add(index >= start && index < end ? key : Expressions.createNull(key.type()));
+      }
+      List<Assignment> outputs =
+          Lists.concatenate(
+              Assignment.createIdentities(leaves.get(extended.size()).getColumns()),
+              Lists.mapList(values, value -> new Assignment(allocator.createColumn(value.type()), value)));
+      extended.add(
+          input.plan() instanceof Project project
+              ? Plans.mapExpressions(new Project(project.input(), outputs), Columns.createInliner(project.assignments()))
+              : new Project(input.plan(), outputs));
+      start = end;
     }
-    List<Assignment> added =
-        List.of(
-            new Assignment(
-                index.getFirst(), Expressions.createBigint(nextIndex.getAndIncrement())));
-    return plan instanceof Project project
-        ? new Project(project.input(), Lists.concatenate(project.assignments(), added))
-        : Plans.addColumns(plan, added);
+    LogicalPlan plan = replaceInputs(union, extended.iterator());
+    Iterator<Column> added = plan.getColumns().listIterator(union.columns().size());
+    return new Ordered(
+        plan, Lists.concatenate(createOrder(List.of(added.next())), Lists.mapList(keys, key -> key.withExpression(added.next()))));
+  }
+
+  /** Replaces the inputs of nested unions by {@code inputs}, which have further columns. */
+  private LogicalPlan replaceInputs(LogicalPlan plan, Iterator<LogicalPlan> inputs) {
+    if (!(plan instanceof SetOperation union) || !isUnionAll(union)) {
+      return inputs.next();
+    }
+    LogicalPlan left = replaceInputs(union.left(), inputs);
+    List<Column> added =
+        left.getColumns().stream().skip(union.columns().size()).map(column -> allocator.createColumn(column.type())).toList();
+    return new SetOperation(union.kind(), true, left, replaceInputs(union.right(), inputs), Lists.concatenate(union.columns(), added));
   }
 
   private static boolean isUnionAll(SetOperation operation) {
@@ -344,9 +378,11 @@ final class OrderInheritance {
         plan instanceof Sort
                 || plan instanceof Project
                 || plan instanceof Filter
-                || isSubqueryExpression(plan)
+                || (plan instanceof Window window && window.partitionKeys().isEmpty() && window.order().isEmpty())
+|| isSubqueryExpression(plan)
             ? findOrder(Plans.getInputs(plan).getFirst(), usesPositions)
             : null;
+hasNewSource |= input != null && plan instanceof Window;
     if (input != null && plan instanceof Apply apply) {
       return new Ordered(
           new Apply(

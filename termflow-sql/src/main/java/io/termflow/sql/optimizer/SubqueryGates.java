@@ -152,10 +152,7 @@ final class SubqueryGates {
     for (Expression condition : conditions) {
       if (!Expressions.containsNow(condition)) {
         conjuncts.add(
-            Expressions.canFail(condition)
-                ? Expressions.createIf(
-                    Failures.createIsFailing(List.of(condition)), Expressions.TRUE, condition)
-                : condition);
+            Failures.replaceFailure(condition, Expressions.TRUE));
       } else if (TemporalBounds.solvePredicate(context.foldConstants(condition), context)
               instanceof TemporalBounds bounds
           && bounds.listBounds().stream().noneMatch(TemporalBounds::canFailInRange)) {

@@ -1,5 +1,7 @@
 package io.termflow.sql.optimizer;
 
+import java.util.ArrayList;
+import io.termflow.sql.logical.LogicalPlan.Project;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Call;
@@ -18,8 +20,12 @@ import java.util.List;
  * call in the subquery that can fail yields NULL unless that column is true.
  */
 final class SubqueryGuards {
+/** A guard that reads an earlier subquery doubles the plan, because the domain copies that subquery. */
+private static final int MAX_DEPENDENT_GUARD_COUNT = 3;
+
   private final PlannerContext context;
   private final LogicalPlan root;
+private final BitSet guardIds = new BitSet();
 
   /** {@code root} is a bound plan. */
   SubqueryGuards(PlannerContext context, LogicalPlan root) {
@@ -59,7 +65,7 @@ final class SubqueryGuards {
     if (SubqueryHoisting.isExpression(original)
         && !Plans.collectReferences(original.right()).intersects(outerIds)
         && Failures.canFail(original.right())) {
-      Expression isUsed = new SubqueryUses(context, root, original, outerIds).findCondition();
+      Expression isUsed = new SubqueryUses(context, root, original, outerIds, outerIds).findCondition();
       if (!isUsed.equals(Expressions.TRUE)) {
         apply =
             new Apply(
@@ -73,15 +79,30 @@ final class SubqueryGuards {
     }
     return SubqueryHoisting.isExpression(original) && SubqueryHoisting.canFail(original, outerIds)
         ? guardSubquery(
-            apply, outerIds, new SubqueryUses(context, root, original, outerIds).findCondition())
+            apply, outerIds, new SubqueryUses(context, root, original, outerIds, Columns.addIds(enclosingIds, findConditionInput(apply.left()).getColumns())).findCondition())
         : apply;
+  }
+
+  /** Returns the part of {@code left} whose columns a further guard may read. */
+  private LogicalPlan findConditionInput(LogicalPlan left) {
+    List<LogicalPlan> dependentGuards = new ArrayList<>();
+    for (LogicalPlan node = left; node instanceof Apply || node instanceof Project; node = Plans.getInputs(node).getFirst()) {
+      if (node instanceof Project project && project.input() instanceof Apply
+          && !project.assignments().isEmpty() && guardIds.get(project.getColumns().getLast().index())) {
+        dependentGuards.add(node);
+      }
+    }
+    return dependentGuards.size() < MAX_DEPENDENT_GUARD_COUNT ? left : dependentGuards.getFirst();
   }
 
   private LogicalPlan guardSubquery(Apply apply, BitSet outerIds, Expression isUsed) {
     if (isUsed.equals(Expressions.TRUE)) {
       return apply;
     }
-    Assignment guard = context.createAssignment(isUsed);
+    // The guard is also computed for rows that a later filter discards, so it must not fail.
+Assignment guard = context.createAssignment(Expressions.joinDisjuncts(
+  Lists.mapList(Expressions.splitDisjuncts(isUsed), use -> Failures.replaceFailure(use, Expressions.FALSE))));
+guardIds.set(guard.column().index());
     LogicalPlan right = guardPlan(apply.right(), guard.column(), outerIds);
     Expression condition = guardCalls(apply.condition(), guard.column(), outerIds);
     if (right.equals(apply.right()) && condition.equals(apply.condition())) {
@@ -115,13 +136,17 @@ final class SubqueryGuards {
       return plan;
     }
     // A guard on the inner operand of a condition would keep it from being a join key.
-    BitSet operandIds = plan instanceof Filter || plan instanceof Join ? outerIds : references;
+    BitSet operandIds = (plan instanceof Filter || plan instanceof Join) && readsTable(plan) ? outerIds : references;
     return Plans.mapExpressions(
         Plans.mapInputs(plan, input -> guardPlan(input, guard, outerIds)),
         operand ->
             Failures.isPartialTableFunction(plan) && !Columns.readsNone(operand)
                 ? createGuarded(operand, guard)
                 : guardCalls(operand, guard, operandIds));
+  }
+
+  private static boolean readsTable(LogicalPlan plan) {
+    return plan instanceof LogicalPlan.Scan || Plans.getInputs(plan).stream().anyMatch(SubqueryGuards::readsTable);
   }
 
   /** Guards the outermost partial functions that read {@code operandIds}. */

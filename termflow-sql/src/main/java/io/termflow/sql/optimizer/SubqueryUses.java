@@ -28,14 +28,16 @@ final class SubqueryUses {
   private final BitSet outerIds;
 
   private final BitSet resultIds;
+private final BitSet conditionIds;
 
   /** The projected columns, each as an expression that names no other projected column. */
   private final Map<Integer, Expression> definitions = new HashMap<>();
 
   private final Set<Expression> conditions = new LinkedHashSet<>();
 
-  /** {@code subquery} is a node of {@code root}, and can name the columns {@code outerIds}. */
-  SubqueryUses(PlannerContext context, LogicalPlan root, Apply subquery, BitSet outerIds) {
+  /** {@code subquery} is a node of {@code root}, and can name the columns {@code outerIds}, of which the condition may read {@code conditionIds}. */
+  SubqueryUses(PlannerContext context, LogicalPlan root, Apply subquery, BitSet outerIds, BitSet conditionIds) {
+this.conditionIds = conditionIds;
     this.context = context;
     this.subquery = subquery;
     this.outerIds = outerIds;
@@ -118,7 +120,7 @@ final class SubqueryUses {
       conditions.add(
           Expressions.joinConjuncts(
               path.stream()
-                  .takeWhile(condition -> Columns.readsOnly(condition, outerIds))
+                  .takeWhile(condition -> Columns.readsOnly(condition, conditionIds))
                   .toList()));
       return;
     }
