@@ -65,7 +65,7 @@ OPTIONS = {
     "zone": ("text", ["UTC", "europe/berlin", "America/New_York", "PST", "+02", "UTC-5:30", "Nowhere"]),
     "like": ("text", ["%", "a%", "%c", "_", "a_c", "%b%c", "a\\_c", "\\%", "%É", "__", "h%L%", "%,_,%", ""]),
     "similar": ("text", ["%(b|x)%", "a_c", "[a-c]+", "a.c", "[[:alpha:]]{3}", "(a|ab)c?", "\\%"]),
-    "regex": ("text", ["a", "^a.c$", "(?:a|ab)(c)?", "\\w+", "\\s*", "[[:upper:]]", "x*", "(\\d)\\.(\\d)", "[^,]+?,", "(", "b{1,2}", "\\yb", "[]a]"]),
+    "regex": ("text", ["a", "^a.c$", "(?:a|ab)(c)?", "(a|ab)(c|bc)?", "\\w+", "\\s*", "[[:upper:]]", "x*", "(\\d)\\.(\\d)", "[^,]+?,", "(", "b{1,2}", "\\yb", "[]a]"]),
     "replacement": ("text", ["", "<\\&>", "\\2\\1", "\\\\x"]),
     "flags": ("text", ["g", "i", "gi", ""]),
     "escape": ("text", ["a", "\\", "", "ab"]),

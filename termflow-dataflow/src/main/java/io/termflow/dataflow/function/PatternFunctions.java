@@ -1,7 +1,5 @@
 package io.termflow.dataflow.function;
 
-import io.termflow.dataflow.value.ValueFormat;
-import io.termflow.dataflow.expression.Expressions;
 import static io.termflow.core.type.TypeKind.BOOLEAN;
 import static io.termflow.core.type.TypeKind.INTEGER;
 import static io.termflow.core.type.TypeKind.TEXT;
@@ -11,6 +9,7 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
+import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression.Call;
 import io.termflow.dataflow.plan.Expression.Literal;
 import io.termflow.dataflow.value.Utf8;
@@ -63,16 +62,27 @@ final class PatternFunctions {
             .computeObject(row -> convertSimilar(row.getString(0), getEscape(row)));
       }
       case "substring", "regexp_substr" -> {
+        functions
+            .define(TEXT, TEXT, TEXT)
+            .markExpensive()
+            .computeObject(
+                row -> getRegex(row, "").findMatch(row.getString(0), name.equals("substring")));
+        if (name.equals("substring")) {
           functions
-              .define(TEXT, TEXT, TEXT)
-              .markExpensive()
-              .computeObject(
-                  row -> getRegex(row, "").findMatch(row.getString(0), name.equals("substring")));
-if (name.equals("substring")) {
-  functions.define(TEXT, TEXT, TEXT, TEXT).expandTo(arguments -> Expressions.createCall(name, DataType.TEXT, arguments.getFirst(),
-     Expressions.createCall("similar_to_escape", DataType.TEXT, arguments.get(1), arguments.getLast())));
-}
-}
+              .define(TEXT, TEXT, TEXT, TEXT)
+              .expandTo(
+                  arguments ->
+                      Expressions.createCall(
+                          name,
+                          DataType.TEXT,
+                          arguments.getFirst(),
+                          Expressions.createCall(
+                              "similar_to_escape",
+                              DataType.TEXT,
+                              arguments.get(1),
+                              arguments.getLast())));
+        }
+      }
       case "regexp_count" ->
           functions
               .define(INTEGER, TEXT, TEXT)
@@ -179,7 +189,7 @@ if (name.equals("substring")) {
     StringBuilder result = new StringBuilder("^(?:");
     boolean isEscaped = false;
     int bracketDepth = 0;
-int separatorCount = 0;
+    int separatorCount = 0;
     // A bracket's first member can be ].
     boolean isFirstMember = false;
     boolean canNegate = false;
@@ -188,10 +198,16 @@ int separatorCount = 0;
       if (isEscaped) {
         if (codePoint == '"' && bracketDepth == 0) {
           if (++separatorCount > 2) {
-  throw new TermflowException(SqlState.INVALID_REGULAR_EXPRESSION, "SQL regular expression \"" + pattern + "\" has more than two escaped double quotes");
-}
-result.append(separatorCount == 1 ? "){1,1}?(" : "){1,1}(?:");
-} else { result.append('\\').appendCodePoint(codePoint); }
+            throw new TermflowException(
+                SqlState.INVALID_REGULAR_EXPRESSION,
+                "SQL regular expression \""
+                    + pattern
+                    + "\" has more than two escaped double quotes");
+          }
+          result.append(separatorCount == 1 ? "){1,1}?(" : "){1,1}(?:");
+        } else {
+          result.append('\\').appendCodePoint(codePoint);
+        }
       } else if (codePoint != escape) {
         result.append(
             switch (bracketDepth > 0 && codePoint != '\\' ? 0 : codePoint) {

@@ -148,7 +148,6 @@ final class ComparisonBinder {
     return joinConditions(comparison.isAll(), conditions);
   }
 
-  
   /** IN would convert the elements to real or char, but the operator = widens such a value. */
   private Expression resolveElementList(Expression value, List<Expression> elements) {
     TypeKind kind = value.type().kind();
@@ -161,15 +160,18 @@ final class ComparisonBinder {
       return resolveIn(value, elements);
     }
     DataType wideType = kind == TypeKind.CHAR ? DataType.TEXT : DataType.DOUBLE;
-if (!elements.stream().allMatch(element -> FunctionDefects.convertsExactly(element, DataType.of(kind), wideType, context.getZone()))) {
-context.getAvoidedDefects().add(PlanDefect.NARROWED_ELEMENTS);
-}
-return resolveIn(context.resolveCast(value, wideType),
-        elements);
+    if (!elements.stream()
+        .allMatch(
+            element ->
+                FunctionDefects.convertsExactly(
+                    element, DataType.of(kind), wideType, context.getZone()))) {
+      context.getAvoidedDefects().add(PlanDefect.NARROWED_ELEMENTS);
+    }
+    return resolveIn(context.resolveCast(value, wideType), elements);
   }
 
   /** An untyped array takes the element type that the operator expects. */
-private Expression bindComparedArray(ArrayComparison comparison, DataType leftType) {
+  private Expression bindComparedArray(ArrayComparison comparison, DataType leftType) {
     ExpressionNode node = comparison.array();
     if ((node instanceof ExpressionNode.Cast cast ? cast.operand() : node)
         instanceof ExpressionNode.ParameterReference(int number)) {

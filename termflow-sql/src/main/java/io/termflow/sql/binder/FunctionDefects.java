@@ -46,7 +46,9 @@ final class FunctionDefects {
     TypeKind secondKind = arguments.get(1).type().kind();
     if (MATCH_FUNCTIONS.contains(name)
         || name.startsWith("regexp_")
-        || (name.equals("substring") && arguments.size() == 2 && Set.of(TypeKind.UNKNOWN, TypeKind.TEXT, TypeKind.VARCHAR, TypeKind.CHAR)
+        || (name.equals("substring")
+            && arguments.size() == 2
+            && Set.of(TypeKind.UNKNOWN, TypeKind.TEXT, TypeKind.VARCHAR, TypeKind.CHAR)
                 .contains(secondKind))) {
       return classifyPattern(name, arguments);
     }
@@ -68,12 +70,18 @@ final class FunctionDefects {
    * columnType}.
    */
   static PlanDefect classifyDefault(Expression literal, DataType columnType, ZoneId zone) {
-    return convertsExactly(literal, columnType, DataType.of(columnType.kind()), zone) ? PlanDefect.PADDED_DEFAULT : PlanDefect.NARROWED_DEFAULT;
+    return convertsExactly(literal, columnType, DataType.of(columnType.kind()), zone)
+        ? PlanDefect.PADDED_DEFAULT
+        : PlanDefect.NARROWED_DEFAULT;
   }
 
-  /** Returns whether {@code value} is a constant that is equal as {@code narrowType} and as {@code wideType}. */
-  static boolean convertsExactly(Expression value, DataType narrowType, DataType wideType, ZoneId zone) {
-  FunctionResolver resolver = new FunctionResolver(zone);
+  /**
+   * Returns whether {@code value} is a constant that is equal as {@code narrowType} and as {@code
+   * wideType}.
+   */
+  static boolean convertsExactly(
+      Expression value, DataType narrowType, DataType wideType, ZoneId zone) {
+    FunctionResolver resolver = new FunctionResolver(zone);
     try {
       Expression isExact =
           resolver.resolveCall(
@@ -81,7 +89,8 @@ final class FunctionDefects {
               resolver.resolveCast(resolver.resolveCast(value, narrowType), wideType),
               resolver.resolveCast(value, wideType));
       return Expressions.foldConstants(isExact, zone).equals(Expressions.TRUE);
-    } catch (TermflowException _) { return false;
+    } catch (TermflowException _) {
+      return false;
     }
   }
 

@@ -96,7 +96,9 @@ final class Failures {
 
   /** Returns {@code expression}, but {@code fallback} for the rows on which it fails. */
   static Expression replaceFailure(Expression expression, Expression fallback) {
-    return Expressions.canFail(expression) ? Expressions.createIf(createIsFailing(List.of(expression)), fallback, expression) : expression;
+    return Expressions.canFail(expression)
+        ? Expressions.createIf(createIsFailing(List.of(expression)), fallback, expression)
+        : expression;
   }
 
   static boolean isPartialTableFunction(LogicalPlan node) {

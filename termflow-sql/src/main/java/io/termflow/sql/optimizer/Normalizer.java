@@ -277,8 +277,7 @@ final class Normalizer {
         null);
   }
 
-  static void collectUnionInputs(
-      LogicalPlan plan, boolean isAll, List<LogicalPlan> inputs) {
+  static void collectUnionInputs(LogicalPlan plan, boolean isAll, List<LogicalPlan> inputs) {
     if (plan instanceof SetOperation operation
         && operation.kind() == SetOperation.Kind.UNION
         && (operation.isAll() || !isAll)) {

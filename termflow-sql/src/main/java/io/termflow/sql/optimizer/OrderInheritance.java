@@ -1,6 +1,5 @@
 package io.termflow.sql.optimizer;
 
-import java.util.Iterator;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
@@ -28,10 +27,10 @@ import io.termflow.sql.logical.WindowFunction;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.EnumSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -45,9 +44,9 @@ final class OrderInheritance {
   private record Ordered(LogicalPlan plan, List<OrderKey> order) {}
 
   /** Every input of a union gets a column for each key of every other input. */
-private static final int MAX_UNION_KEY_COUNT = 64;
+  private static final int MAX_UNION_KEY_COUNT = 64;
 
-private final ColumnAllocator allocator;
+  private final ColumnAllocator allocator;
 
   private final LogicalPlan root;
   private final Set<PlanDefect> avoidedDefects;
@@ -58,22 +57,22 @@ private final ColumnAllocator allocator;
   /** Whether the operator of the current search stores or returns all rows of its input. */
   private boolean keepsAllRows;
 
-/** Computed on first use, because each reference to a WITH query has its own instance. */
-private @Nullable BitSet unusedIds;
+  /** Computed on first use, because each reference to a WITH query has its own instance. */
+  private @Nullable BitSet unusedIds;
 
   private OrderInheritance(
       LogicalPlan root, ColumnAllocator allocator, Set<PlanDefect> avoidedDefects) {
     this.allocator = allocator;
     this.avoidedDefects = avoidedDefects;
     this.root = root;
-}
-
-private boolean isUsed(Column column) {
-  if (unusedIds == null) {
-    unusedIds = Plans.collectUnusedIds(root);
   }
-  return !unusedIds.get(column.index());
-}
+
+  private boolean isUsed(Column column) {
+    if (unusedIds == null) {
+      unusedIds = Plans.collectUnusedIds(root);
+    }
+    return !unusedIds.get(column.index());
+  }
 
   static LogicalPlan rewritePlan(LogicalPlan root) {
     return rewritePlan(root, EnumSet.noneOf(PlanDefect.class));
@@ -279,11 +278,7 @@ private boolean isUsed(Column column) {
     List<BitSet> keys = PlanProperties.getUniqueKeys(plan);
     List<Column> columns =
         plan.getColumns().stream()
-            .filter(
-                column ->
-                    keys.isEmpty()
-                        ? isUsed(column)
-                        : keys.getFirst().get(column.index()))
+            .filter(column -> keys.isEmpty() ? isUsed(column) : keys.getFirst().get(column.index()))
             .toList();
     List<OrderKey> order = Lists.concatenate(known.order(), createOrder(columns));
     if (!keepsAllRows
@@ -314,13 +309,23 @@ private boolean isUsed(Column column) {
         : plan instanceof LogicalPlan.Scan;
   }
 
-  /** Orders by the index of the input, and then by the keys of each input, which are NULL for the others. */
+  /**
+   * Orders by the index of the input, and then by the keys of each input, which are NULL for the
+   * others.
+   */
   private Ordered orderUnion(SetOperation union) {
     List<LogicalPlan> leaves = new ArrayList<>();
     Normalizer.collectUnionInputs(union, /* isAll= */ true, leaves);
     List<Ordered> inputs =
-        Lists.mapList(leaves, leaf -> Objects.requireNonNullElse(findOrder(leaf, true), new Ordered(leaf, List.of())));
-    List<OrderKey> keys = inputs.stream().flatMap(input -> input.order().stream()).limit(MAX_UNION_KEY_COUNT).toList();
+        Lists.mapList(
+            leaves,
+            leaf ->
+                Objects.requireNonNullElse(findOrder(leaf, true), new Ordered(leaf, List.of())));
+    List<OrderKey> keys =
+        inputs.stream()
+            .flatMap(input -> input.order().stream())
+            .limit(MAX_UNION_KEY_COUNT)
+            .toList();
     List<LogicalPlan> extended = new ArrayList<>();
     int start = 0;
     for (Ordered input : inputs) {
@@ -333,17 +338,23 @@ private boolean isUsed(Column column) {
       List<Assignment> outputs =
           Lists.concatenate(
               Assignment.createIdentities(leaves.get(extended.size()).getColumns()),
-              Lists.mapList(values, value -> new Assignment(allocator.createColumn(value.type()), value)));
+              Lists.mapList(
+                  values, value -> new Assignment(allocator.createColumn(value.type()), value)));
       extended.add(
           input.plan() instanceof Project project
-              ? Plans.mapExpressions(new Project(project.input(), outputs), Columns.createInliner(project.assignments()))
+              ? Plans.mapExpressions(
+                  new Project(project.input(), outputs),
+                  Columns.createInliner(project.assignments()))
               : new Project(input.plan(), outputs));
       start = end;
     }
     LogicalPlan plan = replaceInputs(union, extended.iterator());
     Iterator<Column> added = plan.getColumns().listIterator(union.columns().size());
     return new Ordered(
-        plan, Lists.concatenate(createOrder(List.of(added.next())), Lists.mapList(keys, key -> key.withExpression(added.next()))));
+        plan,
+        Lists.concatenate(
+            createOrder(List.of(added.next())),
+            Lists.mapList(keys, key -> key.withExpression(added.next()))));
   }
 
   /** Replaces the inputs of nested unions by {@code inputs}, which have further columns. */
@@ -353,8 +364,16 @@ private boolean isUsed(Column column) {
     }
     LogicalPlan left = replaceInputs(union.left(), inputs);
     List<Column> added =
-        left.getColumns().stream().skip(union.columns().size()).map(column -> allocator.createColumn(column.type())).toList();
-    return new SetOperation(union.kind(), true, left, replaceInputs(union.right(), inputs), Lists.concatenate(union.columns(), added));
+        left.getColumns().stream()
+            .skip(union.columns().size())
+            .map(column -> allocator.createColumn(column.type()))
+            .toList();
+    return new SetOperation(
+        union.kind(),
+        true,
+        left,
+        replaceInputs(union.right(), inputs),
+        Lists.concatenate(union.columns(), added));
   }
 
   private static boolean isUnionAll(SetOperation operation) {
@@ -378,11 +397,13 @@ private boolean isUsed(Column column) {
         plan instanceof Sort
                 || plan instanceof Project
                 || plan instanceof Filter
-                || (plan instanceof Window window && window.partitionKeys().isEmpty() && window.order().isEmpty())
-|| isSubqueryExpression(plan)
+                || (plan instanceof Window window
+                    && window.partitionKeys().isEmpty()
+                    && window.order().isEmpty())
+                || isSubqueryExpression(plan)
             ? findOrder(Plans.getInputs(plan).getFirst(), usesPositions)
             : null;
-hasNewSource |= input != null && plan instanceof Window;
+    hasNewSource |= input != null && plan instanceof Window;
     if (input != null && plan instanceof Apply apply) {
       return new Ordered(
           new Apply(

@@ -151,8 +151,7 @@ final class SubqueryGates {
     List<Expression> conjuncts = new ArrayList<>();
     for (Expression condition : conditions) {
       if (!Expressions.containsNow(condition)) {
-        conjuncts.add(
-            Failures.replaceFailure(condition, Expressions.TRUE));
+        conjuncts.add(Failures.replaceFailure(condition, Expressions.TRUE));
       } else if (TemporalBounds.solvePredicate(context.foldConstants(condition), context)
               instanceof TemporalBounds bounds
           && bounds.listBounds().stream().noneMatch(TemporalBounds::canFailInRange)) {

@@ -1,7 +1,5 @@
 package io.termflow.sql.optimizer;
 
-import java.util.ArrayList;
-import io.termflow.sql.logical.LogicalPlan.Project;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Call;
@@ -11,6 +9,8 @@ import io.termflow.sql.logical.LogicalPlan;
 import io.termflow.sql.logical.LogicalPlan.Apply;
 import io.termflow.sql.logical.LogicalPlan.Filter;
 import io.termflow.sql.logical.LogicalPlan.Join;
+import io.termflow.sql.logical.LogicalPlan.Project;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 
@@ -20,12 +20,15 @@ import java.util.List;
  * call in the subquery that can fail yields NULL unless that column is true.
  */
 final class SubqueryGuards {
-/** A guard that reads an earlier subquery doubles the plan, because the domain copies that subquery. */
-private static final int MAX_DEPENDENT_GUARD_COUNT = 3;
+  /**
+   * A guard that reads an earlier subquery doubles the plan, because the domain copies that
+   * subquery.
+   */
+  private static final int MAX_DEPENDENT_GUARD_COUNT = 3;
 
   private final PlannerContext context;
   private final LogicalPlan root;
-private final BitSet guardIds = new BitSet();
+  private final BitSet guardIds = new BitSet();
 
   /** {@code root} is a bound plan. */
   SubqueryGuards(PlannerContext context, LogicalPlan root) {
@@ -65,7 +68,8 @@ private final BitSet guardIds = new BitSet();
     if (SubqueryHoisting.isExpression(original)
         && !Plans.collectReferences(original.right()).intersects(outerIds)
         && Failures.canFail(original.right())) {
-      Expression isUsed = new SubqueryUses(context, root, original, outerIds, outerIds).findCondition();
+      Expression isUsed =
+          new SubqueryUses(context, root, original, outerIds, outerIds).findCondition();
       if (!isUsed.equals(Expressions.TRUE)) {
         apply =
             new Apply(
@@ -79,16 +83,28 @@ private final BitSet guardIds = new BitSet();
     }
     return SubqueryHoisting.isExpression(original) && SubqueryHoisting.canFail(original, outerIds)
         ? guardSubquery(
-            apply, outerIds, new SubqueryUses(context, root, original, outerIds, Columns.addIds(enclosingIds, findConditionInput(apply.left()).getColumns())).findCondition())
+            apply,
+            outerIds,
+            new SubqueryUses(
+                    context,
+                    root,
+                    original,
+                    outerIds,
+                    Columns.addIds(enclosingIds, findConditionInput(apply.left()).getColumns()))
+                .findCondition())
         : apply;
   }
 
   /** Returns the part of {@code left} whose columns a further guard may read. */
   private LogicalPlan findConditionInput(LogicalPlan left) {
     List<LogicalPlan> dependentGuards = new ArrayList<>();
-    for (LogicalPlan node = left; node instanceof Apply || node instanceof Project; node = Plans.getInputs(node).getFirst()) {
-      if (node instanceof Project project && project.input() instanceof Apply
-          && !project.assignments().isEmpty() && guardIds.get(project.getColumns().getLast().index())) {
+    for (LogicalPlan node = left;
+        node instanceof Apply || node instanceof Project;
+        node = Plans.getInputs(node).getFirst()) {
+      if (node instanceof Project project
+          && project.input() instanceof Apply
+          && !project.assignments().isEmpty()
+          && guardIds.get(project.getColumns().getLast().index())) {
         dependentGuards.add(node);
       }
     }
@@ -100,9 +116,13 @@ private final BitSet guardIds = new BitSet();
       return apply;
     }
     // The guard is also computed for rows that a later filter discards, so it must not fail.
-Assignment guard = context.createAssignment(Expressions.joinDisjuncts(
-  Lists.mapList(Expressions.splitDisjuncts(isUsed), use -> Failures.replaceFailure(use, Expressions.FALSE))));
-guardIds.set(guard.column().index());
+    Assignment guard =
+        context.createAssignment(
+            Expressions.joinDisjuncts(
+                Lists.mapList(
+                    Expressions.splitDisjuncts(isUsed),
+                    use -> Failures.replaceFailure(use, Expressions.FALSE))));
+    guardIds.set(guard.column().index());
     LogicalPlan right = guardPlan(apply.right(), guard.column(), outerIds);
     Expression condition = guardCalls(apply.condition(), guard.column(), outerIds);
     if (right.equals(apply.right()) && condition.equals(apply.condition())) {
@@ -136,7 +156,10 @@ guardIds.set(guard.column().index());
       return plan;
     }
     // A guard on the inner operand of a condition would keep it from being a join key.
-    BitSet operandIds = (plan instanceof Filter || plan instanceof Join) && readsTable(plan) ? outerIds : references;
+    BitSet operandIds =
+        (plan instanceof Filter || plan instanceof Join) && readsTable(plan)
+            ? outerIds
+            : references;
     return Plans.mapExpressions(
         Plans.mapInputs(plan, input -> guardPlan(input, guard, outerIds)),
         operand ->
@@ -146,7 +169,8 @@ guardIds.set(guard.column().index());
   }
 
   private static boolean readsTable(LogicalPlan plan) {
-    return plan instanceof LogicalPlan.Scan || Plans.getInputs(plan).stream().anyMatch(SubqueryGuards::readsTable);
+    return plan instanceof LogicalPlan.Scan
+        || Plans.getInputs(plan).stream().anyMatch(SubqueryGuards::readsTable);
   }
 
   /** Guards the outermost partial functions that read {@code operandIds}. */

@@ -28,16 +28,24 @@ final class SubqueryUses {
   private final BitSet outerIds;
 
   private final BitSet resultIds;
-private final BitSet conditionIds;
+  private final BitSet conditionIds;
 
   /** The projected columns, each as an expression that names no other projected column. */
   private final Map<Integer, Expression> definitions = new HashMap<>();
 
   private final Set<Expression> conditions = new LinkedHashSet<>();
 
-  /** {@code subquery} is a node of {@code root}, and can name the columns {@code outerIds}, of which the condition may read {@code conditionIds}. */
-  SubqueryUses(PlannerContext context, LogicalPlan root, Apply subquery, BitSet outerIds, BitSet conditionIds) {
-this.conditionIds = conditionIds;
+  /**
+   * {@code subquery} is a node of {@code root}, and can name the columns {@code outerIds}, of which
+   * the condition may read {@code conditionIds}.
+   */
+  SubqueryUses(
+      PlannerContext context,
+      LogicalPlan root,
+      Apply subquery,
+      BitSet outerIds,
+      BitSet conditionIds) {
+    this.conditionIds = conditionIds;
     this.context = context;
     this.subquery = subquery;
     this.outerIds = outerIds;

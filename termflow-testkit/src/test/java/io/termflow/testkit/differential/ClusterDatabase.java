@@ -151,7 +151,8 @@ final class ClusterDatabase implements TestedDatabase {
 
   /** termflow.views has only the message of an error. */
   private static String findSqlState(String message) {
-    return message.matches("(?s).*(division by zero|out of range|more than one row).*")
+    return message.matches(
+            "(?s).*(division by zero|out of range|more than one row|cannot subtract infinite).*")
         ? "22000"
         : "XX000";
   }

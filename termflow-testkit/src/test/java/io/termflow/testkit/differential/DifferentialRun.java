@@ -55,6 +55,17 @@ final class DifferentialRun {
       }
     }
 
+    boolean isDefect() {
+      return switch (worstOutcome) {
+        case REFUSED -> !Boolean.getBoolean("allowMemoryErrors");
+        // A suspended view of a cluster reports the time of its last good epoch, not that of its
+        // error.
+        case DATA_ERROR ->
+            !(database instanceof ClusterDatabase && ReferenceDatabase.usesClock(query.sql()));
+        default -> worstOutcome.isDefect();
+      };
+    }
+
     /** Returns whether {@code subject} can be read again. */
     boolean compareSubject(TestedDatabase.Subject subject, boolean isOrdered, String position)
         throws SQLException {
@@ -156,6 +167,9 @@ final class DifferentialRun {
     }
     for (Check check : checks) {
       check.recordOutcome.run();
+      if (check.isDefect()) {
+        report.addDefect(seed, checks.indexOf(check), check.worstOutcome);
+      }
       check
           .view
           .listPlanFeatures()

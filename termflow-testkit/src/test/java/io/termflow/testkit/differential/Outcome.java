@@ -19,7 +19,7 @@ enum Outcome {
   }
 
   boolean isDefect() {
-    return this == UNEXPECTED_ERROR || this == WRONG;
+    return compareTo(DATA_ERROR) >= 0;
   }
 
   /** Like {@link #compareAnswers}, but a data error in only one system is a wrong answer. */

@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
@@ -15,6 +16,7 @@ final class Report {
   private final Map<Outcome, NavigableSet<String>> examples = new EnumMap<>(Outcome.class);
   private final Map<String, Long> causeCounts = new TreeMap<>();
   private final Map<String, Long> counters = new TreeMap<>();
+  private final Set<String> defects = new TreeSet<>();
 
   /** Records the most severe outcome of one query. */
   synchronized void addOutcome(
@@ -42,6 +44,15 @@ final class Report {
     }
   }
 
+  /** Records a generated query that is wrong, or that fails or is refused only in Termflow. */
+  synchronized void addDefect(long seed, int queryIndex, Outcome outcome) {
+    defects.add("seed " + seed + ", query " + queryIndex + ": " + outcome);
+  }
+
+  synchronized Set<String> listDefects() {
+    return new TreeSet<>(defects);
+  }
+
   synchronized void addToCounter(String name, long amount) {
     counters.merge(name, amount, Long::sum);
   }
@@ -55,7 +66,7 @@ final class Report {
   }
 
   synchronized boolean hasDefects() {
-    return outcomeCounts.keySet().stream().anyMatch(Outcome::isDefect);
+    return !defects.isEmpty() || outcomeCounts.keySet().stream().anyMatch(Outcome::isDefect);
   }
 
   synchronized String formatReport() {
@@ -67,6 +78,7 @@ final class Report {
                 example -> text.append(outcome).append(": ").append(example).append("\n\n"));
           }
         });
+    defects.forEach(defect -> text.append(defect).append("\n"));
     causeCounts.forEach((cause, count) -> text.append("%9d %s\n".formatted(count, cause)));
     counters.forEach((name, count) -> text.append("%9d %s\n".formatted(count, name)));
     text.append("%9d queries:\n".formatted(getQueryCount()));

@@ -16,13 +16,13 @@ enum SqlType {
   TEXT(
       "text|text|text|varchar(40)|char(40)",
       "a|a|b|ab|B||abc| a b |é|12|a_%|z€😀|a value longer than sixteen bytes"),
-  DATE("date", "2027-01-31|2027-02-01|2027-03-14|2024-02-29|1969-12-31"),
+  DATE("date", "2027-01-31|2027-02-01|2027-03-14|2024-02-29|1969-12-31|infinity|-infinity"),
   TIMESTAMP(
       "timestamp|timestamp|timestamp(0)",
-      "2027-01-31 23:59:59.5|2027-02-01 00:00:00|2027-03-14 04:30:00|2024-02-29 12:00:01.000001|1969-12-31 23:00:00"),
+      "2027-01-31 23:59:59.5|2027-02-01 00:00:00|2027-03-14 04:30:00|2024-02-29 12:00:01.000001|1969-12-31 23:00:00|infinity|-infinity"),
   TIMESTAMPTZ(
       "timestamptz|timestamptz|timestamptz(3)|timestamptz(0)",
-      "2027-02-01 00:00:00+00|2027-01-31 19:00:00-05|2027-03-14 07:00:00+00|2020-06-30 10:11:12.131415+02"),
+      "2027-02-01 00:00:00+00|2027-01-31 19:00:00-05|2027-03-14 07:00:00+00|2020-06-30 10:11:12.131415+02|infinity|-infinity"),
   INTERVAL(
       "interval",
       "0|1 day|24 hours|1 month|30 days|10 seconds|-90 minutes|1 year 2 days 00:00:03.5"),
