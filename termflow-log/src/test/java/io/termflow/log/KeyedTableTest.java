@@ -122,6 +122,20 @@ class KeyedTableTest {
     assertEquals(SqlState.OUT_OF_MEMORY, log.awaitError(readColumn(log, 1)));
   }
 
+  @Test
+  void failingReturningExpressionChangesNothing() {
+    SimulatedLog log = new SimulatedLog(1, 1);
+    log.insertRows(TABLE, 0, 1);
+    Function<Expression, CompletableFuture<WriteResult>> deleteRows =
+        check -> {
+          var step = new ReturnRows(new DeleteRows(null, "UTC"), List.of(0), null, List.of(check));
+          return log.client.write(TABLE, new MutationSequence(List.of(), List.of(new MutationStep(step, 0, -1))), null);
+        };
+    var quotient = new Expression.Call("/", List.of(ID, ID), DataType.BIGINT);
+    assertEquals(SqlState.DIVISION_BY_ZERO, log.awaitError(deleteRows.apply(quotient)));
+    assertEquals(new ReturnedRows(List.of(List.of(Value.of(0)))), log.await(deleteRows.apply(ID)).returned());
+  }
+
   private static CompletableFuture<WriteResult> readColumn(SimulatedLog log, int column) {
     var step =
         new MutationStep(

@@ -1,5 +1,10 @@
 package io.termflow.frontend.session;
 
+import io.termflow.dataflow.plan.Expression;
+import io.termflow.protocol.message.LogMessage.WriteResult;
+import io.termflow.protocol.message.LogMessage.ReturnRows;
+import io.termflow.protocol.message.LogMessage.MutationSequence;
+import io.termflow.protocol.message.LogMessage.MutationStep;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
@@ -29,6 +34,7 @@ import java.util.stream.Stream;
 final class ReturningClause {
 
   private static final long MAX_BACKOFF_NANOS = 5_000_000;
+  private static final int MAX_CONFLICT_COUNT = 8;
 
   /** By a hash of table and key. They only keep this frontend's statements from conflicting. */
   private static final List<ReentrantLock> LOCKS =
@@ -85,19 +91,22 @@ final class ReturningClause {
     }
   }
 
+  private long evaluateRows(Relation.Table table, ReturnedRows returned) {
+    List<DataType> types = readColumns.stream().map(table.getColumnTypes()::get).toList();
+    evaluateRows(returned.toBatches(types));
+    return returned.rows().size();
+  }
+
   Result createResult(String commandTag) {
     return new Result(commandTag, describeColumns(columns), new ResultRows(result), null);
   }
 
   /** Adds {@code mutation} of {@code rows} to {@code writes}, and returns its row count. */
   long addStep(PendingWrites writes, Relation.Table table, Mutation mutation, List<Batch> rows) {
-    List<DataType> types = readColumns.stream().map(table.getColumnTypes()::get).toList();
-    ReturnedRows returned = writes.addReturningStatement(mutation, rows, readColumns);
-    evaluateRows(returned.toBatches(types));
-    return returned.rows().size();
+    return evaluateRows(table, writes.addReturningStatement(mutation, rows, readColumns));
   }
 
-  /** Commits the statement, and repeats it for as long as concurrent writes change its rows. */
+  /** Commits the statement, and repeats it while concurrent writes change its rows. */
   long writeMutation(Relation.Table table, Mutation mutation, List<Batch> rows) {
     Stream<List<Value>> found = WriteStep.findKeys(table, mutation, rows);
     List<List<Value>> keys = found == null ? List.of() : found.limit(2).toList();
@@ -106,8 +115,11 @@ final class ReturningClause {
             Math.floorMod(Objects.hash(table.id(), keys.size() == 1 ? keys : null), LOCKS.size()));
     execution.cancellation.acquireLock(lock);
     try {
-      while (true) {
+      for (long conflictCount = 0; ; conflictCount++) {
         execution.memory.releaseAll();
+        if (conflictCount == MAX_CONFLICT_COUNT) {
+          return writeWithoutDryRun(table, mutation, rows);
+        }
         PendingWrites writes =
             new PendingWrites(execution.session.services, execution.memory, false);
         writes.beginStatement(table, null);
@@ -128,6 +140,26 @@ final class ReturningClause {
       }
     } finally {
       lock.unlock();
+    }
+  }
+
+  /**
+   * Cannot conflict, but a lost response loses the result. The log evaluates the clause too, so that its error changes nothing.
+   */
+  private long writeWithoutDryRun(Relation.Table table, Mutation mutation, List<Batch> rows) {
+    List<Expression> checks = columns.stream().map(column -> execution.substituteValues(column.value())).toList();
+    var step = new MutationStep(new ReturnRows(mutation, readColumns, null, checks), rows.stream().mapToLong(Batch::rowCount).sum(), -1);
+    execution.cancellation.throwIfCanceled();
+    WriteResult written = WriteCommitter.commitWrite(
+        execution.session.services, table, table.name(), new MutationSequence(rows, List.of(step)), null);
+    execution.session.getSettings().setLastWrite(written);
+    try {
+      if (written.returned() == null) {
+        throw new TermflowException(SqlState.CONNECTION_FAILURE, "the log's response was lost");
+      }
+      return evaluateRows(table, written.returned());
+    } catch (TermflowException failure) {
+      throw UnknownOutcomes.createError("the write was applied, but RETURNING has no result", failure);
     }
   }
 }

@@ -390,7 +390,7 @@ public final class KeyedTable {
         mutation instanceof RecordWriteId(long rowCount, _)
             ? rowCount
             : changes.getAffectedRowCount(),
-        mutation.storesRowCounts() ? changes.getReturnedRows() : null);
+        mutation.storesRowCounts() || mutation.returnsRows() ? changes.getReturnedRows() : null);
   }
 
   private ChangeSet computeChanges(

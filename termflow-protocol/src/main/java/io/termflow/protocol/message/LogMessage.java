@@ -105,6 +105,14 @@ public sealed interface LogMessage extends Message {
           && sequence.report() == StepReport.ROW_COUNTS;
     }
 
+    /** Returns whether the last step is a {@link ReturnRows} without a digest. */
+    default boolean returnsRows() {
+      return this instanceof MutationSequence sequence
+          && !sequence.steps().isEmpty()
+          && sequence.steps().getLast().mutation() instanceof ReturnRows last
+          && last.digest() == null;
+    }
+
     default boolean isDryRun() {
       return this instanceof CheckedMutation checked
           && checked.expectedRowCount() == CheckedMutation.DRY_RUN;
@@ -192,11 +200,17 @@ public sealed interface LogMessage extends Message {
 
   /**
    * A step with RETURNING, which reads {@code columns} of the rows that {@code mutation} affects.
-   * Without {@code digest}, a dry run that ends with this step reports those values. With it, the
+   * Without {@code digest}, a sequence that ends with this step reports those values, unless it is a repeat. With it, the
    * step fails with 40001 unless the values have that digest.
+   *
+   * @param checks expressions on the table's columns, whose error on an affected row fails the step
    */
-  record ReturnRows(Mutation mutation, List<Integer> columns, @Nullable String digest)
-      implements Mutation {}
+  record ReturnRows(Mutation mutation, List<Integer> columns, @Nullable String digest, List<Expression> checks)
+      implements Mutation {
+    public ReturnRows(Mutation mutation, List<Integer> columns, @Nullable String digest) {
+      this(mutation, columns, digest, List.of());
+    }
+  }
 
   /** The values that a {@link ReturnRows} step reads. */
   record ReturnedRows(List<List<Value>> rows) {
@@ -237,7 +251,7 @@ public sealed interface LogMessage extends Message {
   record WriteResult(
       int partition, long endOffset, long rowCount, @Added @Nullable ReturnedRows returned)
       implements WriteResponse {
-    /** The result of any write but a dry run of {@link ReturnRows}. */
+    /** The result of any write but one with {@link ReturnRows}. */
     public WriteResult(int partition, long endOffset, long rowCount) {
       this(partition, endOffset, rowCount, null);
     }
