@@ -129,11 +129,14 @@ class KeyedTableTest {
     Function<Expression, CompletableFuture<WriteResult>> deleteRows =
         check -> {
           var step = new ReturnRows(new DeleteRows(null, "UTC"), List.of(0), null, List.of(check));
-          return log.client.write(TABLE, new MutationSequence(List.of(), List.of(new MutationStep(step, 0, -1))), null);
+          return log.client.write(
+              TABLE, new MutationSequence(List.of(), List.of(new MutationStep(step, 0, -1))), null);
         };
     var quotient = new Expression.Call("/", List.of(ID, ID), DataType.BIGINT);
     assertEquals(SqlState.DIVISION_BY_ZERO, log.awaitError(deleteRows.apply(quotient)));
-    assertEquals(new ReturnedRows(List.of(List.of(Value.of(0)))), log.await(deleteRows.apply(ID)).returned());
+    assertEquals(
+        new ReturnedRows(List.of(List.of(Value.of(0)))),
+        log.await(deleteRows.apply(ID)).returned());
   }
 
   private static CompletableFuture<WriteResult> readColumn(SimulatedLog log, int column) {

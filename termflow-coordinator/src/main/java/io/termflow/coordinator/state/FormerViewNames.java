@@ -1,5 +1,6 @@
 package io.termflow.coordinator.state;
 
+import io.termflow.protocol.model.Predecessor;
 import io.termflow.protocol.model.Relation;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,9 +13,6 @@ import java.util.Set;
  * numbers that no view has used.
  */
 final class FormerViewNames {
-  /** A view that commits 10 epochs per second needs 31 years for one range. */
-  private static final long EPOCHS_PER_RANGE = 10_000_000_000L;
-
   private static final int MAX_NAME_COUNT = 10_000;
 
   record FormerName(String name, long firstViewId) {}
@@ -46,11 +44,13 @@ final class FormerViewNames {
     }
     for (Relation.View view : newViews.values()) {
       Relation.View oldView = oldViews.get(view.id());
+      // A restore chooses the range of its views.
+      rangeCount = Math.max(rangeCount, view.getEpochOffset() / Predecessor.EPOCHS_PER_RANGE);
       Long formerId = firstViewIds.get(view.name());
       if (formerId != null
           && formerId != view.getFirstViewId()
           && (oldView == null || !oldView.name().equals(view.name()))) {
-        catalog.setEpochOffset(view.id(), ++rangeCount * EPOCHS_PER_RANGE);
+        catalog.setEpochOffset(view.id(), ++rangeCount * Predecessor.EPOCHS_PER_RANGE);
         firstViewIds.putLast(view.name(), view.getFirstViewId());
       }
     }

@@ -30,6 +30,7 @@ import io.termflow.protocol.message.LogMessage.RecordWriteId;
 import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.message.LogMessage.WriteResult;
 import io.termflow.protocol.model.InputBinding;
+import io.termflow.protocol.model.Predecessor;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.SqlRole;
 import io.termflow.protocol.model.ViewState;
@@ -42,11 +43,20 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 
 /** Loads a backup from COPY data into a cluster without relations, and rebuilds its views. */
 final class RestoreExecutor {
   private static final long WRITE_BYTES = 16 << 20;
+
+  /** Keeps epoch numbers exact in a double, for clients that read them from JSON. */
+  private static final long MAX_EPOCH_RANGE = 800_000;
+
+  /** Random, because the source cluster and its other restores can have used any fixed range. */
+  private final long epochOffset =
+      ThreadLocalRandom.current().nextLong(MAX_EPOCH_RANGE / 8, MAX_EPOCH_RANGE)
+          * Predecessor.EPOCHS_PER_RANGE;
 
   private final Execution execution;
   private final Session session;
@@ -270,6 +280,7 @@ final class RestoreExecutor {
       view =
           materialized
               .withSchema(view.name(), view.columns(), saved.indexes())
+              .withPredecessor(new Predecessor(0, epochOffset, 0, List.of()))
               .withStateLimit(saved.stateLimitBytes())
               .withErrorPolicy(saved.skipsFailingRows());
     }

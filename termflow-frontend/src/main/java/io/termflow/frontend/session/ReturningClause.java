@@ -1,10 +1,5 @@
 package io.termflow.frontend.session;
 
-import io.termflow.dataflow.plan.Expression;
-import io.termflow.protocol.message.LogMessage.WriteResult;
-import io.termflow.protocol.message.LogMessage.ReturnRows;
-import io.termflow.protocol.message.LogMessage.MutationSequence;
-import io.termflow.protocol.message.LogMessage.MutationStep;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
@@ -13,9 +8,14 @@ import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.CompiledExpression;
 import io.termflow.dataflow.expression.ExpressionCompiler;
 import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.plan.Expression;
 import io.termflow.frontend.read.ResultRows;
 import io.termflow.protocol.message.LogMessage.Mutation;
+import io.termflow.protocol.message.LogMessage.MutationSequence;
+import io.termflow.protocol.message.LogMessage.MutationStep;
+import io.termflow.protocol.message.LogMessage.ReturnRows;
 import io.termflow.protocol.message.LogMessage.ReturnedRows;
+import io.termflow.protocol.message.LogMessage.WriteResult;
 import io.termflow.protocol.model.Relation;
 import io.termflow.sql.binder.BoundStatement.ReturnedColumn;
 import java.util.ArrayList;
@@ -144,14 +144,25 @@ final class ReturningClause {
   }
 
   /**
-   * Cannot conflict, but a lost response loses the result. The log evaluates the clause too, so that its error changes nothing.
+   * Cannot conflict, but a lost response loses the result. The log evaluates the clause too, so
+   * that its error changes nothing.
    */
   private long writeWithoutDryRun(Relation.Table table, Mutation mutation, List<Batch> rows) {
-    List<Expression> checks = columns.stream().map(column -> execution.substituteValues(column.value())).toList();
-    var step = new MutationStep(new ReturnRows(mutation, readColumns, null, checks), rows.stream().mapToLong(Batch::rowCount).sum(), -1);
+    List<Expression> checks =
+        columns.stream().map(column -> execution.substituteValues(column.value())).toList();
+    var step =
+        new MutationStep(
+            new ReturnRows(mutation, readColumns, null, checks),
+            rows.stream().mapToLong(Batch::rowCount).sum(),
+            -1);
     execution.cancellation.throwIfCanceled();
-    WriteResult written = WriteCommitter.commitWrite(
-        execution.session.services, table, table.name(), new MutationSequence(rows, List.of(step)), null);
+    WriteResult written =
+        WriteCommitter.commitWrite(
+            execution.session.services,
+            table,
+            table.name(),
+            new MutationSequence(rows, List.of(step)),
+            null);
     execution.session.getSettings().setLastWrite(written);
     try {
       if (written.returned() == null) {
@@ -159,7 +170,8 @@ final class ReturningClause {
       }
       return evaluateRows(table, written.returned());
     } catch (TermflowException failure) {
-      throw UnknownOutcomes.createError("the write was applied, but RETURNING has no result", failure);
+      throw UnknownOutcomes.createError(
+          "the write was applied, but RETURNING has no result", failure);
     }
   }
 }

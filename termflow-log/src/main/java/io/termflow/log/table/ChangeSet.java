@@ -258,11 +258,14 @@ final class ChangeSet {
     }
     if (!step.checks().isEmpty()) {
       List<CompiledExpression> checks = compileValues(step.checks());
-      RowBatcher.forEachBatch(table, affectedRows::forEach, (batch, _) -> {
-        for (var slices = new SlicedProjection(checks, batch, 0); slices.hasRows(); ) {
-          computeSlice(slices);
-        }
-      });
+      RowBatcher.forEachBatch(
+          table,
+          affectedRows::forEach,
+          (batch, _) -> {
+            for (var slices = new SlicedProjection(checks, batch, 0); slices.hasRows(); ) {
+              computeSlice(slices);
+            }
+          });
     }
     returnedRows = new ReturnedRows(values);
     if (step.digest() != null && !step.digest().equals(returnedRows.computeDigest())) {

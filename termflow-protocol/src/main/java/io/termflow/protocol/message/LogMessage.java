@@ -200,12 +200,13 @@ public sealed interface LogMessage extends Message {
 
   /**
    * A step with RETURNING, which reads {@code columns} of the rows that {@code mutation} affects.
-   * Without {@code digest}, a sequence that ends with this step reports those values, unless it is a repeat. With it, the
-   * step fails with 40001 unless the values have that digest.
+   * Without {@code digest}, a sequence that ends with this step reports those values, unless it is
+   * a repeat. With it, the step fails with 40001 unless the values have that digest.
    *
    * @param checks expressions on the table's columns, whose error on an affected row fails the step
    */
-  record ReturnRows(Mutation mutation, List<Integer> columns, @Nullable String digest, List<Expression> checks)
+  record ReturnRows(
+      Mutation mutation, List<Integer> columns, @Nullable String digest, List<Expression> checks)
       implements Mutation {
     public ReturnRows(Mutation mutation, List<Integer> columns, @Nullable String digest) {
       this(mutation, columns, digest, List.of());

@@ -379,7 +379,7 @@ public sealed interface Relation {
           dependencyIds,
           inputBindings,
           indexes,
-          predecessor,
+          predecessor == null ? null : predecessor.resolveFirstViewId(newId),
           skipsFailingRows,
           stateLimitBytes,
           comment);

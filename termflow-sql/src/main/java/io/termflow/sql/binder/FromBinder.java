@@ -128,7 +128,8 @@ final class FromBinder {
             renameColumns(alias.name(), binding.columnNames(), alias.columnNames()),
             binding.positions().stream().map(plan.getColumns()::get).toList());
     List<Integer> primaryKey =
-        relation instanceof Relation.Table table && binding.positions().containsAll(table.primaryKey())
+        relation instanceof Relation.Table table
+                && binding.positions().containsAll(table.primaryKey())
             ? table.primaryKey().stream().map(binding.positions()::indexOf).toList()
             : List.of();
     return new Source(plan, Scope.createForRelation(alias.name(), fields, primaryKey));
