@@ -1,5 +1,4 @@
--- Expected failure: WRONG-24
--- Wrong answer, documented: 10 ^ -5 is 9.999999999999999e-06, so a comparison with it selects other rows.
+-- 10 ^ -5 must be the double nearest to 0.00001.
 CREATE TABLE tolerances (id integer PRIMARY KEY, deviation double precision, exponent integer);
 CREATE MATERIALIZED VIEW within_tolerance AS SELECT id FROM tolerances WHERE deviation <= 10 ^ exponent;
 INSERT INTO tolerances VALUES (1, 0.00001, -5);

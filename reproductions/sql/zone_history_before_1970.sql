@@ -1,5 +1,4 @@
--- Expected failure: WRONG-24
--- Wrong answer, documented: some zones have the rules of another zone before 1970.
+-- A zone has its own rules before 1970, not those of a zone that has agreed with it since.
 CREATE TABLE launches (launched_at timestamptz);
 CREATE MATERIALIZED VIEW local_launches AS SELECT launched_at AT TIME ZONE 'Europe/Oslo' AS local_time FROM launches;
 INSERT INTO launches VALUES ('1960-07-01 12:00+00');

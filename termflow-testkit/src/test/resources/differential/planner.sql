@@ -150,3 +150,9 @@ SELECT ARRAY(SELECT 5 UNION ALL SELECT unnest(a) UNION ALL (SELECT id FROM t ORD
 SELECT e, count(*) OVER (), row_number() OVER () FROM t, unnest(a) e LIMIT 4
 SELECT substring('foobar' || label SIMILAR '%#"o+_#"%' ESCAPE '#'), substring(label || 'ab' FROM '_#"%' FOR '#'), substring(label, '_', '#') FROM t
 SELECT regexp_match('abc' || label, '(a|ab)(c|bc)?'), substring('abc', '(a|ab)(c|bc)?'), regexp_replace('abc', '(a|ab)(c|bc)?', '\1-\2') FROM t
+
+-- Last bits, zone history and extreme offsets
+SELECT n, 10 ^ n, (-1.5::float8) ^ n, exp(n / 7::float8), ln(abs(n) + 0.1::float8), (abs(n) + 1) ^ 0.3::float8 FROM generate_series(-20, 20) n
+SELECT z, m AT TIME ZONE z, m::timestamp AT TIME ZONE z FROM unnest(ARRAY['Europe/Oslo', 'Europe/Amsterdam', 'Iceland', 'America/New_York']) z, generate_series('1880-01-01Z'::timestamptz, '1971-01-01Z', '5 months') m
+SELECT (d + n * INTERVAL '30 minutes') AT TIME ZONE 'Europe/Oslo' FROM (VALUES ('1960-03-20'::timestamp), ('1960-09-18')) v (d), generate_series(0, 9) n
+SELECT sum(d) OVER (ORDER BY d RANGE BETWEEN 9223372036854775807 PRECEDING AND 9223372036854775807 FOLLOWING) FROM t

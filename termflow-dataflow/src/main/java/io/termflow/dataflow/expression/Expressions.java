@@ -131,6 +131,15 @@ public final class Expressions {
   /** The shortest numeric that converts back to a given double; 0 unless that is finite. */
   public static final String SHORTEST_DECIMAL = "shortest_decimal";
 
+  /**
+   * The operator ^ of doubles, correctly rounded. Plans of earlier releases have the plain names of
+   * this and the next two functions, whose last bit must not change.
+   */
+  public static final String ROUNDED_POWER = "rounded_power";
+
+  public static final String ROUNDED_EXP = "rounded_exp";
+  public static final String ROUNDED_LN = "rounded_ln";
+
   /** Like a cast of a numeric to double precision, but an underflow yields 0. */
   public static final String NEAREST_DOUBLE = "nearest_double";
 

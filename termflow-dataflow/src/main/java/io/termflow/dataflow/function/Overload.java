@@ -115,6 +115,12 @@ public final class Overload {
     return this;
   }
 
+  /** Gives new calls the name {@code successor}; this implementation remains for stored plans. */
+  Overload replaceBy(String successor) {
+    expansion = arguments -> new Call(successor, arguments, typeRule.apply(arguments));
+    return this;
+  }
+
   /** Defines the call as another expression of its arguments. */
   void expandTo(Function<List<Expression>, Expression> rule) {
     expansion = rule;

@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Chooses an overload as the chapter "Type Conversion" of PostgreSQL's manual describes. */
@@ -31,6 +32,14 @@ final class OverloadSelector {
   static Overload selectOverload(String name, List<Expression> arguments) {
     OverloadSelector selector = new OverloadSelector(name, arguments);
     if (selector.candidates.isEmpty()) {
+      if (selector.existsInPostgres(name)) {
+        throw TermflowException.createUnsupported(
+            (isOperator(name) ? "operator " : "function ")
+                + name
+                + selector.kinds.stream()
+                    .map(TypeKind::getSqlName)
+                    .collect(Collectors.joining(", ", "(", ")")));
+      }
       throw createError(SqlState.UNDEFINED_FUNCTION, name, arguments);
     }
     selector.narrowCandidates(isOperator(name));
@@ -38,6 +47,20 @@ final class OverloadSelector {
       throw createError(SqlState.AMBIGUOUS_FUNCTION, name, arguments);
     }
     return selector.candidates.getFirst();
+  }
+
+  /** Recognizes the signatures that PostgreSQL has for {@code name}, beyond those defined here. */
+  private boolean existsInPostgres(String name) {
+    return kinds.size() > 1
+        && switch (name) {
+          case "-" -> kinds.getFirst() == TypeKind.JSONB && kinds.getLast() != TypeKind.JSONB;
+          case "width_bucket" -> kinds.size() == 2 && kinds.getLast().isArray();
+          case "overlay", "position", "btrim", "ltrim", "rtrim", "~~", "!~~" ->
+              kinds.getFirst() == TypeKind.BYTEA;
+          case "regexp_count", "regexp_replace", "regexp_substr" ->
+              kinds.lastIndexOf(TypeKind.INTEGER) > 1;
+          default -> false;
+        };
   }
 
   static TermflowException createError(SqlState state, String name, List<Expression> arguments) {

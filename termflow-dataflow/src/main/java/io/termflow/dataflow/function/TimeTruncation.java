@@ -78,6 +78,9 @@ final class TimeTruncation {
         0,
         TimeField.class,
         name -> {
+          if (name.equalsIgnoreCase("julian")) {
+            throw TermflowException.createUnsupported("unit \"julian\"");
+          }
           TimeField field = TimeField.findField(name);
           if (field == null) {
             throw new TermflowException(

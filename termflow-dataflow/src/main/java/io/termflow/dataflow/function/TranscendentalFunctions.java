@@ -8,6 +8,7 @@ import io.termflow.core.TermflowException;
 import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.expression.Expressions;
 import java.math.BigDecimal;
+import java.util.function.DoubleBinaryOperator;
 import java.util.function.DoubleUnaryOperator;
 
 /** Roots, powers, logarithms and trigonometry. StrictMath gives every node the same bits. */
@@ -65,18 +66,31 @@ final class TranscendentalFunctions {
                           row.getDecimal(1),
                           row.getDecimal(2),
                           row.getLong(3) != 0));
+      case Expressions.ROUNDED_EXP ->
+          defineUnary(
+              functions, value -> computeExponential(value, RoundedMath::computeExponential));
+      case Expressions.ROUNDED_LN ->
+          defineUnary(functions, value -> RoundedMath.computeLogarithm(checkLogarithm(value)));
+      case Expressions.ROUNDED_POWER ->
+          functions
+              .define(DOUBLE, DOUBLE, DOUBLE)
+              .computeDouble(
+                  row ->
+                      computePower(row.getDouble(0), row.getDouble(1), RoundedMath::computePower));
       case "exp" -> {
-        defineUnary(
-            functions,
-            value ->
-                DoubleKernels.checkResult(
-                    StrictMath.exp(value), Double.isInfinite(value), Double.isInfinite(value)));
+        functions
+            .define(DOUBLE, DOUBLE)
+            .replaceBy(Expressions.ROUNDED_EXP)
+            .computeDouble(row -> computeExponential(row.getDouble(0), StrictMath::exp));
         functions
             .define(NUMERIC, NUMERIC)
             .computeObject(row -> DecimalMath.computeExponential(row.getDecimal(0)));
       }
       case "ln" -> {
-        defineUnary(functions, value -> StrictMath.log(checkLogarithm(value)));
+        functions
+            .define(DOUBLE, DOUBLE)
+            .replaceBy(Expressions.ROUNDED_LN)
+            .computeDouble(row -> StrictMath.log(checkLogarithm(row.getDouble(0))));
         functions
             .define(NUMERIC, NUMERIC)
             .computeObject(row -> DecimalMath.computeLogarithm(row.getDecimal(0)));
@@ -96,7 +110,9 @@ final class TranscendentalFunctions {
       case "power", "pow", "^" -> {
         functions
             .define(DOUBLE, DOUBLE, DOUBLE)
-            .computeDouble(row -> computePower(row.getDouble(0), row.getDouble(1)));
+            .replaceBy(Expressions.ROUNDED_POWER)
+            .computeDouble(
+                row -> computePower(row.getDouble(0), row.getDouble(1), StrictMath::pow));
         functions
             .define(NUMERIC, NUMERIC, NUMERIC)
             .computeObject(row -> DecimalMath.computePower(row.getDecimal(0), row.getDecimal(1)));
@@ -186,7 +202,12 @@ final class TranscendentalFunctions {
         });
   }
 
-  private static double computePower(double base, double exponent) {
+  private static double computeExponential(double value, DoubleUnaryOperator function) {
+    return DoubleKernels.checkResult(
+        function.applyAsDouble(value), Double.isInfinite(value), Double.isInfinite(value));
+  }
+
+  private static double computePower(double base, double exponent, DoubleBinaryOperator function) {
     if (base == 1 || exponent == 0 || (base == -1 && Double.isInfinite(exponent))) {
       return 1;
     }
@@ -196,6 +217,6 @@ final class TranscendentalFunctions {
     checkPowerOperands(base, exponent, Math.floor(exponent) == exponent);
     boolean hasInfinity = Double.isInfinite(base) || Double.isInfinite(exponent);
     return DoubleKernels.checkResult(
-        StrictMath.pow(base, exponent), hasInfinity, hasInfinity || base == 0);
+        function.applyAsDouble(base, exponent), hasInfinity, hasInfinity || base == 0);
   }
 }

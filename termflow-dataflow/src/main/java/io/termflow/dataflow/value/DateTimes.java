@@ -9,6 +9,7 @@ import java.time.YearMonth;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.zone.ZoneOffsetTransition;
+import org.joda.time.DateTimeZone;
 
 /**
  * Calendar and time zone arithmetic on days and microseconds since 1970. Values lie between
@@ -104,6 +105,9 @@ public final class DateTimes {
 
   /** Returns the offset of {@code zone} from UTC at an instant, in microseconds. */
   public static long getOffset(long utcMicros, ZoneId zone) {
+    if (utcMicros < 0 && ZoneHistory.findHistory(zone) instanceof DateTimeZone history) {
+      return ZoneHistory.getOffset(utcMicros, history);
+    }
     ZoneOffset offset =
         zone instanceof ZoneOffset fixed
             ? fixed
@@ -123,6 +127,10 @@ public final class DateTimes {
     }
     if (zone instanceof ZoneOffset fixed) {
       return localMicros - fixed.getTotalSeconds() * MICROS_PER_SECOND;
+    }
+    if (localMicros < MICROS_PER_DAY
+        && ZoneHistory.findHistory(zone) instanceof DateTimeZone history) {
+      return ZoneHistory.toUtc(localMicros, history);
     }
     LocalDateTime local =
         LocalDateTime.ofEpochSecond(

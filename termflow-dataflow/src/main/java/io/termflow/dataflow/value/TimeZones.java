@@ -56,7 +56,7 @@ public final class TimeZones {
     return ZoneOffset.ofTotalSeconds((int) seconds);
   }
 
-  static @Nullable ZoneId findZone(String name) {
+  public static @Nullable ZoneId findZone(String name) {
     String lowerCase = name.toLowerCase(Locale.ROOT);
     String offset =
         switch (lowerCase) {

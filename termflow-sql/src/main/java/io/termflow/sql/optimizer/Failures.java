@@ -25,6 +25,7 @@ final class Failures {
           Expressions.CHECK_SINGLE_ROW,
           Expressions.JSON_ELEMENTS,
           Expressions.JSON_MEMBERS,
+          Expressions.ROUNDED_LN,
           "acos",
           "acosd",
           "acosh",
@@ -269,7 +270,13 @@ final class Failures {
       case Expressions.CAST ->
           (!operand.type().isLong() && operand.type().kind() != TypeKind.NUMERIC)
               || call.type().kind() == TypeKind.SMALLINT;
-      case "substr", "substring", "split_part", "power", "^", "timezone" ->
+      case "substr",
+          "substring",
+          "split_part",
+          "power",
+          "^",
+          Expressions.ROUNDED_POWER,
+          "timezone" ->
           !Columns.readsNone(
               call.name().equals("timezone") ? call.arguments().getFirst() : operand);
       default -> PARTIAL_FUNCTIONS.contains(call.name());

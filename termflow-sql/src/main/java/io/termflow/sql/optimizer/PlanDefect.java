@@ -18,6 +18,8 @@ public enum PlanDefect {
   PATTERN_SEMANTICS(
       3, "a regular expression has matched as in Perl, or with classes of only ASCII characters"),
   REAL_DIGITS(3, "to_char can show more than 6 digits of a real"),
+  LAST_BIT(3, Effect.UNLIKELY, "power, exp or ln of doubles can differ in its last bit"),
+  ZONE_HISTORY(3, Effect.UNLIKELY, "a time before 1970 can have had the offset of another zone"),
   SHIFTED_NULLIF(3, "nullif moves a local time that the time zone skips"),
   NARROWED_DEFAULT(3, "lag or lead rounds its default to the column's type"),
   PADDED_DEFAULT(
@@ -88,7 +90,7 @@ public enum PlanDefect {
 
   /** Returns whether a plan without this defect equals one with it, and only its rows differ. */
   boolean isInEvaluation() {
-    return this == TEXT_MATCHING;
+    return this == TEXT_MATCHING || this == PATTERN_SEMANTICS || this == ZONE_HISTORY;
   }
 
   boolean isPresentIn(int plannerVersion) {

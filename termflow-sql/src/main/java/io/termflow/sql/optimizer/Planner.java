@@ -67,6 +67,7 @@ public final class Planner {
     PlannerContext context = PlannerContext.create(root, stored.timeZone());
     context.avoidedDefects().addAll(binderDefects);
     context.avoidedDefects().addAll(orderDefects);
+    CallDefects.recordDefects(root, context);
     // No earlier plan marks its partial sums, which must not make it differ from this one.
     context.disabledRules().add(PartialSums.class);
     DataflowPlan current = planView(root, context);

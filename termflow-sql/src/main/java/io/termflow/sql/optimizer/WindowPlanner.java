@@ -283,7 +283,10 @@ final class WindowPlanner {
     // A wider type keeps the bound of an extreme key from overflowing.
     Expression widened =
         switch (key.type().kind()) {
-          case SMALLINT, INTEGER -> Expressions.createCast(key, DataType.BIGINT);
+          case SMALLINT, INTEGER ->
+              offset.type().isLong() && offset.value().getLong() > Long.MAX_VALUE / 2
+                  ? context.resolver().resolveCast(key, DataType.NUMERIC)
+                  : Expressions.createCast(key, DataType.BIGINT);
           case BIGINT -> context.resolver().resolveCast(key, DataType.NUMERIC);
           default -> key;
         };

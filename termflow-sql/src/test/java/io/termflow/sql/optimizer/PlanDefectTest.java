@@ -36,6 +36,10 @@ REPLACED | SELECT lag(n, 1, '0') OVER (ORDER BY k), lead(n, 1, NULL) OVER (ORDER
 UNREADABLE | SELECT to_char(r, '99.999999') FROM e
 KEPT | SELECT to_char(r, '999.99') FROM e
 UNREADABLE | SELECT nullif(l, t) FROM e
+REPLACED | SELECT 10 ^ k FROM e
+REPLACED | SELECT t AT TIME ZONE 'Europe/Oslo' FROM e
+REPLACED | SELECT t AT TIME ZONE s FROM e
+KEPT | SELECT f ^ 2, t::date, t AT TIME ZONE 'America/New_York' FROM e
 UNREADABLE | SELECT r = ANY (ARRAY[0.1, 2]) FROM e
 UNREADABLE | SELECT s::char(2) = ANY (ARRAY['a ', 'b']) FROM e
 KEPT | SELECT r = ANY (ARRAY[0.5, 2]), s::char(2) = ANY (ARRAY['a', 'abc']) FROM e
@@ -58,7 +62,8 @@ UNREADABLE_IF_SKIPPING | SELECT CASE WHEN k > 0 THEN (SELECT sum(i.k / e.k) FROM
     Binding binding =
         Binder.bindStatement(
             SqlParser.parseStatements(sql).getFirst(), List.of(), database, database.zone);
-    DataflowPlan other = database.planView("SELECT 1");
+    // The plan of a pattern or of a zone has not changed; only its evaluation has.
+    DataflowPlan other = database.planView(sql.matches(".*(regexp_|~|ZONE).*") ? sql : "SELECT 1");
     List<PlanDefect> defects =
         Planner.findDefects(
             ((BoundStatement.Query) binding.statement()).plan(),
