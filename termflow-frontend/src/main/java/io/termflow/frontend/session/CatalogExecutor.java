@@ -169,7 +169,11 @@ final class CatalogExecutor {
               execution.cancellation,
               session.client::sendNotice,
               create.allowsRemovedRows())
-          .replaceView(create.replaced(), view, create.parallelism());
+          .replaceView(
+              create.replaced(),
+              view,
+              create.parallelism(),
+              /* keepsErrorPolicy= */ create.skipsFailingRows() == null);
       return Result.fromTag(CREATE_VIEW);
     }
     List<String> unboundedStates = Planner.findUnboundedState(plan, this::getRelation);

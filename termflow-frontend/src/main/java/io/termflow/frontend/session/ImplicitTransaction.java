@@ -32,6 +32,7 @@ public final class ImplicitTransaction {
 
   private MemoryPool.@Nullable Reservation memory;
   private @Nullable Start start;
+  private @Nullable Long startMicros;
   private boolean hasCommittedEarly;
 
   /** Whether the batch has committed early only because of its size. */
@@ -39,6 +40,18 @@ public final class ImplicitTransaction {
 
   ImplicitTransaction(Session session) {
     this.session = session;
+  }
+
+  /** Returns the value of now(), which the first call fixes. BEGIN passes it to its block. */
+  long getStartMicros(long wallMicros) {
+    if (startMicros == null) {
+      startMicros = wallMicros;
+    }
+    return startMicros;
+  }
+
+  void clearStartTime() {
+    startMicros = null;
   }
 
   public boolean isEmpty() {
@@ -192,7 +205,7 @@ public final class ImplicitTransaction {
       isSplit |= writes.hasCommittedInParts();
     }
     discardWrites();
-    if (!session.isInTransaction()) {
+    if (!session.isInTransaction() && !tableWrites.isEmpty()) {
       session.getSettings().beginTransaction();
     }
   }
@@ -224,6 +237,7 @@ public final class ImplicitTransaction {
   }
 
   void finishBatch() {
+    clearStartTime();
     hasCommittedEarly = false;
     isSplit = false;
   }

@@ -333,8 +333,7 @@ final class QueryExecutor {
       return writes.readRows(scan, execution.memory);
     }
     List<PartitionRange> ranges =
-        tableRanges.computeIfAbsent(
-            table.id(), _ -> cluster.getOffsets(List.of(table), execution.cancellation));
+        tableRanges.computeIfAbsent(table.id(), _ -> getTableRanges(table));
     if (writes == null) {
       return TableSource.open(cluster, execution.cancellation, runner, table, scan, ranges);
     }
@@ -361,6 +360,16 @@ final class QueryExecutor {
                   .selectColumns(scan.columns().stream().map(columns::indexOf).toList());
         };
     return visible.concatenate(BatchSource.fromBatches(writes.getAppendedRows()).applyScan(scan));
+  }
+
+  /** The log reports a dropped table like one that was never written, so the catalog decides. */
+  private List<PartitionRange> getTableRanges(Relation.Table table) {
+    List<PartitionRange> ranges = cluster.getOffsets(List.of(table), execution.cancellation);
+    if (ranges.stream().anyMatch(range -> range.endOffset() == 0)
+        && !PendingTables.isProvisional(table)) {
+      session.services.catalogCache().getCurrent(execution.cancellation).getRelation(table.id());
+    }
+    return ranges;
   }
 
   private BatchSource readView(Relation.View view, ScanSpec scan) {

@@ -240,7 +240,6 @@ public final class Settings {
     Map<String, String> fixed = new HashMap<>(values);
     TRANSACTION_MODES.forEach(mode -> fixed.put(mode, getValue(mode)));
     installValues(fixed);
-    beginTransaction();
   }
 
   void beginTransaction() {

@@ -30,7 +30,10 @@ final class StatementBinder {
       PreparedStatement statement, List<RawParameter> parameters, MemoryPool.Reservation memory) {
     long startMicros = session.services.cluster().getWallMicros();
     session.getSettings().setStatementStartMicros(startMicros);
-    long nowMicros = session.transaction != null ? session.transaction.startMicros : startMicros;
+    long nowMicros =
+        session.transaction != null
+            ? session.transaction.startMicros
+            : session.implicit.getStartMicros(startMicros);
     StatementPlan plan = bindWithCachedCatalog(statement);
     Execution execution;
     try {

@@ -134,7 +134,7 @@ final class UtilityExecutor {
       PendingWrites inherited = session.implicit.transferToBlock();
       session.transaction =
           new Transaction(
-              cluster.getWallMicros(),
+              session.implicit.getStartMicros(cluster.getWallMicros()),
               inherited != null
                   ? inherited
                   : new PendingWrites(session.services, session.createReservation(), false));
@@ -146,10 +146,14 @@ final class UtilityExecutor {
   /** The block ends also if its write fails. */
   private Result finishTransaction(boolean isCommit) {
     Transaction transaction = session.transaction;
+    session.implicit.clearStartTime();
     if (transaction == null) {
       session.client.sendWarning(
           SqlState.NO_ACTIVE_SQL_TRANSACTION, "there is no transaction in progress");
-      if (!isCommit) {
+      if (isCommit) {
+        settings.finishTransaction(true);
+        session.getPendingWriteId().finishTransaction(true);
+      } else {
         session.abortTransaction();
       }
     } else {

@@ -72,8 +72,12 @@ final class ViewReplacement {
   }
 
   /** {@code parallelism}, and the state limit of {@code definition}, are 0 to keep the old one. */
-  void replaceView(Relation.View replaced, Relation.View definition, int parallelism) {
+  void replaceView(
+      Relation.View replaced, Relation.View definition, int parallelism, boolean keepsErrorPolicy) {
     List<ViewProperty> keptProperties = new ArrayList<>(List.of(ViewProperty.INDEXES));
+    if (keepsErrorPolicy) {
+      keptProperties.add(ViewProperty.ERROR_POLICY);
+    }
     if (parallelism == 0) {
       keptProperties.add(ViewProperty.PARALLELISM);
     }

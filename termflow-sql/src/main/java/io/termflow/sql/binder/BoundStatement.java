@@ -49,14 +49,17 @@ public sealed interface BoundStatement {
   /** The id of {@code table} is 0. The caller checks whether the name is in use. */
   record CreateTable(Relation.Table table, boolean isIfNotExists) implements BoundStatement {}
 
-  /** {@code parallelism} is 0 if it is absent. The caller checks whether the name is in use. */
+  /**
+   * An absent {@code parallelism} is 0, and {@code skipsFailingRows} null. The caller checks
+   * whether the name is in use.
+   */
   record CreateView(
       String name,
       Query query,
       String queryText,
       int parallelism,
       long stateLimitBytes,
-      boolean skipsFailingRows,
+      @Nullable Boolean skipsFailingRows,
       boolean isIfNotExists,
       List<Long> dependencyIds,
       Relation.@Nullable View replaced,
@@ -74,7 +77,7 @@ public sealed interface BoundStatement {
           List.of(),
           List.of(),
           null,
-          skipsFailingRows,
+          skipsFailingRows != null && skipsFailingRows,
           stateLimitBytes,
           null);
     }

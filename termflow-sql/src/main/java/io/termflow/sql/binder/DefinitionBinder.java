@@ -100,7 +100,7 @@ final class DefinitionBinder {
     }
     Options options = createOptions(create.options());
     int parallelism = options.takeCount("parallelism", Relation.View.MAX_PARALLELISM, 0);
-    boolean skipsFailingRows = parseErrorPolicy(options.takeText("on_error"));
+    String errorPolicy = options.takeText("on_error");
     long stateLimitBytes = options.takeSize("state_limit");
     boolean allowsRemovedRows = options.takeBoolean("allow_removed_rows");
     if (create.isReplace() && create.isIfNotExists()) {
@@ -115,7 +115,7 @@ final class DefinitionBinder {
         create.queryText(),
         parallelism,
         stateLimitBytes,
-        skipsFailingRows,
+        errorPolicy == null ? null : parseErrorPolicy(errorPolicy),
         create.isIfNotExists(),
         context.getDependencyIds(),
         isReplacing ? getView(create.name()) : null,
