@@ -4,7 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 from harness import *
 from clients_support import *
 
-with exit_on_setup_failure(), Cluster("write_in_flight", 17640, workers=1) as cluster, ThreadPoolExecutor(1) as pool:
+with exit_on_setup_failure(), Cluster("write_in_flight", 17640, workers=1, coordinators=3) as cluster, ThreadPoolExecutor(1) as pool:
     cluster.run_sql("CREATE TABLE events (id int); INSERT INTO events VALUES (0)")
     cluster.signal_node("log-0", signal.SIGSTOP)
     insertion = pool.submit(cluster.try_sql, "INSERT INTO events VALUES (1)")
