@@ -80,7 +80,7 @@ final class BackupExecutor {
   }
 
   private long streamRecords(RowRetainer retainer) {
-    List<Relation.Table> tables = listRelations(snapshot.catalog(), Relation.Table.class);
+    List<Relation.Table> tables = listTables(snapshot.catalog());
     List<String> warnings = new ArrayList<>();
     tables.stream()
         .filter(this::isSkipped)
@@ -210,7 +210,7 @@ final class BackupExecutor {
           execution.session.services.catalogCache().getCurrent(execution.cancellation);
       LogPositions positions =
           cluster.takeSnapshot(
-              listRelations(catalog, Relation.Table.class).stream()
+              listTables(catalog).stream()
                   .map(
                       table ->
                           table.kafka() == null
@@ -238,6 +238,11 @@ final class BackupExecutor {
         "the catalog changed during each of "
             + MAX_SNAPSHOT_ATTEMPTS
             + " attempts to start the backup; repeat it");
+  }
+
+  /** Omits the tables that a transaction block fills before its commit. */
+  private static List<Relation.Table> listTables(CatalogVersion catalog) {
+    return listRelations(catalog, Relation.Table.class).stream().filter(table -> !table.isReplacement()).toList();
   }
 
   private static <T extends Relation> List<T> listRelations(CatalogVersion catalog, Class<T> type) {
