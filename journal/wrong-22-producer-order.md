@@ -15,7 +15,8 @@ Views read partitions independently, and nothing related a producer's two partit
 - Producers no longer leave a slow group. Waiting for the views would not be enough: a view created later replays both partitions at
   its own pace.
 - They still move after a change of the number of partitions, but only once every view has committed their latest write. The first
-  epoch of a new view on such a table is not cut short, so it has the writes before all earlier moves.
+  epoch of a new view on such a table is not cut short, so it has the writes before all earlier moves. The table remembers
+  a change that was reverted.
 - A backup pauses the groups' entries, and queries until two consecutive results agree. Positions only advance, so all groups had
   them at one instant; the pause is only for progress, and ends by itself after 1.5 s.
 
@@ -27,8 +28,8 @@ Its checks of write ids now follow a move to an added partition.
 
 ## Limits
 
-While a new view catches up, its intermediate epochs can still show an old move out of order if the table's number of partitions was lowered and
-then restored, or if an earlier release made the move. So can its first epoch, if it starts within a follower's lag of a move.
+While a new view catches up, its intermediate epochs can still show an old move out of order if
+an earlier release made the move. So can its first epoch, if it starts within a follower's lag of a move.
 
 ## Tests
 

@@ -78,6 +78,12 @@ final class ProducerMoveTest {
             .toList());
   }
 
+  @Test
+  void tableWithRestoredPartitionCountCanHaveMovedProducers() {
+    assertFalse(TABLE.withWritablePartitionCount(6).isResized());
+    assertTrue(TABLE.withWritablePartitionCount(2).withWritablePartitionCount(6).isResized());
+  }
+
   /**
    * One writer alternates between groups, so at any instant their row counts differ by 1 at most.
    */

@@ -150,6 +150,7 @@ public sealed interface Relation {
    * @param kafka the only writer of the table, or null
    * @param addedPartitionCount how many of the last partitions were added after the creation
    * @param closedPartitionCount how many of the last partitions are only read
+   * @param wasResized whether the partitions had changed before their latest change
    * @param renameCount the log refuses a write with a lower count than one that a client has used
    */
   @StoredName("Table")
@@ -164,7 +165,8 @@ public sealed interface Relation {
       @Added @Nullable String comment,
       @Added int addedPartitionCount,
       @Added int closedPartitionCount,
-      @Added long renameCount)
+      @Added long renameCount,
+      @Added boolean wasResized)
       implements Relation {
     /** A table without a comment. */
     public Table(
@@ -175,7 +177,7 @@ public sealed interface Relation {
         int partitionCount,
         long retentionMillis,
         @Nullable KafkaSource kafka) {
-      this(id, name, columns, primaryKey, partitionCount, retentionMillis, kafka, null, 0, 0, 0);
+      this(id, name, columns, primaryKey, partitionCount, retentionMillis, kafka, null, 0, 0, 0, false);
     }
 
     /** A table that statements write. */
@@ -220,7 +222,7 @@ public sealed interface Relation {
           comment,
           addedPartitionCount,
           closedPartitionCount,
-          newRenameCount);
+          newRenameCount, wasResized);
     }
 
     @Override
@@ -236,7 +238,7 @@ public sealed interface Relation {
           newComment,
           addedPartitionCount,
           closedPartitionCount,
-          renameCount);
+          renameCount, wasResized);
     }
 
     public Table withId(long newId) {
@@ -251,7 +253,7 @@ public sealed interface Relation {
           comment,
           addedPartitionCount,
           closedPartitionCount,
-          renameCount);
+          renameCount, wasResized);
     }
 
     public Table withRetention(long millis) {
@@ -266,7 +268,7 @@ public sealed interface Relation {
           comment,
           addedPartitionCount,
           closedPartitionCount,
-          renameCount);
+          renameCount, wasResized);
     }
 
     public int getInitialPartitionCount() {
@@ -275,7 +277,7 @@ public sealed interface Relation {
 
     /** Returns whether producers can have moved between partitions. */
     public boolean isResized() {
-      return addedPartitionCount > 0 || closedPartitionCount > 0;
+      return wasResized || addedPartitionCount > 0 || closedPartitionCount > 0;
     }
 
     public int getWritablePartitionCount() {
@@ -295,8 +297,7 @@ public sealed interface Relation {
           kafka,
           comment,
           totalCount - getInitialPartitionCount(),
-          totalCount - count,
-          renameCount);
+          totalCount - count, renameCount, isResized());
     }
 
     public Table withKafka(@Nullable KafkaSource source) {
@@ -311,7 +312,7 @@ public sealed interface Relation {
           comment,
           addedPartitionCount,
           closedPartitionCount,
-          renameCount);
+          renameCount, wasResized);
     }
   }
 
