@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Value;
+import io.termflow.core.type.DataType;
 import io.termflow.dataflow.value.Json;
 import io.termflow.dataflow.value.JsonText;
 import io.termflow.dataflow.value.Utf8;
@@ -86,10 +87,26 @@ public final class ChangeDecoder {
       rows.appendRecord(
           text.array(), text.arrayOffset() + text.position(), text.arrayOffset() + text.limit());
     }
-    if (key != null && table.primaryKey().size() == 1 && canBeJson(key)) {
-      hasTextKeys = key.equals(rows.getLatestField(table.primaryKey().getFirst()));
+    if (key != null && table.primaryKey().size() == 1) {
+      recordKeyFormat(key, table.primaryKey().getFirst());
     }
     return change;
+  }
+
+  /** Compares {@code key} with {@code column} of the latest row, if the key is ambiguous. */
+  private void recordKeyFormat(ByteBuffer key, int column) {
+    if (isDocument(column)) {
+      ByteBuffer field = rows.getLatestField(column);
+      hasTextKeys = field != null && (key.equals(field) || !(canBeJson(key) || canBeJson(field)));
+    } else if (canBeJson(key) || JsonNumbers.isTemporal(table.columns().get(column).type())) {
+      hasTextKeys = key.equals(rows.getLatestField(column)) && !rows.isLatestFieldNumber(column);
+    }
+  }
+
+  /** Returns whether the text of {@code column} is the JSON of its member, with any quotes. */
+  private boolean isDocument(int column) {
+    return debezium == null
+        && JsonRecordSplitter.isDocumentType(table.columns().get(column).type());
   }
 
   /**
@@ -110,11 +127,22 @@ public final class ChangeDecoder {
     if (isJson && JsonText.getTypeName(text).equals("object")) {
       rows.appendKey(debezium == null ? bytes : debezium.convertKey(bytes));
     } else {
-      String name = table.columns().get(table.primaryKey().getFirst()).name();
+      int column = table.primaryKey().getFirst();
+      String name = table.columns().get(column).name();
+      isJson |= isValidJson(text) && isMemberJson(text, column);
       rows.appendKey(
           Utf8.encode("{" + quoteString(name) + ":" + (isJson ? text : quoteString(text)) + "}"));
     }
     return MergeRows.DELETE;
+  }
+
+  /** Returns whether {@code json} is a document, or a number that {@code column} converts. */
+  private boolean isMemberJson(String json, int column) {
+    DataType type = table.columns().get(column).type();
+    return isDocument(column)
+        ? hasTextKeys
+        : JsonText.getTypeName(json).equals("number")
+            && (JsonNumbers.isInteger(type) || (JsonNumbers.isTemporal(type) && !hasTextKeys));
   }
 
   /** Returns false if {@code key} is no JSON object or string. Other JSON equals its text. */

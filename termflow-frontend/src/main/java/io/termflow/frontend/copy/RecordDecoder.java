@@ -89,6 +89,10 @@ public final class RecordDecoder {
         : ByteBuffer.wrap(splitter.fieldData, start, splitter.fieldEnds[column] - start);
   }
 
+  boolean isLatestFieldNumber(int column) {
+    return splitter.isNumber[column];
+  }
+
   /** Adds a row that has only the primary key of {@code record}. */
   void appendKey(byte[] record) {
     appendFields(

@@ -242,7 +242,9 @@ final class BackupExecutor {
 
   /** Omits the tables that a transaction block fills before its commit. */
   private static List<Relation.Table> listTables(CatalogVersion catalog) {
-    return listRelations(catalog, Relation.Table.class).stream().filter(table -> !table.isReplacement()).toList();
+    return listRelations(catalog, Relation.Table.class).stream()
+        .filter(table -> !table.isReplacement())
+        .toList();
   }
 
   private static <T extends Relation> List<T> listRelations(CatalogVersion catalog, Class<T> type) {

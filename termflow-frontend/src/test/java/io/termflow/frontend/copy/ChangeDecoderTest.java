@@ -70,6 +70,32 @@ final class ChangeDecoderTest {
     assertEquals(expected, decodeLastValue(type, true, "key", event));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          JSONB       | "a"           | "a"
+          JSONB       | a             | "a"
+          JSONB       | 5             | 5
+          JSONB       | 5             | "5"
+          JSONB       | [1,2]         | [1, 2]
+          JSONB       | {"id":1}      | {"id":1}
+          JSONB       | {"id":1}      | 1
+          INTEGER     | 80.0          | 80.0
+          INTEGER     | 007           | "007"
+          TIMESTAMPTZ | 1700000000    | 1700000000
+          DATE        | 20240115      | "20240115"
+          """)
+  void tombstoneHasTheKeyOfItsRowInEachType(String typeName, String key, String jsonId)
+      throws ReflectiveOperationException {
+    DataType type = (DataType) DataType.class.getField(typeName).get(null);
+    String value = "{\"id\":" + jsonId + "}";
+    assertEquals(
+        decodeLastValue(type, false, key, value), decodeLastValue(type, false, key, value, null));
+  }
+
   /** Returns the only column of the last record's row. The table's time zone is Asia/Tokyo. */
   private static String decodeLastValue(
       DataType type, boolean isDebezium, String key, String... values) {

@@ -177,7 +177,19 @@ public sealed interface Relation {
         int partitionCount,
         long retentionMillis,
         @Nullable KafkaSource kafka) {
-      this(id, name, columns, primaryKey, partitionCount, retentionMillis, kafka, null, 0, 0, 0, false);
+      this(
+          id,
+          name,
+          columns,
+          primaryKey,
+          partitionCount,
+          retentionMillis,
+          kafka,
+          null,
+          0,
+          0,
+          0,
+          false);
     }
 
     /** A table that statements write. */
@@ -222,7 +234,8 @@ public sealed interface Relation {
           comment,
           addedPartitionCount,
           closedPartitionCount,
-          newRenameCount, wasResized);
+          newRenameCount,
+          wasResized);
     }
 
     @Override
@@ -238,7 +251,8 @@ public sealed interface Relation {
           newComment,
           addedPartitionCount,
           closedPartitionCount,
-          renameCount, wasResized);
+          renameCount,
+          wasResized);
     }
 
     public Table withId(long newId) {
@@ -253,7 +267,8 @@ public sealed interface Relation {
           comment,
           addedPartitionCount,
           closedPartitionCount,
-          renameCount, wasResized);
+          renameCount,
+          wasResized);
     }
 
     public Table withRetention(long millis) {
@@ -268,7 +283,8 @@ public sealed interface Relation {
           comment,
           addedPartitionCount,
           closedPartitionCount,
-          renameCount, wasResized);
+          renameCount,
+          wasResized);
     }
 
     public int getInitialPartitionCount() {
@@ -297,7 +313,9 @@ public sealed interface Relation {
           kafka,
           comment,
           totalCount - getInitialPartitionCount(),
-          totalCount - count, renameCount, isResized());
+          totalCount - count,
+          renameCount,
+          isResized());
     }
 
     public Table withKafka(@Nullable KafkaSource source) {
@@ -312,7 +330,8 @@ public sealed interface Relation {
           comment,
           addedPartitionCount,
           closedPartitionCount,
-          renameCount, wasResized);
+          renameCount,
+          wasResized);
     }
   }
 
