@@ -1,5 +1,7 @@
 # Epoch leases and the result cache
 
+The leases were later removed, because they [trusted clocks](wrong-23-leases-trust-clocks.md).
+
 ## Problem
 
 A read took a round trip to the coordinator leader and one to each task, with four thread hand-offs in

@@ -1,4 +1,3 @@
-# Expected failure: WRONG-23 (intermittent)
 """Exits 1 if a frontend serves a superseded epoch after a pause that its clocks have missed, as a hypervisor can cause."""
 import struct, sys, tempfile
 from history_support import *
@@ -39,7 +38,7 @@ def read_after_pause(cluster, offset_file, expected_count, hidden_nanoseconds):
     with cluster.connect(1) as reader:
         reader.execute("SET statement_timeout = 1000")
         end_time = time.time() + 2
-        while time.time() < end_time:  # A high rate of reads makes the frontend take a lease.
+        while time.time() < end_time:  # A frontend must not trust a recent answer, even at a high rate of reads.
             reader.execute(QUERY)
         # With the coordinator frozen too, no revocation reaches the frontend's socket before the cut.
         pause_start = time.monotonic_ns()

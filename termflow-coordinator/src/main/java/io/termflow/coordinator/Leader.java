@@ -31,7 +31,6 @@ import io.termflow.protocol.message.CatalogMessage.GetViewPlan;
 import io.termflow.protocol.message.CatalogMessage.HoldChannels;
 import io.termflow.protocol.message.CatalogMessage.MoveState;
 import io.termflow.protocol.message.CatalogMessage.ParallelismChange;
-import io.termflow.protocol.message.CatalogMessage.RenewEpochLease;
 import io.termflow.protocol.message.CatalogMessage.ViewPlan;
 import io.termflow.protocol.message.ChangeMessage.AwaitNextEpoch;
 import io.termflow.protocol.message.ChangeMessage.GetHolders;
@@ -81,7 +80,6 @@ final class Leader {
 
   private final ClusterState state;
   private final long term;
-  private final EpochLeases leases;
   private final CatalogMemory catalogMemory;
   private final Proposer proposer;
   private final ActiveClock clock;
@@ -113,9 +111,8 @@ final class Leader {
     loop = clocks.createLoop();
     this.state = state;
     this.term = term;
-    leases = new EpochLeases(loop, state);
     catalogMemory = new CatalogMemory(state.getCatalog(), environment.getMemoryBudget());
-    proposer = new Proposer(loop, group, term, leases);
+    proposer = new Proposer(loop, group, term);
     clock = new ActiveClock(loop.getMonotonicMillis());
     membership = new Membership(loop, state, proposer, clock, term);
     reachability =
@@ -161,7 +158,6 @@ final class Leader {
 
   void stop() {
     isStopped = true;
-    leases.stop();
     catalogMemory.close();
     views.stop();
     commands.stop();
@@ -221,8 +217,6 @@ final class Leader {
     RelationCatalog catalog = state.getCatalog();
     return switch (request) {
       case GetEpochs(List<Long> viewIds) -> readState(() -> state.getEpochs(viewIds));
-      case RenewEpochLease renewal ->
-          proposer.confirmLeadership().thenCompose(_ -> leases.renewLease(renewal));
       case Heartbeat heartbeat -> {
         clocks.recordReading(heartbeat.nodeId(), heartbeat.clock());
         yield CompletableFuture.completedFuture(

@@ -9,7 +9,6 @@ import io.termflow.coordinator.state.ViewRecord;
 import io.termflow.dataflow.failure.FailureReport;
 import io.termflow.log.client.RemoteLogClient;
 import io.termflow.protocol.message.CatalogMessage.GetEpochs;
-import io.termflow.protocol.message.CatalogMessage.RenewEpochLease;
 import io.termflow.protocol.message.MembershipMessage.CoordinatorPosition;
 import io.termflow.protocol.message.MembershipMessage.GetClusterStatus;
 import io.termflow.protocol.message.MembershipMessage.Heartbeat;
@@ -79,20 +78,12 @@ final class LeaderWarmUp {
         .forEach(this::registerStub);
     Connection reader = connectToLeader(Connection.Handler.NONE);
     List<Long> viewIds = state.getViews().stream().map(ViewRecord::viewId).toList();
-    renewLease(reader, 0, viewIds);
     loop.scheduleRepeating(
         READ_INTERVAL_MILLIS,
         () -> {
           var _ = reader.call(new GetEpochs(viewIds), DURATION_MILLIS);
           var _ = reader.call(new GetClusterStatus(), DURATION_MILLIS);
         });
-  }
-
-  private void renewLease(Connection reader, long token, List<Long> addedViewIds) {
-    loop.observe(
-        reader.call(new RenewEpochLease(token, addedViewIds, List.of()), DURATION_MILLIS),
-        lease -> renewLease(reader, lease.token(), List.of()),
-        _ -> {});
   }
 
   private void registerStub(NodeRecord node) {

@@ -176,7 +176,7 @@ final class SimulatedConsensus {
 
     @Override
     public CompletableFuture<?> confirmLeadership(long expectedTerm) {
-      // A valid lease completes the future before the caller sees it.
+      // A single member completes the future before the caller sees it.
       if (isLeading(expectedTerm) && hasQuorum(this) && loop.getRandom().nextBoolean()) {
         return CompletableFuture.completedFuture(true);
       }

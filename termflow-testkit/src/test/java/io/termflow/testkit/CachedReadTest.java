@@ -29,12 +29,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/**
- * Repeats each read, so that it comes from the epoch lease and the result cache, on two frontends.
- */
+/** Repeats each read, so that it comes from the result cache, on two frontends. */
 @Timeout(value = 3, unit = TimeUnit.MINUTES)
 final class CachedReadTest {
-  /** More than a frontend needs to take a lease, and to fetch a small view whole. */
+  /** More than a frontend needs to fetch a small view whole. */
   private static final int REPETITION_COUNT = 120;
 
   @TempDir static Path directory;

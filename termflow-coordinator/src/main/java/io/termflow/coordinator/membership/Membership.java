@@ -195,7 +195,7 @@ public final class Membership {
     }
     CompletableFuture<Registered> response = new CompletableFuture<>();
     if (isCurrentIncarnation(request)) {
-      // After a change of leader there is nothing to record; the lease fences a deposed leader.
+      // After a change of leader there is nothing to record; a deposed leader cannot confirm.
       // The caller must hold the response before it completes, or barriers would overtake it.
       loop.observe(
           proposer.confirmLeadership().thenRunAsync(() -> {}, loop),

@@ -9,57 +9,32 @@ import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Appends the changes of one leader term; those that are ready share a Raft entry. The changes of
- * one view keep their order, and so do those of the nodes and the catalog. A change that is not
- * ready therefore delays no other view.
- */
+/** Appends the changes of one leader term, in order; those that wait share a Raft entry. */
 public final class Proposer {
   private static final int MAX_CHANGE_BYTES = ConsensusGroup.MAX_ENTRY_BYTES - 64;
   private static final int MAX_ENTRIES_IN_FLIGHT = 2;
 
-  /** Observes each change before it enters the log, and after it was applied. */
-  public interface Listener {
-    /** Returns a future for each change, which completes when that may be appended. */
-    List<CompletableFuture<?>> prepareChanges(List<Change> changes);
-
-    /** Also called for a change whose precondition did not hold. */
-    void handleApplied(Change change);
-  }
-
   private record Proposal(
       Change change, byte[] encodedChange, Consumer<ClusterState.Outcome> callback) {}
-
-  private record PreparedProposal(Proposal proposal, CompletableFuture<?> readiness) {}
-
-  /** The order key of the changes of nodes and of the catalog; no view has this id. */
-  private static final long CLUSTER_KEY = -1;
 
   private final EventLoop loop;
   private final ConsensusGroup group;
   private final long leaderTerm;
-  private final Listener listener;
   private final Queue<Proposal> queued = new ArrayDeque<>();
   private final Queue<Proposal> appended = new ArrayDeque<>();
   private EventLoop.@Nullable Timer flushTimer;
   private boolean hasUrgentChange;
-  private List<PreparedProposal> prepared = new ArrayList<>();
-  private boolean isAppendScheduled;
   private int entriesInFlight;
   private long lastFlushMillis = Long.MIN_VALUE / 2;
 
-  public Proposer(EventLoop loop, ConsensusGroup group, long leaderTerm, Listener listener) {
+  public Proposer(EventLoop loop, ConsensusGroup group, long leaderTerm) {
     this.loop = loop;
-    this.listener = listener;
     this.group = group;
     this.leaderTerm = leaderTerm;
   }
@@ -115,9 +90,7 @@ public final class Proposer {
 
   /** Reports the next applied change; while a node leads, it applies only its own. */
   public void handleOutcome(ClusterState.Outcome outcome) {
-    Proposal proposal = appended.remove();
-    listener.handleApplied(proposal.change());
-    proposal.callback().accept(outcome);
+    appended.remove().callback().accept(outcome);
   }
 
   /** Completes if the applied state is current, so that it can answer a linearizable read. */
@@ -143,87 +116,22 @@ public final class Proposer {
               : lastFlushMillis
                   + CoordinatorTiming.MIN_PROPOSAL_INTERVAL.getMillis()
                   - loop.getMonotonicMillis();
-      flushTimer = loop.schedule(Math.max(0, delayMillis), this::prepareChanges);
+      flushTimer = loop.schedule(Math.max(0, delayMillis), this::appendEntry);
     }
   }
 
-  private void prepareChanges() {
+  private void appendEntry() {
     flushTimer = null;
     lastFlushMillis = loop.getMonotonicMillis();
-    hasUrgentChange = false;
-    for (CompletableFuture<?> readiness :
-        listener.prepareChanges(queued.stream().map(Proposal::change).toList())) {
-      prepared.add(new PreparedProposal(queued.remove(), readiness));
-      if (!readiness.isDone()) {
-        loop.observe(readiness, _ -> scheduleAppend(), _ -> {});
-      }
-    }
-    appendReadyChanges();
-  }
-
-  /** The changes that one event makes ready share an entry. */
-  private void scheduleAppend() {
-    if (!isAppendScheduled) {
-      isAppendScheduled = true;
-      loop.execute(
-          () -> {
-            isAppendScheduled = false;
-            appendReadyChanges();
-          });
-    }
-  }
-
-  private void appendReadyChanges() {
-    if (prepared.isEmpty() || entriesInFlight >= MAX_ENTRIES_IN_FLIGHT) {
-      return;
-    }
     ByteWriter entry = LogEntry.startEntry(loop.getWallMicros());
-    List<PreparedProposal> waiting = new ArrayList<>();
-    Set<@Nullable Long> waitingKeys = new HashSet<>();
-    for (PreparedProposal next : prepared) {
-      byte[] encoded = next.proposal().encodedChange();
-      Long key = findOrderKey(next.proposal().change());
-      boolean isBlocked =
-          key == null
-              ? !waiting.isEmpty()
-              : waitingKeys.contains(key) || waitingKeys.contains(null);
-      if (isBlocked
-          || !next.readiness().isDone()
-          || entry.getLength() + encoded.length > ConsensusGroup.MAX_ENTRY_BYTES) {
-        waiting.add(next);
-        waitingKeys.add(key);
-      } else {
-        entry.writeRaw(encoded, 0, encoded.length);
-        appended.add(next.proposal());
-      }
+    while (!queued.isEmpty()
+        && entry.getLength() + queued.element().encodedChange().length
+            <= ConsensusGroup.MAX_ENTRY_BYTES) {
+      Proposal proposal = queued.remove();
+      entry.writeRaw(proposal.encodedChange(), 0, proposal.encodedChange().length);
+      appended.add(proposal);
     }
-    if (waiting.size() < prepared.size()) {
-      prepared = waiting;
-      appendEntry(entry);
-    }
-  }
-
-  /** Returns null for a change that keeps its order relative to all others. */
-  private static @Nullable Long findOrderKey(Change change) {
-    return switch (change) {
-      case Change.CommitEpoch commit -> commit.viewId();
-      case Change.PinEpochs pin -> pin.viewId();
-      case Change.PlaceView placement -> placement.viewId();
-      case Change.SuspendView suspension -> suspension.viewId();
-      case Change.RenewHistory renewal -> renewal.viewId();
-      case Change.AddHolder addition -> addition.writer().viewId();
-      case Change.AlterCatalog _,
-          Change.RegisterNode _,
-          Change.DeclareDead _,
-          Change.LogChange _,
-          Change.RecordLogProgress _ ->
-          CLUSTER_KEY;
-      default -> null;
-    };
-  }
-
-  private void appendEntry(ByteWriter entry) {
-
+    hasUrgentChange &= !queued.isEmpty();
     entriesInFlight++;
     // After a failure the entry may still commit. The node steps down, and the next leader reads
     // the log.
@@ -231,7 +139,6 @@ public final class Proposer {
         group.appendEntry(leaderTerm, entry.toByteArray()),
         _ -> {
           entriesInFlight--;
-          appendReadyChanges();
           scheduleFlush();
         },
         _ -> {});

@@ -33,8 +33,7 @@ public final class CatalogCache {
 
   /** Returns a catalog that includes every change acknowledged before this call. */
   public CatalogVersion getCurrent(Cancellation cancellation) {
-    return getAtLeast(
-        cluster.getLeasedEpochs(List.of(), cancellation).catalogVersion(), cancellation);
+    return getAtLeast(cluster.getEpochs(List.of(), cancellation).catalogVersion(), cancellation);
   }
 
   /**

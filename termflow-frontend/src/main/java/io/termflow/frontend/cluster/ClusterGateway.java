@@ -34,7 +34,6 @@ import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.WorkerEndpoint;
 import io.termflow.protocol.read.ChangeReader;
 import io.termflow.protocol.read.EpochClient;
-import io.termflow.protocol.read.LeasedEpochs;
 import io.termflow.protocol.read.ViewReader;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.ConnectionPool;
@@ -69,16 +68,12 @@ public final class ClusterGateway {
   private static final long STATUS_TIMEOUT_MILLIS = 1000;
   private static final int MAX_LOG_LOOP_COUNT = 2;
 
-  /** Below this many statements per second, a lease needs more messages than it saves. */
-  private static final int MIN_LEASE_RATE = 50;
-
   private record LogLoop(EventLoop loop, LogClient client) {}
 
   private final NodeEnvironment environment;
   private final EventLoop readLoop;
   private final CoordinatorClient coordinator;
   private final EpochClient epochClient;
-  private final LeasedEpochs leasedEpochs;
   private final ViewReader viewReader;
   private final EventLoop statusLoop;
   private final ConnectionPool statusConnections;
@@ -92,7 +87,6 @@ public final class ClusterGateway {
     readLoop = environment.createEventLoop("read");
     coordinator = new LeaderClient(readLoop, coordinators);
     epochClient = new EpochClient(readLoop, coordinator);
-    leasedEpochs = new LeasedEpochs(readLoop, coordinator, epochClient, MIN_LEASE_RATE);
     viewReader = new ViewReader(readLoop, epochClient);
     // The TLS handshakes of a first call to 400 nodes take over a second.
     statusLoop = environment.createEventLoop("status");
@@ -167,14 +161,6 @@ public final class ClusterGateway {
 
   public Epochs getEpochs(List<Long> viewIds, Cancellation cancellation) {
     return call(readLoop, () -> epochClient.getEpochs(viewIds), cancellation);
-  }
-
-  /** Like {@link #getEpochs}, with the restrictions of {@link LeasedEpochs#findEpochs}. */
-  public Epochs getLeasedEpochs(List<Long> viewIds, Cancellation cancellation) {
-    Epochs epochs = leasedEpochs.findEpochs(viewIds);
-    return epochs != null
-        ? epochs
-        : call(readLoop, () -> leasedEpochs.fetchEpochs(viewIds), cancellation);
   }
 
   public List<Batch> readView(

@@ -308,7 +308,7 @@ final class ReaderSession {
 
   /** Follows each poll, so that a record sent after ADD COLUMN is decoded with that column. */
   private void refreshTable() {
-    long version = cluster.getLeasedEpochs(List.of(), new Cancellation()).catalogVersion();
+    long version = cluster.getEpochs(List.of(), new Cancellation()).catalogVersion();
     if (version != catalogVersion) {
       latestTable =
           cluster.callCoordinator(new GetKafkaTables(), new Cancellation()).tables().stream()

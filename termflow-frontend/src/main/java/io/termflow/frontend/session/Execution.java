@@ -107,7 +107,7 @@ final class Execution {
 
   /** Learns the latest committed epochs, and returns the current catalog version. */
   long loadEpochs() {
-    epochs = cluster.getLeasedEpochs(views.viewIds(), cancellation);
+    epochs = cluster.getEpochs(views.viewIds(), cancellation);
     return epochs.catalogVersion();
   }
 

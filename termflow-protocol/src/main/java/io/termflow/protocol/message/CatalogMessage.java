@@ -233,40 +233,6 @@ public sealed interface CatalogMessage extends Message {
       @Nullable SqlState errorState,
       @Nullable CommittedEpoch committed) {}
 
-  /**
-   * Renews a reader's lease on the catalog version and on the committed epochs of the views that it
-   * watches, and confirms that the reader has applied the previous response. The leader responds
-   * when something has changed, and after {@link EpochLease#MAX_RESPONSE_DELAY_MILLIS} at the
-   * latest.
-   *
-   * @param token that of the previous response, or 0
-   */
-  record RenewEpochLease(long token, List<Long> addedViewIds, List<Long> removedViewIds)
-      implements CatalogMessage, Request<EpochLease> {}
-
-  /**
-   * The changes of a lease. No leader changes the catalog, or commits or suspends a granted view,
-   * until the reader has confirmed its revocation or {@link #DURATION_MILLIS} have passed since it
-   * sent the request.
-   *
-   * @param isNew whether the leader did not know the request's token, so that earlier grants are
-   *     void and only the request's views are watched
-   * @param catalogVersion {@link #REVOKED} while a change is pending, which suspends all grants
-   * @param workers those of the granted epochs' owners and holders that are alive
-   */
-  record EpochLease(
-      long token,
-      boolean isNew,
-      long catalogVersion,
-      List<Long> revokedViewIds,
-      List<ViewEpoch> grantedViews,
-      List<WorkerEndpoint> workers)
-      implements CatalogMessage {
-    public static final long DURATION_MILLIS = 200;
-    public static final long MAX_RESPONSE_DELAY_MILLIS = 50;
-    public static final long REVOKED = -1;
-  }
-
   record GetViewPlan(long viewId) implements CatalogMessage, Request<ViewPlan> {}
 
   record ViewPlan(DataflowPlan plan) implements CatalogMessage {}

@@ -33,7 +33,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Epoch time, retention and leases under clock steps, wrong clocks, suspensions and outages. */
+/** Epoch time and retention under clock steps, wrong clocks, suspensions and outages. */
 class ClockFaultTest {
   private static final long TIMEOUT_MILLIS = 90_000;
   private static final long DAY_MICROS = 86_400_000_000L;

@@ -30,7 +30,6 @@ import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.read.EpochClient;
-import io.termflow.protocol.read.LeasedEpochs;
 import io.termflow.protocol.read.ViewReader;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.ConnectionPool;
@@ -60,7 +59,6 @@ final class SimulatedClient {
   private final LogClient log;
   private final ConnectionPool connections;
   private final EpochClient epochs;
-  private final LeasedEpochs leasedEpochs;
   private final ViewReader reader;
   private final MemoryPool memory = new MemoryPool(1L << 30);
   private Relation.Table eventTable = Workload.EVENTS;
@@ -75,7 +73,6 @@ final class SimulatedClient {
     log = new RemoteLogClient(loop, coordinator);
     connections = new ConnectionPool(loop, Connection.Handler.NONE);
     epochs = new EpochClient(loop, coordinator);
-    leasedEpochs = new LeasedEpochs(loop, coordinator, epochs, 1);
     reader = new ViewReader(loop, epochs);
   }
 
@@ -285,10 +282,7 @@ final class SimulatedClient {
   }
 
   private CompletableFuture<Epochs> getEpochs(History.View view) {
-    Epochs leased = leasedEpochs.findEpochs(List.of(view.id()));
-    return leased != null
-        ? CompletableFuture.completedFuture(leased)
-        : leasedEpochs.fetchEpochs(List.of(view.id()));
+    return epochs.getEpochs(List.of(view.id()));
   }
 
   void subscribe(History.View view) {

@@ -1,76 +1,48 @@
 package io.termflow.coordinator;
 
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.termflow.coordinator.state.Change;
-import io.termflow.coordinator.state.ClusterState;
-import io.termflow.protocol.client.CoordinatorClient;
 import io.termflow.protocol.client.LeaderClient;
 import io.termflow.protocol.message.CatalogMessage.ChangeCatalog;
 import io.termflow.protocol.message.CatalogMessage.DropRelations;
-import io.termflow.protocol.message.CatalogMessage.EpochLease;
 import io.termflow.protocol.message.CatalogMessage.Epochs;
 import io.termflow.protocol.message.CatalogMessage.SetRetention;
 import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
-import io.termflow.protocol.message.Message;
-import io.termflow.protocol.message.Request;
 import io.termflow.protocol.model.Role;
 import io.termflow.protocol.read.EpochClient;
-import io.termflow.protocol.read.LeasedEpochs;
-import io.termflow.simulation.SimulatedCluster;
 import io.termflow.simulation.SimulatedMachine;
 import io.termflow.simulation.SimulatedNetwork;
 import io.termflow.simulation.SimulatedProcess;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
-/** Leased reads against production coordinators, in the simulator. */
-class EpochLeaseTest {
+/** Reads of epochs against production coordinators, in the simulator. */
+class EpochReadTest {
   /** Reads a view every few milliseconds, and checks each result against all earlier ones. */
   private final class Reader {
     final SimulatedProcess loop;
-    final LeasedEpochs epochs;
-    long readIntervalMillis = 4;
+    final EpochClient epochs;
     int readCount;
-    int leasedCount;
-    int renewalCount;
 
     Reader(String name) {
       loop = cluster.simulation.addMachine(name, Role.FRONTEND, name).startProcess();
       LeaderClient leader = new LeaderClient(loop, cluster.simulation.getCoordinators());
-      CoordinatorClient counting =
-          new CoordinatorClient() {
-            @Override
-            public <R extends Message> CompletableFuture<R> call(
-                Request<R> request, long timeoutMillis) {
-              renewalCount++;
-              return leader.call(request, timeoutMillis);
-            }
-          };
-      epochs = new LeasedEpochs(loop, counting, new EpochClient(loop, leader), 20);
+      epochs = new EpochClient(loop, leader);
       loop.execute(this::readView);
     }
 
     void readView() {
-      loop.schedule(readIntervalMillis, this::readView);
-      long viewId =
-          cluster.viewIds.get(loop.getRandom().nextInt(firstReadViewIndex, cluster.viewIds.size()));
+      loop.schedule(4, this::readView);
+      long viewId = cluster.viewIds.get(loop.getRandom().nextInt(cluster.viewIds.size()));
       long minEpoch = highestEpochs.getOrDefault(viewId, 0L);
       long minCatalogVersion = highestCatalogVersion;
-      Epochs leased = epochs.findEpochs(List.of(viewId));
-      readCount++;
-      leasedCount += leased == null ? 0 : 1;
       loop.observe(
-          leased != null
-              ? CompletableFuture.completedFuture(leased)
-              : epochs.fetchEpochs(List.of(viewId)),
+          epochs.getEpochs(List.of(viewId)),
           result -> {
+            readCount++;
             long epoch = getEpoch(result, viewId);
             assertTrue(epoch >= minEpoch, "epoch " + epoch + " was read after epoch " + minEpoch);
             assertTrue(
@@ -89,7 +61,6 @@ class EpochLeaseTest {
   private final Map<Long, Long> highestEpochs = new HashMap<>();
   private long highestCatalogVersion;
   private TestCluster cluster;
-  private int firstReadViewIndex;
 
   /** A dropped view is later than any epoch. */
   private static long getEpoch(Epochs epochs, long viewId) {
@@ -120,38 +91,7 @@ class EpochLeaseTest {
   }
 
   @Test
-  void mostReadsNeedNoRequest() {
-    Reader reader = startReaders(1, 3).getFirst();
-    cluster.simulation.runFor(20_000);
-    assertTrue(
-        reader.leasedCount > 0.9 * reader.readCount,
-        reader.leasedCount + " of " + reader.readCount);
-  }
-
-  @Test
-  void readerWithFewReadsHoldsNoLease() {
-    Reader reader = startReaders(1, 1).getFirst();
-    reader.readIntervalMillis = 500;
-    cluster.simulation.runFor(12_000);
-    int renewalCount = reader.renewalCount;
-    cluster.simulation.runFor(12_000);
-    assertEquals(renewalCount, reader.renewalCount);
-  }
-
-  @Test
-  void failedReaderDelaysNoViewThatItDoesNotRead() {
-    firstReadViewIndex = 1;
-    for (int seed = 0; seed < 6; seed++) {
-      startReaders(seed, 3);
-      long normalGapMillis = measureCommitGapMillis(2000);
-      cluster.getMachine("reader-0").setPaused(true);
-      long gapMillis = measureCommitGapMillis(3000);
-      assertTrue(gapMillis <= normalGapMillis + 40, "seed " + seed + ": " + gapMillis + " ms");
-    }
-  }
-
-  @Test
-  void failedReaderDelaysCommitsOnlyUntilItsLeaseExpires() {
+  void failedReaderDelaysNoCommit() {
     for (int seed = 0; seed < 6; seed++) {
       startReaders(seed, 3);
       long normalGapMillis = measureCommitGapMillis(2000);
@@ -161,33 +101,11 @@ class EpochLeaseTest {
         default -> cluster.simulation.getNetwork().isolateMachine("reader-0");
       }
       long gapMillis = measureCommitGapMillis(3000);
-      assertTrue(
-          gapMillis <= normalGapMillis + EpochLeases.EXPIRY_MILLIS + 40,
-          "seed " + seed + ": " + gapMillis + " ms");
+      assertTrue(gapMillis <= normalGapMillis + 40, "seed " + seed + ": " + gapMillis + " ms");
       cluster.getMachine("reader-0").setPaused(false);
       cluster.simulation.getNetwork().healPartitions();
       cluster.simulation.runFor(2000);
     }
-  }
-
-  /**
-   * A simulated election always outlasts a lease, so the fault test cannot detect a missing wait.
-   */
-  @Test
-  void newLeaderCommitsNothingWhileEarlierLeasesCanBeValid() {
-    SimulatedCluster simulation = new SimulatedCluster(1, 1, 1);
-    EpochLeases leases =
-        new EpochLeases(
-            simulation.addMachine("leader", Role.COORDINATOR, "host").startProcess(),
-            new ClusterState());
-    assertTrue(leases.prepareChanges(List.of(new Change.FinishRebalance())).getFirst().isDone());
-    CompletableFuture<?> prepared =
-        leases
-            .prepareChanges(List.of(new Change.CommitEpoch(1, 1, 1, 0, List.of(), List.of())))
-            .getFirst();
-    simulation.runFor(EpochLease.DURATION_MILLIS);
-    assertFalse(prepared.isDone());
-    simulation.await(prepared, EpochLease.DURATION_MILLIS);
   }
 
   @Test
@@ -202,7 +120,7 @@ class EpochLeaseTest {
       cluster.changeCatalog(new DropRelations(List.of(cluster.viewIds.getFirst()), false));
       highestEpochs.put(cluster.viewIds.getFirst(), Long.MAX_VALUE);
       cluster.simulation.runFor(1000);
-      assertTrue(readers.getFirst().leasedCount > 0, "seed " + seed);
+      assertTrue(readers.getFirst().readCount > 0, "seed " + seed);
     }
   }
 
