@@ -1,4 +1,3 @@
-# Expected failure: HANG-18
 """Exits 1 if a partition move that does not fit its target leaves a copy that blocks the target's writes after the cancellation."""
 from operator_support import *
 
@@ -43,7 +42,15 @@ def has_bug():
             return not can_write.errors
         has_resumed = wait_until(can_write, 20, 1)
         print(f"after the cancellation: l0 has {get_directory_mebibytes(cluster, 'l0')} MiB, errors={can_write.errors}")
-        return not has_resumed
+        if not has_resumed:
+            return True
+
+        cluster.kill_nodes("l0")
+        cluster.launch_log_group(["l0"])
+        require_command(cluster, "remove-log-group", "l3")
+        rows = cluster.run_sql("SELECT count(body) FROM events")
+        print(f"after a second move, with more space: {rows}")
+        return rows != [(2 * STATEMENT_COUNT_PER_PARTITION * ROW_COUNT_PER_STATEMENT,)]
 
 
 run_main(has_bug)

@@ -1,5 +1,7 @@
 package io.termflow.coordinator;
 
+import io.termflow.protocol.message.MembershipMessage.PartitionCopyStatus;
+import io.termflow.protocol.message.MembershipMessage.CheckPartitionCopy;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.coordinator.context.LeaderContext;
@@ -229,6 +231,7 @@ final class Leader {
                   new CatalogSnapshot(
                       catalog.getVersion(), catalog.listRelations(), catalog.listRoles()));
       case RecordLogPosition position -> storageCheck.recordLogPosition(position);
+      case CheckPartitionCopy copy -> readState(() -> new PartitionCopyStatus(commands.isAbandoned(copy)));
       case AdmitLogServer admission -> storageCheck.admitLogServer(admission);
       case GetViewPlan(long viewId) -> readState(() -> new ViewPlan(catalog.getPlan(viewId)));
       case GetLogServers _ ->

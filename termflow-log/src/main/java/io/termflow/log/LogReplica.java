@@ -198,7 +198,8 @@ final class LogReplica implements ConsensusGroup.StateMachine {
 
   private void startReclaiming(Address address, Supplier<List<Address>> peers) {
     var reclaimer = new SpaceReclaimer(loop, stores, state, coordinator, diskSpace, address, peers);
-    loop.scheduleRepeating(limits.retentionIntervalMillis(), reclaimer::reclaimSpace);
+    var copies = new AbandonedCopies(loop, state, stores, copier, steps, coordinator, address);
+    loop.scheduleRepeating(limits.retentionIntervalMillis(), () -> { reclaimer.reclaimSpace(); copies.checkCopies(); });
   }
 
   /** Makes the state of a server that was the only one the seed of its replicated group. */

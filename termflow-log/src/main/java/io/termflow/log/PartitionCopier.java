@@ -35,6 +35,7 @@ final class PartitionCopier {
   private final DiskSpace diskSpace;
   private final ConnectionPool connections;
   private final Map<PartitionId, CompletableFuture<?>> lastSteps = new HashMap<>();
+  private final Map<PartitionId, Long> requestCounts = new HashMap<>();
   private int sourceIndex;
 
   PartitionCopier(EventLoop loop, SegmentStores stores, DiskSpace diskSpace) {
@@ -47,6 +48,7 @@ final class PartitionCopier {
   /** The requests for one partition run in sequence, so that no block is transferred twice. */
   CompletableFuture<PartitionCopied> copyPartition(CopyPartition request) {
     var id = new PartitionId(request.moved().tableId(), request.moved().partition());
+    requestCounts.merge(id, 1L, Long::sum);
     var step = new CopyStep(request, stores.getStore(id, request.moved().generation() + 1));
     CompletableFuture<PartitionCopied> result =
         lastSteps
@@ -54,6 +56,15 @@ final class PartitionCopier {
             .thenCompose(_ -> step.storeBlocks(new CopiedBlocks(0, List.of())));
     lastSteps.put(id, result);
     return result.whenComplete((_, _) -> lastSteps.remove(id, result));
+  }
+
+  long getRequestCount(PartitionId id) {
+    return requestCounts.getOrDefault(id, 0L);
+  }
+
+  /** Returns whether no request runs, and none has followed the first {@code requestCount}. */
+  boolean isIdleSince(PartitionId id, long requestCount) {
+    return !lastSteps.containsKey(id) && getRequestCount(id) == requestCount;
   }
 
   private final class CopyStep {

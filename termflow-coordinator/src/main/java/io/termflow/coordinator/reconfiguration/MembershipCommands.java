@@ -1,5 +1,6 @@
 package io.termflow.coordinator.reconfiguration;
 
+import io.termflow.protocol.message.MembershipMessage.CheckPartitionCopy;
 import io.termflow.coordinator.membership.Membership;
 import io.termflow.coordinator.state.Change;
 import io.termflow.coordinator.state.ClusterState;
@@ -71,6 +72,10 @@ public final class MembershipCommands {
   public void stop() {
     mover.stop();
   }
+
+  public boolean isAbandoned(CheckPartitionCopy copy) {
+ return mover.isAbandoned(copy);
+}
 
   /** A slow step or a retryable error would make the client look for another leader. */
   public CompletableFuture<MembershipProgress> handleCommand(ChangeMembership command) {

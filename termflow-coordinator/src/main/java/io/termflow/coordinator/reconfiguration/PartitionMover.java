@@ -1,5 +1,7 @@
 package io.termflow.coordinator.reconfiguration;
 
+import java.util.stream.Stream;
+import io.termflow.protocol.message.MembershipMessage.CheckPartitionCopy;
 import io.termflow.coordinator.state.Change;
 import io.termflow.coordinator.state.LeaderLoggers;
 import io.termflow.coordinator.state.LogLayout;
@@ -84,6 +86,16 @@ final class PartitionMover {
             .map(move -> "moving " + move)
             .orElse("")
         + (lastError == null ? "" : "; retrying after: " + lastError);
+  }
+
+  /** Returns whether the partition is in another group, and no move may bring it to the copy's. */
+  boolean isAbandoned(CheckPartitionCopy copy) {
+    LogLayout.TableLayout table = layout.getTables().get(copy.tableId());
+    return table != null
+        && layout.findGroup(copy.server()) instanceof Integer group
+        && table.partitions().get(copy.partition()).group() != group
+        && Stream.concat(layout.listMoves().stream(), runningMoves.stream())
+            .noneMatch(move -> move.tableId() == copy.tableId() && move.partition() == copy.partition());
   }
 
   /** Resumes the recorded moves, and starts the next one. */

@@ -1,5 +1,6 @@
 package io.termflow.log.storage;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.SqlState;
@@ -60,6 +61,7 @@ public final class SegmentStore {
   private boolean isOpen;
   private volatile boolean isDirty;
   private volatile long knownEndOffset;
+  private final AtomicInteger pendingDiscardCount = new AtomicInteger();
 
   /** The size of the active segment when it was last synced or opened. */
   private volatile long syncedBytes;
@@ -129,7 +131,29 @@ public final class SegmentStore {
 
   /** Returns the last result of {@link #getEndOffset}, and does not block. */
   public long getKnownEndOffset() {
-    return knownEndOffset;
+    return pendingDiscardCount.get() > 0 ? 0 : knownEndOffset;
+  }
+
+  /**
+   * Returns the change that deletes all rows, so that they can be appended again. From this call on,
+   * {@link #getKnownEndOffset} does not count them.
+   */
+  public Runnable prepareDiscard() {
+    pendingDiscardCount.incrementAndGet();
+    return this::discardRows;
+  }
+
+  /** Deletes the last segment first, so that a crash leaves a prefix. */
+  private synchronized void discardRows() {
+    for (long start : files.listNumbers().descendingSet()) {
+      disk.deleteFile(files.getPath(start));
+      disk.syncDirectory(files.directory());
+    }
+    segmentStarts.clear();
+    closedIndexes.clear();
+    active = null;
+    knownEndOffset = floorOffset;
+    pendingDiscardCount.decrementAndGet();
   }
 
   /** Appends the rows of {@code block} that are not stored yet. */

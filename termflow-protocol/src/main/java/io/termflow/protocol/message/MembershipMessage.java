@@ -147,6 +147,11 @@ public sealed interface MembershipMessage extends Message {
   record SaveCoordinatorPosition(CoordinatorPosition position)
       implements MembershipMessage, Request<Done> {}
 
+  /** From a log server that has copied rows of a partition which its group has not adopted. */
+  record CheckPartitionCopy(long tableId, int partition, Address server) implements MembershipMessage, Request<PartitionCopyStatus> {}
+
+  record PartitionCopyStatus(boolean isAbandoned) implements MembershipMessage {}
+
   /** The term that a log server leads, and its last applied entry, or {@link #NONE}. */
   record LogStatus(long leaderTerm, EntryPosition appliedPosition) {
     public static final LogStatus NONE = new LogStatus(0, EntryPosition.NONE);
