@@ -1,7 +1,5 @@
 package io.termflow.coordinator;
 
-import io.termflow.protocol.message.MembershipMessage.PartitionCopyStatus;
-import io.termflow.protocol.message.MembershipMessage.CheckPartitionCopy;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.coordinator.context.LeaderContext;
@@ -41,10 +39,12 @@ import io.termflow.protocol.message.ChangeMessage.GetNeededChunks;
 import io.termflow.protocol.message.ChangeMessage.RenewEpochs;
 import io.termflow.protocol.message.KafkaMessage.GetKafkaTables;
 import io.termflow.protocol.message.MembershipMessage.AdmitLogServer;
+import io.termflow.protocol.message.MembershipMessage.CheckPartitionCopy;
 import io.termflow.protocol.message.MembershipMessage.GetClusterStatus;
 import io.termflow.protocol.message.MembershipMessage.GetHostWorkers;
 import io.termflow.protocol.message.MembershipMessage.GetLogServers;
 import io.termflow.protocol.message.MembershipMessage.Heartbeat;
+import io.termflow.protocol.message.MembershipMessage.PartitionCopyStatus;
 import io.termflow.protocol.message.MembershipMessage.RecordLogPosition;
 import io.termflow.protocol.message.MembershipMessage.Register;
 import io.termflow.protocol.message.MembershipMessage.Registered;
@@ -231,7 +231,8 @@ final class Leader {
                   new CatalogSnapshot(
                       catalog.getVersion(), catalog.listRelations(), catalog.listRoles()));
       case RecordLogPosition position -> storageCheck.recordLogPosition(position);
-      case CheckPartitionCopy copy -> readState(() -> new PartitionCopyStatus(commands.isAbandoned(copy)));
+      case CheckPartitionCopy copy ->
+          readState(() -> new PartitionCopyStatus(commands.isAbandoned(copy)));
       case AdmitLogServer admission -> storageCheck.admitLogServer(admission);
       case GetViewPlan(long viewId) -> readState(() -> new ViewPlan(catalog.getPlan(viewId)));
       case GetLogServers _ ->

@@ -1,12 +1,12 @@
 package io.termflow.log;
 
-import io.termflow.protocol.model.Address;
 import io.termflow.log.state.LogCommand.SealGeneration;
 import io.termflow.log.state.LogState;
 import io.termflow.log.storage.SegmentStore;
 import io.termflow.log.storage.SegmentStores;
 import io.termflow.protocol.client.CoordinatorClient;
 import io.termflow.protocol.message.MembershipMessage.CheckPartitionCopy;
+import io.termflow.protocol.model.Address;
 import io.termflow.protocol.runtime.EventLoop;
 import java.util.List;
 
@@ -25,7 +25,14 @@ final class AbandonedCopies {
   private final CoordinatorClient coordinator;
   private final Address ownAddress;
 
-  AbandonedCopies(EventLoop loop, LogState state, SegmentStores stores, PartitionCopier copier, OrderedSteps steps, CoordinatorClient coordinator, Address ownAddress) {
+  AbandonedCopies(
+      EventLoop loop,
+      LogState state,
+      SegmentStores stores,
+      PartitionCopier copier,
+      OrderedSteps steps,
+      CoordinatorClient coordinator,
+      Address ownAddress) {
     this.loop = loop;
     this.state = state;
     this.stores = stores;
@@ -39,8 +46,9 @@ final class AbandonedCopies {
   void checkCopies() {
     List<SealGeneration> seals = state.getSeals().listSeals();
     if (!seals.isEmpty()) {
-      var _ = loop.runBlocking(() -> seals.stream().filter(this::hasCopiedRows).toList())
-          .thenAccept(copied -> copied.forEach(this::checkCopy));
+      var _ =
+          loop.runBlocking(() -> seals.stream().filter(this::hasCopiedRows).toList())
+              .thenAccept(copied -> copied.forEach(this::checkCopy));
     }
   }
 
@@ -52,17 +60,27 @@ final class AbandonedCopies {
     return getCopy(seal).getEndOffset() > getCopy(seal).getFloorOffset();
   }
 
-  /** A move that is recorded after the coordinator's answer counts this copy only after a further request. */
+  /**
+   * A move that is recorded after the coordinator's answer counts this copy only after a further
+   * request.
+   */
   private void checkCopy(SealGeneration seal) {
     long requestCount = copier.getRequestCount(seal.partition());
-    var request = new CheckPartitionCopy(seal.partition().tableId(), seal.partition().partition(), ownAddress);
-    var _ = coordinator.call(request, CALL_TIMEOUT_MILLIS).thenAccept(status ->
-        steps.addAction(() -> {
-          if (status.isAbandoned()
-              && copier.isIdleSince(seal.partition(), requestCount)
-              && state.getSeals().listSeals().contains(seal)) {
-            var _ = stores.submitChange(getCopy(seal).prepareDiscard());
-          }
-        }));
+    var request =
+        new CheckPartitionCopy(
+            seal.partition().tableId(), seal.partition().partition(), ownAddress);
+    var _ =
+        coordinator
+            .call(request, CALL_TIMEOUT_MILLIS)
+            .thenAccept(
+                status ->
+                    steps.addAction(
+                        () -> {
+                          if (status.isAbandoned()
+                              && copier.isIdleSince(seal.partition(), requestCount)
+                              && state.getSeals().listSeals().contains(seal)) {
+                            var _ = stores.submitChange(getCopy(seal).prepareDiscard());
+                          }
+                        }));
   }
 }

@@ -199,7 +199,12 @@ final class LogReplica implements ConsensusGroup.StateMachine {
   private void startReclaiming(Address address, Supplier<List<Address>> peers) {
     var reclaimer = new SpaceReclaimer(loop, stores, state, coordinator, diskSpace, address, peers);
     var copies = new AbandonedCopies(loop, state, stores, copier, steps, coordinator, address);
-    loop.scheduleRepeating(limits.retentionIntervalMillis(), () -> { reclaimer.reclaimSpace(); copies.checkCopies(); });
+    loop.scheduleRepeating(
+        limits.retentionIntervalMillis(),
+        () -> {
+          reclaimer.reclaimSpace();
+          copies.checkCopies();
+        });
   }
 
   /** Makes the state of a server that was the only one the seed of its replicated group. */

@@ -1,6 +1,5 @@
 package io.termflow.coordinator.reconfiguration;
 
-import io.termflow.protocol.message.MembershipMessage.CheckPartitionCopy;
 import io.termflow.coordinator.membership.Membership;
 import io.termflow.coordinator.state.Change;
 import io.termflow.coordinator.state.ClusterState;
@@ -11,6 +10,7 @@ import io.termflow.coordinator.state.Proposer;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.log.client.RemoteLogClient;
+import io.termflow.protocol.message.MembershipMessage.CheckPartitionCopy;
 import io.termflow.protocol.message.MembershipMessage.NodeInfo;
 import io.termflow.protocol.message.ReconfigurationMessage.ChangeMembership;
 import io.termflow.protocol.message.ReconfigurationMessage.CommandState;
@@ -74,8 +74,8 @@ public final class MembershipCommands {
   }
 
   public boolean isAbandoned(CheckPartitionCopy copy) {
- return mover.isAbandoned(copy);
-}
+    return mover.isAbandoned(copy);
+  }
 
   /** A slow step or a retryable error would make the client look for another leader. */
   public CompletableFuture<MembershipProgress> handleCommand(ChangeMembership command) {

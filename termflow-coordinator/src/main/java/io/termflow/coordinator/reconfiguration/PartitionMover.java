@@ -1,7 +1,5 @@
 package io.termflow.coordinator.reconfiguration;
 
-import java.util.stream.Stream;
-import io.termflow.protocol.message.MembershipMessage.CheckPartitionCopy;
 import io.termflow.coordinator.state.Change;
 import io.termflow.coordinator.state.LeaderLoggers;
 import io.termflow.coordinator.state.LogLayout;
@@ -10,6 +8,7 @@ import io.termflow.coordinator.state.Proposer;
 import io.termflow.coordinator.state.RelationCatalog;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.protocol.message.MembershipMessage.CheckPartitionCopy;
 import io.termflow.protocol.message.ReconfigurationMessage.AdoptPartition;
 import io.termflow.protocol.message.ReconfigurationMessage.CopyPartition;
 import io.termflow.protocol.message.ReconfigurationMessage.DescribePartition;
@@ -29,6 +28,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
@@ -95,7 +95,8 @@ final class PartitionMover {
         && layout.findGroup(copy.server()) instanceof Integer group
         && table.partitions().get(copy.partition()).group() != group
         && Stream.concat(layout.listMoves().stream(), runningMoves.stream())
-            .noneMatch(move -> move.tableId() == copy.tableId() && move.partition() == copy.partition());
+            .noneMatch(
+                move -> move.tableId() == copy.tableId() && move.partition() == copy.partition());
   }
 
   /** Resumes the recorded moves, and starts the next one. */

@@ -20,6 +20,9 @@ public interface ClientChannel {
 
   void finishCopyOut();
 
+  /** Returns how often bytes were received from the client. */
+  long getReceiveCount();
+
   /** Sends all buffered messages now. */
   void flush();
 }

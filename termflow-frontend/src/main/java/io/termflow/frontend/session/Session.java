@@ -221,6 +221,9 @@ public final class Session implements AutoCloseable {
     if (transaction != null && !statement.isWrite()) {
       batch.releaseResponses();
     }
+    if (!statement.isWrite()) {
+      binder.invalidateCatalogCheck();
+    }
     beginStatement(statement);
     if (statement.parsed.node == null) {
       return Result.fromTag("");

@@ -9,6 +9,7 @@ import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.memory.MemoryPool;
 import io.termflow.frontend.security.Privileges;
 import io.termflow.sql.ast.StatementNode;
+import io.termflow.sql.binder.BoundStatement;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,9 +22,17 @@ final class StatementBinder {
   private final Session session;
   private final CatalogCache catalogCache;
 
+  /** The channel's receive count before the last check of the catalog version, or -1. */
+  private long checkedReceiveCount = -1;
+
   StatementBinder(Session session, CatalogCache catalogCache) {
     this.session = session;
     this.catalogCache = catalogCache;
+  }
+
+  /** Call it before a statement that can change the catalog, or wait for a change of it. */
+  void invalidateCatalogCheck() {
+    checkedReceiveCount = -1;
   }
 
   Execution createExecution(
@@ -35,11 +44,21 @@ final class StatementBinder {
             ? session.transaction.startMicros
             : session.implicit.getStartMicros(startMicros);
     StatementPlan plan = bindWithCachedCatalog(statement);
+    long receiveCount = statement.isWrite() ? session.client.getReceiveCount() : -1;
     Execution execution;
     try {
       execution = new Execution(session, statement, plan, parameters, nowMicros, memory);
-      if (execution.readsOnlyPinnedViews()
-          || execution.loadEpochs() <= plan.catalog().getVersion()) {
+      // The inserts of a batch that had arrived before a check share its result.
+      boolean isChecked =
+          receiveCount >= 0
+              && receiveCount == checkedReceiveCount
+              && plan.binding().statement() instanceof BoundStatement.Insert insert
+              && !(insert.source() instanceof BoundStatement.QueryRows)
+              && execution.views.viewIds().isEmpty();
+      if (isChecked || execution.readsOnlyPinnedViews()) {
+        return execution;
+      } else if (execution.loadEpochs() <= plan.catalog().getVersion()) {
+        checkedReceiveCount = receiveCount;
         return execution;
       }
     } catch (TermflowException failure) {

@@ -20,6 +20,7 @@ final class MessageReader {
   private int position;
   private int end;
   private int remainingBytes;
+  private long receiveCount;
 
   MessageReader(InputStream input) {
     this.input = input;
@@ -68,6 +69,10 @@ final class MessageReader {
       position += byteCount;
       remainingBytes -= byteCount;
     }
+  }
+
+  long getReceiveCount() {
+    return receiveCount;
   }
 
   /** Returns the unread length of the current message. */
@@ -142,6 +147,7 @@ final class MessageReader {
   }
 
   private int readInput(byte[] target, int offset, int maxLength) {
+    receiveCount++;
     try {
       int length = input.read(target, offset, maxLength);
       if (length < 0) {

@@ -49,6 +49,11 @@ final class WireChannel implements ClientChannel {
   }
 
   @Override
+  public long getReceiveCount() {
+    return reader.getReceiveCount();
+  }
+
+  @Override
   public void flush() {
     writer.flush();
   }

@@ -1,6 +1,5 @@
 package io.termflow.log.storage;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.SqlState;
@@ -22,6 +21,7 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -135,8 +135,8 @@ public final class SegmentStore {
   }
 
   /**
-   * Returns the change that deletes all rows, so that they can be appended again. From this call on,
-   * {@link #getKnownEndOffset} does not count them.
+   * Returns the change that deletes all rows, so that they can be appended again. From this call
+   * on, {@link #getKnownEndOffset} does not count them.
    */
   public Runnable prepareDiscard() {
     pendingDiscardCount.incrementAndGet();

@@ -148,7 +148,8 @@ public sealed interface MembershipMessage extends Message {
       implements MembershipMessage, Request<Done> {}
 
   /** From a log server that has copied rows of a partition which its group has not adopted. */
-  record CheckPartitionCopy(long tableId, int partition, Address server) implements MembershipMessage, Request<PartitionCopyStatus> {}
+  record CheckPartitionCopy(long tableId, int partition, Address server)
+      implements MembershipMessage, Request<PartitionCopyStatus> {}
 
   record PartitionCopyStatus(boolean isAbandoned) implements MembershipMessage {}
 
