@@ -19,7 +19,9 @@ the writes in progress. Followers and page files checked nothing. Only entries f
 
 ## Limits
 
-If another program fills the disks of a majority completely, only `DROP TABLE` frees space, because retention needs a commit.
+If another program fills the disks of a majority completely, only `DROP TABLE` frees space, because retention needs a commit
+(`retention_cannot_free_full_disk.py`). Deleting expired rows without one was rejected: a server without a leader cannot know which row
+files the uncommitted entries refer to. A reserve file would cost every server over 64 MiB, and the other program could take that space too.
 
 ## Tests
 
