@@ -17,13 +17,15 @@ by the number of changes alone. Nothing limited the size of an updated row.
 - A compaction is also due by bytes, and after the deletion of a row above the limit.
 - No statement makes a row grow beyond 64 MiB. Larger rows that exist can still be changed, and deleted.
 - A new leader loads a table that has an oversized row file, and compacts it if that row is gone.
+- A fetch that exceeds a message is repeated in parts, by partition, scan and column (`SplittingFetcher`). That reads a row
+  above 256 MiB that an earlier release accepted.
 
 ## Limits
 
-A row above 256 MiB that an earlier release accepted cannot be selected with all its columns while it exists. A view
-that stopped at it must be created again.
+Such a row must fit the reader's memory, and each read of it first builds the response that is refused.
 
 ## Tests
 
 `select_of_updated_row_exceeds_memory.py`, `oversized_row_makes_table_unreadable.py`, `second_release_keyed_tables.py`,
+`second_release_oversized_row_is_unreadable.py`,
 `ConsolidationTest` and `KeyedRecoveryTest.compactsFewLargeVersions`.

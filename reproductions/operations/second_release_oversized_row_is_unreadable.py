@@ -1,4 +1,3 @@
-# Expected failure: HANG-7
 """Exits 1 if a row above 256 MiB that release 6d0b823e accepted cannot be selected after the upgrade. With --control, the row has 30 MB.
 
 Needs TERMFLOW_SECOND_RELEASE.

@@ -151,9 +151,12 @@ final class GroupRouter {
         layout.groups().get(group),
         reads,
         () ->
-            new FetchCall(loop, getDirectory(group), reads)
-                .runAttempts()
-                .thenApply(FetchedPartitions::partitions));
+            new SplittingFetcher(
+                    part ->
+                        new FetchCall(loop, getDirectory(group), part)
+                            .runAttempts()
+                            .thenApply(FetchedPartitions::partitions))
+                .fetchPartitions(reads));
   }
 
   <R extends Message> CompletableFuture<R> queryLeader(int group, Request<R> request) {
