@@ -325,6 +325,21 @@ class WorkerFailureTest {
   }
 
   @Test
+  void lastWorkerToFallSilentIsNotDegraded() {
+    TestCluster small = new TestCluster(1, 1, 3, 3, 6);
+    Map<Long, Long> terms = small.getTerms();
+    for (String nodeId : small.workers.keySet()) {
+      small.simulation.getNetwork().isolateMachine(nodeId);
+      small.simulation.runFor(200);
+    }
+    small.simulation.runFor(10_000);
+    small.simulation.getNetwork().healPartitions();
+    small.waitUntilRunning();
+    assertEquals(terms, small.getTerms());
+    small.workers.keySet().forEach(nodeId -> assertEquals(NodeState.ALIVE, small.getNodeState(nodeId)));
+  }
+
+  @Test
   void pausesOfTheCoordinatorOrOfManyWorkersResetNothing() {
     List<String> halfOfWorkers = List.copyOf(cluster.workers.keySet()).subList(0, 6);
     for (List<String> names : List.of(List.of("coordinator-0"), halfOfWorkers)) {
