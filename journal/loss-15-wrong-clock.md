@@ -37,8 +37,7 @@ shorter. A correct step forward soon after the start takes 5 minutes to reach `n
 ## What no clock can show
 
 A view's time still follows clocks that are ahead when all hosts start: that is indistinguishable from an
-outage. The first view of a cluster takes the clock of the coordinator's host if no other host runs. A
-row that was stamped by a late clock is protected only until the log's leader changes.
+outage. The first view of a cluster takes the clock of the coordinator's host if no other host runs.
 
 ## Tests
 

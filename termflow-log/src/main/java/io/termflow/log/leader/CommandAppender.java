@@ -109,7 +109,7 @@ final class CommandAppender {
     }
     long timeMicros = loop.getWallMicros();
     if (commands.stream().anyMatch(LogCommand.CommitStatement.class::isInstance)) {
-      retentionClock.recordStamp(timeMicros);
+      commands.addAll(retentionClock.recordStamp(timeMicros));
     }
     byte[] entry =
         DiskFormat.LOG.encodeRecord(LogEntry.class, new LogEntry(timeMicros, commands), byteCount);

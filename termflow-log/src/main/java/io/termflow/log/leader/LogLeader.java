@@ -69,7 +69,7 @@ public final class LogLeader {
     this.term = term;
     this.state = state;
     this.limits = limits;
-    var retentionClock = new RetentionClock(loop);
+    var retentionClock = new RetentionClock(loop, state.getClockLags());
     appender = new CommandAppender(loop, group, term, retentionClock);
     this.replicator = replicator;
     replicator.setLeading(true);

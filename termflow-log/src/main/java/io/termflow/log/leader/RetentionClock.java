@@ -1,5 +1,11 @@
 package io.termflow.log.leader;
 
+import java.util.List;
+import java.util.ArrayList;
+import io.termflow.log.state.ClockLags;
+import io.termflow.log.state.LogCommand;
+import io.termflow.log.state.LogCommand.RecordClockLag;
+import io.termflow.protocol.runtime.SteadyClock;
 import io.termflow.protocol.message.CatalogMessage.Retention;
 import io.termflow.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
@@ -7,7 +13,7 @@ import java.util.Deque;
 
 /**
  * Checks the age of rows against the monotonic clock, so that no error of a wall clock makes them
- * expire early. It covers the rows of one term; all others are older than that term.
+ * expire early. It covers the rows of one term, and tells later terms of errors through {@link ClockLags}.
  */
 final class RetentionClock {
   /** Rows were stamped {@code offsetMicros} ahead of the monotonic clock at {@code lastMillis}. */
@@ -21,13 +27,24 @@ final class RetentionClock {
   /** Both fields increase. An earlier stamp with a higher offset would never be the minimum. */
   private final Deque<Stamp> stamps = new ArrayDeque<>();
 
-  RetentionClock(EventLoop loop) {
+  private final ClockLags lags;
+  private boolean isTimeConfirmed;
+
+  /** The lowest time that this term has recorded as unconfirmed. */
+  private long unconfirmedMicros = Long.MAX_VALUE;
+
+  // The lowest time and offset of the stamps since the last recorded step of the clock.
+  private long minStampMicros = Long.MAX_VALUE;
+  private long minOffsetMicros = Long.MAX_VALUE;
+
+  RetentionClock(EventLoop loop, ClockLags lags) {
+    this.lags = lags;
     this.loop = loop;
     termStartMillis = loop.getMonotonicMillis();
   }
 
-  /** Records that rows get the time {@code timeMicros} now. */
-  void recordStamp(long timeMicros) {
+  /** Records that rows get the time {@code timeMicros} now. Returns the commands that must share their entry. */
+  List<LogCommand> recordStamp(long timeMicros) {
     long nowMillis = loop.getMonotonicMillis();
     long offsetMicros = timeMicros - nowMillis * 1000;
     long lowestMicros = offsetMicros;
@@ -36,6 +53,34 @@ final class RetentionClock {
       lowestMicros = Math.min(lowestMicros, stamps.removeLast().offsetMicros());
     }
     stamps.add(new Stamp(lowestMicros, nowMillis));
+    minStampMicros = Math.min(minStampMicros, timeMicros);
+    minOffsetMicros = Math.min(minOffsetMicros, offsetMicros);
+    if (isTimeConfirmed || timeMicros >= unconfirmedMicros) {
+      return List.of();
+    }
+    unconfirmedMicros = lags.listUnconfirmedMicros().stream().reduce(timeMicros, Math::min);
+    return List.of(new RecordClockLag(unconfirmedMicros, RecordClockLag.UNKNOWN, RecordClockLag.UNKNOWN));
+  }
+
+  /** Returns the commands that bound the lag of earlier stamps, once the time is confirmed. */
+  List<LogCommand> confirmStamps(Retention retention) {
+    isTimeConfirmed = retention.isTimeConfirmed();
+    List<LogCommand> commands = new ArrayList<>();
+    if (!isTimeConfirmed) {
+      return commands;
+    }
+    long nowMicros = retention.timeMicros();
+    long offsetMicros = nowMicros - loop.getMonotonicMillis() * 1000;
+    if (minOffsetMicros < offsetMicros - 2 * SteadyClock.TOLERANCE_MICROS) {
+      commands.add(new RecordClockLag(minStampMicros, nowMicros, offsetMicros - minOffsetMicros));
+      minStampMicros = Long.MAX_VALUE;
+      minOffsetMicros = Long.MAX_VALUE;
+    }
+    for (long firstMicros : lags.listUnconfirmedMicros()) {
+      commands.add(new RecordClockLag(firstMicros, nowMicros, nowMicros - firstMicros));
+    }
+    unconfirmedMicros = Long.MAX_VALUE;
+    return commands;
   }
 
   /**
@@ -54,6 +99,9 @@ final class RetentionClock {
         nowMicros = Math.min(nowMicros, nowMillis * 1000 + stamp.offsetMicros());
       }
     }
-    return nowMicros - retentionMillis * 1000;
+    long cutoffMicros = nowMicros - retentionMillis * 1000;
+    return nowMillis - termStartMillis < retentionMillis
+        ? Math.min(cutoffMicros, lags.correctCutoff(retention.timeMicros() - retentionMillis * 1000))
+        : cutoffMicros;
   }
 }

@@ -126,9 +126,10 @@ final class RetentionPlanner {
                     }
                   });
               List<Long> fencedTableIds = state.listFencedTableIds();
+              List<LogCommand> clockCommands = clock.confirmStamps(retention);
               return loop.runBlocking(
                   () -> {
-                    Set<LogCommand> commands = new LinkedHashSet<>();
+                    Set<LogCommand> commands = new LinkedHashSet<>(clockCommands);
                     boundsBefore.forEach(
                         (partition, bounds) -> {
                           TableRetention table = tables.get(bounds.id().tableId());

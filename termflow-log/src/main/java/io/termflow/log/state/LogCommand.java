@@ -103,6 +103,16 @@ public sealed interface LogCommand {
   @StoredName("ReleaseGeneration")
   record ReleaseGeneration(PartitionId partition, int generation) implements LogCommand {}
 
+  /**
+   * Rows with times from {@code firstMicros} may have been stamped up to {@code lagMicros} too early,
+   * and were written before {@code endMicros}. Replaces the record with the same {@code firstMicros}.
+   */
+  @StoredName("RecordClockLag")
+  record RecordClockLag(long firstMicros, long endMicros, long lagMicros) implements LogCommand {
+    /** As {@code endMicros} and {@code lagMicros}: the hosts have not confirmed the time yet. */
+    public static final long UNKNOWN = Long.MAX_VALUE / 2;
+  }
+
   /** Changes nothing. Once it is applied, so is every command submitted before it. */
   @StoredName("NoOperation")
   record NoOperation() implements LogCommand {}

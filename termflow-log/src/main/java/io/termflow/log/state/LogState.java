@@ -55,7 +55,8 @@ public final class LogState {
       List<Long> droppedTableIds,
       @Added List<RowFileTable.RowFile> rowFiles,
       @Added List<LogCommand.SealGeneration> seals,
-      @Added Map<Long, Long> writeFences) {}
+      @Added Map<Long, Long> writeFences,
+@Added List<LogCommand.RecordClockLag> clockLags) {}
 
   private final SegmentStores stores;
   private final BlockCache cache;
@@ -65,6 +66,7 @@ public final class LogState {
   private final Map<Long, Long> writeFences = new TreeMap<>();
   private volatile NavigableMap<PartitionId, Partition> partitions = new ConcurrentSkipListMap<>();
   private volatile PartitionSeals seals = new PartitionSeals(List.of());
+  private final ClockLags clockLags = new ClockLags();
   private ProducerTable producers = new ProducerTable();
   private long entryCount;
   private CompletableFuture<?> lastRemoval = CompletableFuture.completedFuture(Message.DONE);
@@ -90,6 +92,10 @@ public final class LogState {
   /** May be called from any thread. */
   public PartitionSeals getSeals() {
     return seals;
+  }
+
+  public ClockLags getClockLags() {
+    return clockLags;
   }
 
   public ProducerTable getProducers() {
@@ -186,6 +192,7 @@ public final class LogState {
       case LogCommand.MergeWrites merge -> merge.writes().forEach(producers::mergeWrite);
       case LogCommand.AdoptGeneration adoption -> adoptGeneration(adoption.bounds());
       case LogCommand.ReleaseGeneration release -> releaseGeneration(release);
+      case LogCommand.RecordClockLag lag -> clockLags.addLag(lag);
       case NoOperation _ -> {}
     }
   }
@@ -218,7 +225,7 @@ public final class LogState {
                 List.copyOf(droppedTableIds),
                 List.copyOf(rowFiles.getFiles()),
                 seals.listSeals(),
-                writeFences),
+                writeFences, clockLags.listLags()),
             1 << 12);
     return stores
         .submitChange(() -> current.forEach(partition -> partition.getStore().syncFiles()))
@@ -243,6 +250,7 @@ public final class LogState {
               rowFiles.replaceFiles(snapshot.rowFiles());
               producers = new ProducerTable();
               snapshot.writes().forEach(producers::recordWrite);
+              clockLags.replaceLags(snapshot.clockLags());
               writeFences.clear();
               writeFences.putAll(snapshot.writeFences());
               pieces.clear();

@@ -177,12 +177,13 @@ class ClockFaultTest {
     assertTrue(countRemovedRows() > 0);
   }
 
-  @Test
-  void rowsThatWereWrittenWithALateClockStayForTheRetention() {
-    startCluster(10, 1, 1);
+  @ParameterizedTest
+  @CsvSource({"1, 0", "1, 400000", "3, 1", "3, 30000", "3, 400000"})
+  void rowsThatWereWrittenWithALateClockStayForTheRetention(int hostCount, long restartDelayMillis) {
+    startCluster(10, 1, hostCount);
     stopClusterForMillis(3_600_000);
-    machines.forEach(machine -> machine.setClockOffsetMicros(-3_000_000_000L));
-    machines.forEach(this::startNode);
+    listMachines(0).forEach(machine -> machine.setClockOffsetMicros(-3_000_000_000L));
+    listMachines(0).forEach(this::startNode);
     cluster.runFor(20_000);
     long oldRowCount = listRanges().stream().mapToLong(PartitionRange::endOffset).sum();
     var row = Workload.EVENTS.columns().stream().map(_ -> Value.NULL).toList();
@@ -190,9 +191,15 @@ class ClockFaultTest {
     cluster.await(
         log.write(Workload.EVENTS, new InsertRows(rows, null, "UTC"), null), TIMEOUT_MILLIS);
     machines.forEach(machine -> machine.setClockOffsetMicros(0));
-    cluster.runFor(RETENTION_MILLIS - 30_000);
+    machines.forEach(this::startNode);
+    if (restartDelayMillis > 0) {
+      cluster.runFor(restartDelayMillis);
+      cluster.getMachine("log-0").killProcess();
+      machines.forEach(this::startNode);
+    }
+    cluster.runFor(RETENTION_MILLIS - 30_000 - restartDelayMillis);
     assertTrue(countRemovedRows() <= oldRowCount);
-    cluster.runFor(60_000);
+    cluster.runFor(60_000 + restartDelayMillis);
     assertEquals(oldRowCount + 1, countRemovedRows());
   }
 

@@ -1,0 +1,21 @@
+# LOSS-33: rows with late stamps expired early under the next log leader
+
+An independent tester of the operator's tools found it with libfaketime.
+
+**Symptom.** After an outage, the log server's host returned first, with its clock two hours behind. A table with a
+retention of an hour lost the rows of that period after 5 minutes, when the log server restarted.
+
+**Cause.** `RetentionClock` knew of the late stamps only in memory, for one term.
+
+**Fix.** The replicated state has `ClockLags`. The first write under an unconfirmed time opens a record in its own entry.
+Whichever leader sees the time confirmed bounds it. A leader also records each step forward that follows its stamps.
+Retention subtracts the recorded lag.
+
+**Cost.** A new log command and snapshot field. After a change of leader, rows from the first 5 minutes of a cluster's
+run can stay that much longer.
+
+**Limits.** The records do not move with a partition to another log group. If most hosts confirm a late time, its
+correction protects only the rows of the term in which it happens.
+
+**Test.** `ClockFaultTest.rowsThatWereWrittenWithALateClockStayForTheRetention`. The tester's script takes 6 minutes:
+`reproductions/operations/late_clock_after_outage_loses_rows.py`.

@@ -1,0 +1,49 @@
+package io.termflow.log.state;
+
+import io.termflow.log.state.LogCommand.RecordClockLag;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** The periods in which rows may have been stamped by a clock that was behind. */
+public final class ClockLags {
+  /** Each leader can add a record. Beyond this count, the one with the smallest lag is removed. */
+  private static final int MAX_RECORD_COUNT = 256;
+
+  private final NavigableMap<Long, RecordClockLag> lagsByFirstMicros = new TreeMap<>();
+
+  void addLag(RecordClockLag lag) {
+    lagsByFirstMicros.put(lag.firstMicros(), lag);
+    if (lagsByFirstMicros.size() > MAX_RECORD_COUNT) {
+      lagsByFirstMicros.remove(
+          Collections.min(lagsByFirstMicros.values(), Comparator.comparingLong(RecordClockLag::lagMicros)).firstMicros());
+    }
+  }
+
+  void replaceLags(List<RecordClockLag> lags) {
+    lagsByFirstMicros.clear();
+    lags.forEach(this::addLag);
+  }
+
+  public List<RecordClockLag> listLags() {
+    return List.copyOf(lagsByFirstMicros.values());
+  }
+
+  /** Returns the first row times of the periods whose lag is still unknown, in ascending order. */
+  public List<Long> listUnconfirmedMicros() {
+    return lagsByFirstMicros.values().stream()
+        .filter(lag -> lag.endMicros() == RecordClockLag.UNKNOWN)
+        .map(RecordClockLag::firstMicros)
+        .toList();
+  }
+
+  /** Returns the row time below which all rows were really written before {@code cutoffMicros}. */
+  public long correctCutoff(long cutoffMicros) {
+    return lagsByFirstMicros.values().stream()
+        .filter(lag -> lag.endMicros() > cutoffMicros)
+        .mapToLong(lag -> Math.max(lag.firstMicros() - 1, cutoffMicros - lag.lagMicros()))
+        .reduce(cutoffMicros, Math::min);
+  }
+}
