@@ -91,25 +91,34 @@ class RatisConsensusTest {
     }
   }
 
+  /** A stall of the machine can cause an election, so only a measured one voids a failure. */
   @Test
   void leadershipMovesToTheChosenMemberAndEndsTheOldLease() throws Exception {
-    try (TestGroup group = startGroupOfThree()) {
-      // On a saturated machine an election timeout can precede the successor's candidacy.
-      for (int transferCount = 0, attemptCount = 0; transferCount < 4; attemptCount++) {
-        assertTrue(
-            attemptCount < 20,
-            "only " + transferCount + " of 20 transfers reached their successor");
+    for (int attempt = 1; ; attempt++) {
+      try (TestGroup group = new TestGroup(directory.resolve("attempt-" + attempt), 3)) {
+        group.startAll();
+        try (StallMeter meter = new StallMeter(directory.resolve("stalls"))) {
+          try {
+            checkTransfers(group);
+            return;
+          } catch (AssertionError failure) {
+            if (meter.getMaxStallMillis() < VoteGuard.VOTE_DELAY_MILLIS / 3 || attempt == 5) {
+              throw failure;
+            }
+          }
+        }
+      }
+    }
+  }
+
+  private static void checkTransfers(TestGroup group) throws Exception {
+      for (int offset : new int[] {1, 2, 2, 1}) {
         Replica previous = group.appendValues(5, 4);
         long term = previous.leaderTerm;
-        // Without a successor, the follower with the lower index would be elected.
-        int successorIndex = previous.index == 2 ? 1 : 2;
-        TestGroup.waitUntil(
-            () ->
-                previous.leaderTerm != term
-                    || previous.transferLeadership(term, successorIndex).join());
+        int successorIndex = (previous.index + offset) % 3;
+        TestGroup.waitUntil(() -> previous.leaderTerm != term || previous.transferLeadership(term, successorIndex).join());
         assertThrows(ExecutionException.class, previous.confirmLeadership(term)::get);
-        Replica next = group.appendValues(5, 4);
-        transferCount += next.index == successorIndex && next.leaderTerm == term + 1 ? 1 : 0;
+        assertEquals(successorIndex, group.appendValues(5, 4).index);
       }
       group.waitUntilConverged();
 
@@ -118,7 +127,6 @@ class RatisConsensusTest {
       group.appendValues(1, 4);
       assertFalse(leader.transferLeadership(leader.leaderTerm, (leader.index + 1) % 3).get());
       assertEquals(leader, group.appendValues(1, 4));
-    }
   }
 
   @Test

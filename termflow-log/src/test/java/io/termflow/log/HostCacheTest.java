@@ -47,9 +47,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class HostCacheTest {
   private static final Relation.Table TABLE = SimulatedLog.createTable(1, 1, false, -1);
 
-  /** With the small limits, followers miss blocks, and a cache that reads from one lags. */
-  private final boolean hasSmallLimits;
-
   private final SimulatedLog log;
 
   private final RandomGenerator random = new SplittableRandom(1);
@@ -63,12 +60,14 @@ final class HostCacheTest {
   private int fetchCount;
   private long maxFetchMicros;
 
+  /** With the small limits, followers miss blocks, and a cache that reads from one lags. */
   HostCacheTest(boolean hasSmallLimits) {
-    this.hasSmallLimits = hasSmallLimits;
     log =
         new SimulatedLog(
             1, 3, hasSmallLimits ? SimulatedLog.SMALL_LIMITS : LogLimits.createDefault(1 << 30));
     cacheMachine = log.cluster.addMachine("cache", Role.WORKER, "host");
+    // Otherwise the first fetches would measure the log's first election.
+    log.getRange(TABLE, 0);
   }
 
   @Test
@@ -86,7 +85,6 @@ final class HostCacheTest {
     addReaders();
     runLoad(300, this::appendRows);
     assertMostFetchesHit();
-    maxFetchMicros = 0;
     readers.add(new Reader(SimulatedLog.createScan(List.of(1, 0), null)));
     cacheMachine.setPaused(true);
     runLoad(150, this::appendRows);
@@ -97,8 +95,7 @@ final class HostCacheTest {
     startCache(1 << 20);
     runLoad(400, this::appendRows);
     assertMostFetchesHit();
-    // The timeout of the cache, and the wait of both followers for an offset that they lack.
-    assertTrue(maxFetchMicros < 300_000, "a fetch took " + maxFetchMicros + " microseconds");
+    assertTrue(maxFetchMicros < 250_000, "a fetch took " + maxFetchMicros + " microseconds");
     checkReaders();
   }
 
@@ -134,7 +131,7 @@ final class HostCacheTest {
     fetchCount = 0;
     runLoad(50, this::appendRows);
     assertTrue(
-        hitCount > (hasSmallLimits ? 0.5 : 0.9) * fetchCount,
+        hitCount > 0.9 * fetchCount,
         hitCount + " of " + fetchCount + " fetches hit");
   }
 

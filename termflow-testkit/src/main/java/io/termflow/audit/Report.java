@@ -10,29 +10,22 @@ import java.util.TreeMap;
 
 /** The violations that the checks found, and counts of what they examined. */
 final class Report {
-  /** Timing rules can also be broken by an overloaded machine. */
   enum Rule {
-    P1_WRONG_RESULT(false),
-    P1_EPOCH_REDEFINED(false),
-    P2_TERM_DECREASED(false),
-    P3_EPOCH_DECREASED(false),
-    P3_PIN_CHANGED(false),
-    P3_STALE_AFTER_FLUSH(false),
-    P3_UNEXPECTED_ERROR(false),
-    P3_READ_FAILED(true),
-    P4_TERM_CHANGED(true),
-    P4_COMMIT_GAP(true),
-    P5_RESET_UNFINISHED(false),
-    P6_LOST_OR_REPEATED(false),
-    P6_TORN_WRITE(false),
-    P6_WRONG_OUTCOME(false),
-    INCOMPLETE_HISTORY(false);
-
-    final boolean isTiming;
-
-    Rule(boolean isTiming) {
-      this.isTiming = isTiming;
-    }
+    P1_WRONG_RESULT,
+    P1_EPOCH_REDEFINED,
+    P2_TERM_DECREASED,
+    P3_EPOCH_DECREASED,
+    P3_PIN_CHANGED,
+    P3_STALE_AFTER_FLUSH,
+    P3_UNEXPECTED_ERROR,
+    P3_READ_FAILED,
+    P4_TERM_CHANGED,
+    P4_COMMIT_GAP,
+    P5_RESET_UNFINISHED,
+    P6_LOST_OR_REPEATED,
+    P6_TORN_WRITE,
+    P6_WRONG_OUTCOME,
+    INCOMPLETE_HISTORY
   }
 
   private static final int PRINTED_VIOLATION_COUNT = 12;

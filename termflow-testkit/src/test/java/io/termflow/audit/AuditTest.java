@@ -59,11 +59,11 @@ final class AuditTest {
     laterMicros = lastRead.endMicros() + 1000 * SECOND_MICROS;
   }
 
-  /** The timing rules need an idle machine, so only bin/termflow-audit enforces them. */
+  /** A commit gap depends on idle cores, so the script audit_under_faults.py enforces it. */
   @Test
   void promisesHoldUnderFaults() {
     Report report = history.checkPromises();
-    assertTrue(report.getBrokenRules().stream().allMatch(rule -> rule.isTiming), report::toString);
+    assertTrue(report.getBrokenRules().stream().allMatch(Rule.P4_COMMIT_GAP::equals), report::toString);
     for (String name :
         List.of(
             "writes acknowledged",
