@@ -4,8 +4,10 @@ import java.util.function.LongSupplier;
 
 /** Keeps a member that has resigned for being slow from leading again soon. Thread-safe. */
 final class Candidacy {
-  /** Short, because the member may be the only one whose log is complete. */
   private static final long ELECTION_BACKOFF_MILLIS = 5000;
+
+  /** The member may be the only one whose log is complete, or its successor may fail. */
+  private static final long MAX_LEADERLESS_MILLIS = 3 * VoteGuard.VOTE_DELAY_MILLIS;
 
   private static final long TRANSFER_BACKOFF_MILLIS = 120_000;
 
@@ -20,8 +22,10 @@ final class Candidacy {
     resignationMillis = clock.getAsLong();
   }
 
-  boolean canStandForElection() {
-    return clock.getAsLong() >= resignationMillis + ELECTION_BACKOFF_MILLIS;
+  /** {@code silenceMillis} is the time since the last message of a leader. */
+  boolean canStandForElection(long silenceMillis) {
+    return silenceMillis >= MAX_LEADERLESS_MILLIS
+        || clock.getAsLong() >= resignationMillis + ELECTION_BACKOFF_MILLIS;
   }
 
   boolean canTakeOver() {

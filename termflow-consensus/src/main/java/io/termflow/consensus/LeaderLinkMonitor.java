@@ -25,9 +25,13 @@ final class LeaderLinkMonitor {
   /** If all members are overloaded, each resigns at most this often. */
   private static final long BACKOFF_MILLIS = 60_000;
 
+  /** A delay after this much time of prompt renewals is a new fault, and no lasting overload. */
+  private static final long HEALTHY_PERIOD_MILLIS = 1000;
+
   private static final class Follower {
     long delayMillis;
     long lastResponseMillis;
+    long promptMillis;
     long minRoundTripMillis = Long.MAX_VALUE;
 
     /** Includes an overdue renewal. */
@@ -59,7 +63,13 @@ final class LeaderLinkMonitor {
   synchronized boolean addRenewal(long term, int peerIndex, long dueMillis, long nowMillis) {
     if (term != sampledTerm) {
       sampledTerm = term;
-      followers.values().forEach(follower -> follower.delayMillis = 0);
+      followers
+          .values()
+          .forEach(
+              follower -> {
+                follower.delayMillis = 0;
+                follower.promptMillis = 0;
+              });
     }
     Follower sampled = followers.computeIfAbsent(peerIndex, _ -> new Follower());
     long roundTripMillis = nowMillis - dueMillis;
@@ -73,7 +83,20 @@ final class LeaderLinkMonitor {
                 0,
                 2 * MAX_DELAY_MILLIS);
     sampled.lastResponseMillis = nowMillis;
-    if (nowMillis < backoffEndMillis
+    sampled.promptMillis =
+        addedMillis > 0
+            ? 0
+            : sampled.promptMillis + PeerMonitors.RENEWAL_INTERVAL_MILLIS + roundTripMillis;
+    if (sampled.promptMillis >= HEALTHY_PERIOD_MILLIS) {
+      backoffEndMillis = Long.MIN_VALUE;
+    }
+    return checkDelays(term, nowMillis);
+  }
+
+  /** Returns whether the leader of {@code term} should resign, counting the overdue renewals. */
+  synchronized boolean checkDelays(long term, long nowMillis) {
+    if (term != sampledTerm
+        || nowMillis < backoffEndMillis
         || followers.values().stream().filter(follower -> follower.isDelayed(nowMillis)).count()
             < followerCount.getAsInt()) {
       return false;

@@ -276,6 +276,7 @@ final class PeerMonitors {
           Thread.sleep(RENEWAL_INTERVAL_MILLIS);
         }
         probedRound = round;
+        resignIfRenewalsAreOverdue();
       }
     } catch (InterruptedException | RuntimeException failure) {
       if (info.isAlive()) {
@@ -372,9 +373,24 @@ final class PeerMonitors {
     if (!status.isLeaseGranted()) {
       return false;
     }
+    if (linkMonitor.addRenewal(term, peerIndex, dueMillis, loop.getMonotonicMillis())) {
+      resignForSlowLink(term);
+    }
+    return true;
+  }
+
+  /** Other requests can keep the followers from an election while the renewals are overdue. */
+  void resignIfRenewalsAreOverdue() {
+    RaftServer.Division member = division;
+    long term = member == null ? 0 : member.getInfo().getCurrentTerm();
+    if (owner.isLeading(term) && linkMonitor.checkDelays(term, loop.getMonotonicMillis())) {
+      resignForSlowLink(term);
+    }
+  }
+
+  private void resignForSlowLink(long term) {
     // With fewer than three members, the followers cannot do without the leader.
-    if (linkMonitor.addRenewal(term, peerIndex, dueMillis, loop.getMonotonicMillis())
-        && members.getLoggedMembers().current().size() > 2) {
+    if (members.getLoggedMembers().current().size() > 2) {
       LOGGER.warn(
           "Raft member {} resigns in term {}: its requests to all followers were recently delayed by {} ms in all",
           layout.selfIndex(),
@@ -382,6 +398,5 @@ final class PeerMonitors {
           LeaderLinkMonitor.MAX_DELAY_MILLIS);
       resignAsSlow(term);
     }
-    return true;
   }
 }

@@ -305,7 +305,7 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
   boolean isLeaderSilent(DivisionInfo info) {
     return info.isFollower()
         && guard.getSilenceMillis() >= VoteGuard.VOTE_DELAY_MILLIS
-        && candidacy.canStandForElection();
+        && candidacy.canStandForElection(guard.getSilenceMillis());
   }
 
   private void checkVote(RequestVoteRequestProto request) throws IOException {
@@ -344,7 +344,9 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
 
   private byte[] sendRequest(RaftRpcRequestProto header, FrameKind kind, byte[] body)
       throws IOException {
-    if (kind == FrameKind.REQUEST_VOTE ? !candidacy.canStandForElection() : hasResigned()) {
+    if (kind == FrameKind.REQUEST_VOTE
+        ? !candidacy.canStandForElection(guard.getSilenceMillis())
+        : hasResigned()) {
       throw new IOException("the member has resigned");
     }
     return getClient(getTargetIndex(header)).sendRequest(kind, body, CALL_TIMEOUT_MILLIS);

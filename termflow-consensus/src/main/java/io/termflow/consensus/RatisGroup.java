@@ -434,6 +434,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener, Pe
   }
 
   private void handleFollowerProgress() {
+    monitors.resignIfRenewalsAreOverdue();
     AwaitedEntry awaited = awaitedEntry;
     if (awaited != null && !awaited.result().isDone() && isOnAllMembers(awaited.index())) {
       loop.execute(() -> awaited.result().complete(true));

@@ -69,11 +69,12 @@ class DiskFaultTest {
   void slowMemberStandsForElectionSoonerThanItAcceptsATransfer() {
     var clock = new AtomicLong();
     var candidacy = new Candidacy(clock::get);
-    assertTrue(candidacy.canStandForElection() && candidacy.canTakeOver());
+    assertTrue(
+        candidacy.canStandForElection(VoteGuard.VOTE_DELAY_MILLIS) && candidacy.canTakeOver());
     candidacy.startBackoff();
-    assertFalse(candidacy.canStandForElection());
+    assertFalse(candidacy.canStandForElection(VoteGuard.VOTE_DELAY_MILLIS));
     clock.addAndGet(5000);
-    assertTrue(candidacy.canStandForElection());
+    assertTrue(candidacy.canStandForElection(VoteGuard.VOTE_DELAY_MILLIS));
     assertFalse(candidacy.canTakeOver());
   }
 

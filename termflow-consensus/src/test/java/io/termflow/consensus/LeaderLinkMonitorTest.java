@@ -30,6 +30,22 @@ final class LeaderLinkMonitorTest {
   }
 
   @Test
+  void leaderResignsAgainForANewFault() {
+    assertEquals(
+        List.of(200L, 10_200L, 20_200L),
+        listResignations((_, round) -> round % 100 == 1 || round % 100 == 2 ? 205 : 1));
+  }
+
+  @Test
+  void resignedMemberStandsAgainWhileTheGroupHasNoLeader() {
+    Candidacy candidacy = new Candidacy(() -> 0);
+    candidacy.startBackoff();
+    assertEquals(
+        List.of(false, true),
+        List.of(candidacy.canStandForElection(500), candidacy.canStandForElection(1000)));
+  }
+
+  @Test
   void leaderBehindAFullQueueResigns() {
     assertEquals(List.of(500L), listResignations((_, round) -> round > 0 ? 100 : 1));
   }

@@ -112,21 +112,24 @@ class RatisConsensusTest {
   }
 
   private static void checkTransfers(TestGroup group) throws Exception {
-      for (int offset : new int[] {1, 2, 2, 1}) {
-        Replica previous = group.appendValues(5, 4);
-        long term = previous.leaderTerm;
-        int successorIndex = (previous.index + offset) % 3;
-        TestGroup.waitUntil(() -> previous.leaderTerm != term || previous.transferLeadership(term, successorIndex).join());
-        assertThrows(ExecutionException.class, previous.confirmLeadership(term)::get);
-        assertEquals(successorIndex, group.appendValues(5, 4).index);
-      }
-      group.waitUntilConverged();
+    for (int offset : new int[] {1, 2, 2, 1}) {
+      Replica previous = group.appendValues(5, 4);
+      long term = previous.leaderTerm;
+      int successorIndex = (previous.index + offset) % 3;
+      TestGroup.waitUntil(
+          () ->
+              previous.leaderTerm != term
+                  || previous.transferLeadership(term, successorIndex).join());
+      assertThrows(ExecutionException.class, previous.confirmLeadership(term)::get);
+      assertEquals(successorIndex, group.appendValues(5, 4).index);
+    }
+    group.waitUntilConverged();
 
-      Replica leader = group.appendValues(1, 4);
-      group.stopMember((leader.index + 1) % 3);
-      group.appendValues(1, 4);
-      assertFalse(leader.transferLeadership(leader.leaderTerm, (leader.index + 1) % 3).get());
-      assertEquals(leader, group.appendValues(1, 4));
+    Replica leader = group.appendValues(1, 4);
+    group.stopMember((leader.index + 1) % 3);
+    group.appendValues(1, 4);
+    assertFalse(leader.transferLeadership(leader.leaderTerm, (leader.index + 1) % 3).get());
+    assertEquals(leader, group.appendValues(1, 4));
   }
 
   @Test

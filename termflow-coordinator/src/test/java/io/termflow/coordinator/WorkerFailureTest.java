@@ -336,7 +336,10 @@ class WorkerFailureTest {
     small.simulation.getNetwork().healPartitions();
     small.waitUntilRunning();
     assertEquals(terms, small.getTerms());
-    small.workers.keySet().forEach(nodeId -> assertEquals(NodeState.ALIVE, small.getNodeState(nodeId)));
+    small
+        .workers
+        .keySet()
+        .forEach(nodeId -> assertEquals(NodeState.ALIVE, small.getNodeState(nodeId)));
   }
 
   @Test

@@ -16,7 +16,9 @@ import io.termflow.protocol.model.Address;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.ConnectionPool;
 import io.termflow.protocol.runtime.EventLoop;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -30,6 +32,7 @@ final class PeerRecovery implements LogState.StoreRecovery {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerRecovery.class);
   private static final long COPY_BYTES = 4 << 20;
   private static final long COPY_TIMEOUT_MILLIS = 5_000;
+  private static final long PING_TIMEOUT_MILLIS = 100;
   private static final long RETRY_MILLIS = 200;
   private static final long FULL_DISK_RETRY_MILLIS = 1_000;
 
@@ -38,6 +41,7 @@ final class PeerRecovery implements LogState.StoreRecovery {
   private final DiskSpace diskSpace;
   private final Supplier<List<Address>> currentPeers;
   private final ConnectionPool connections;
+  private final ConnectionPool pingConnections;
   private int peerIndex;
 
   PeerRecovery(
@@ -50,6 +54,7 @@ final class PeerRecovery implements LogState.StoreRecovery {
     this.stores = stores;
     this.currentPeers = currentPeers;
     connections = new ConnectionPool(loop, Connection.Handler.NONE);
+    pingConnections = new ConnectionPool(loop, Connection.Handler.NONE);
   }
 
   /** Answers a peer from whatever this server has stored. It blocks. */
@@ -119,7 +124,7 @@ final class PeerRecovery implements LogState.StoreRecovery {
     // Concurrent partitions each try every peer in turn, from the one that last supplied rows.
     int index = (peerIndex + failureCount) % peers.size();
     Connection connection = connections.getConnection(peers.get(index));
-    var _ =
+    CompletableFuture<CopiedBlocks> response =
         connection
             .call(
                 new CopyBlocks(
@@ -129,26 +134,65 @@ final class PeerRecovery implements LogState.StoreRecovery {
                     fromOffset),
                 COPY_TIMEOUT_MILLIS)
             .whenComplete(
-                (copied, failure) -> {
-                  if (failure == null
-                      && (!copied.blocks().isEmpty() || copied.floorOffset() > fromOffset)) {
-                    peerIndex = index;
-                    storeIfSpace(bounds, copied, recovered);
-                    return;
-                  }
-                  if (failureCount % 100 == 10) {
-                    LOGGER.warn(
-                        "Waiting for one of {} to supply offset {} of {}",
-                        peers,
-                        fromOffset,
-                        bounds.id());
-                  }
+                (_, failure) -> {
                   if (failure != null) {
                     connection.close();
                   }
-                  loop.schedule(
-                      RETRY_MILLIS,
-                      () -> requestBlocks(bounds, fromOffset, recovered, failureCount + 1));
-                });
+                })
+            .copy();
+    // The last peer gets the whole timeout, so that a copy over slow links finishes.
+    if (failureCount < peers.size() - 1) {
+      cancelIfSilent(response, peers.get(index), peers);
+    }
+    var _ =
+        response.whenComplete(
+            (copied, failure) -> {
+              if (failure == null
+                  && (!copied.blocks().isEmpty() || copied.floorOffset() > fromOffset)) {
+                peerIndex = index;
+                storeIfSpace(bounds, copied, recovered);
+                return;
+              }
+              if (failureCount % 100 == 10) {
+                LOGGER.warn(
+                    "Waiting for one of {} to supply offset {} of {}",
+                    peers,
+                    fromOffset,
+                    bounds.id());
+              }
+              loop.schedule(
+                  response.isCancelled() ? 0 : RETRY_MILLIS,
+                  () -> requestBlocks(bounds, fromOffset, recovered, failureCount + 1));
+            });
+  }
+
+  /**
+   * Cancels a late {@code response} if {@code source} misses a ping that another peer answers. The
+   * source may be the lost leader, whose successor commits nothing until it has the rows.
+   */
+  private void cancelIfSilent(CompletableFuture<?> response, Address source, List<Address> peers) {
+    loop.schedule(
+        PING_TIMEOUT_MILLIS,
+        () -> {
+          if (response.isDone()) {
+            return;
+          }
+          Set<Address> responsivePeers = new HashSet<>();
+          for (Address peer : peers) {
+            loop.observe(
+                pingConnections.getConnection(peer).call(new Message.Ping(), COPY_TIMEOUT_MILLIS),
+                _ -> responsivePeers.add(peer),
+                _ -> {});
+          }
+          loop.schedule(
+              PING_TIMEOUT_MILLIS,
+              () -> {
+                if (responsivePeers.isEmpty() || responsivePeers.contains(source)) {
+                  cancelIfSilent(response, source, peers);
+                } else {
+                  response.cancel(false);
+                }
+              });
+        });
   }
 }

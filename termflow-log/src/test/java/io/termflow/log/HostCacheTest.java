@@ -130,9 +130,7 @@ final class HostCacheTest {
     hitCount = 0;
     fetchCount = 0;
     runLoad(50, this::appendRows);
-    assertTrue(
-        hitCount > 0.9 * fetchCount,
-        hitCount + " of " + fetchCount + " fetches hit");
+    assertTrue(hitCount > 0.9 * fetchCount, hitCount + " of " + fetchCount + " fetches hit");
   }
 
   private static Expression createLessThan(int column, long limit) {

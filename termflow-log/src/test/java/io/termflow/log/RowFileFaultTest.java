@@ -86,6 +86,28 @@ class RowFileFaultTest {
   }
 
   @Test
+  void followerWithoutTheRowsDoesNotWaitForTheSilentLeader() {
+    for (int seed = 0; seed < 6; seed++) {
+      SimulatedLog log = new SimulatedLog(seed, 3);
+      log.insertRows(TABLE, 0, 10);
+      List<SimulatedMachine> servers = listLeaderFirst(log);
+      SimulatedMachine follower = servers.get(1 + seed % 2);
+      // The simulated Raft entries do not use this link, so only the blocks are delayed.
+      log.cluster.getNetwork().setLinkBytesPerSecond(follower.getName(), 500_000);
+      log.insertRows(TABLE, 10, 30_000);
+      log.cluster.runFor(50);
+      log.cluster.getNetwork().isolateMachine(servers.getFirst().getName());
+      log.cluster.getNetwork().setLinkBytesPerSecond(follower.getName(), 0);
+      log.cluster.runFor(2_000);
+      assertFalse(
+          log.await(log.callServer(follower, new CopyBlocks(TABLE.id(), 0, 0, 30_009)))
+              .blocks()
+              .isEmpty(),
+          "seed " + seed);
+    }
+  }
+
+  @Test
   void peerSuppliesTheRowsOfItsOpenTail() {
     SimulatedLog log = new SimulatedLog(1, 3);
     log.insertRows(TABLE, 0, 10);

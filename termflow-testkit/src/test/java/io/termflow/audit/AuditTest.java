@@ -63,7 +63,8 @@ final class AuditTest {
   @Test
   void promisesHoldUnderFaults() {
     Report report = history.checkPromises();
-    assertTrue(report.getBrokenRules().stream().allMatch(Rule.P4_COMMIT_GAP::equals), report::toString);
+    assertTrue(
+        report.getBrokenRules().stream().allMatch(Rule.P4_COMMIT_GAP::equals), report::toString);
     for (String name :
         List.of(
             "writes acknowledged",

@@ -346,14 +346,19 @@ public final class DegradedWorkers {
 
   /**
    * Returns the median delay of the references in other domains, which have been probed for at
-   * least as long as any suspect; without any, the worker's own. A silent reference counts as at least as slow, even if its own delay is excused.
+   * least as long as any suspect; without any, the worker's own. A silent reference counts as at
+   * least as slow, even if its own delay is excused.
    */
   private long computeReferenceDelay(String nodeId, Map<String, String> domains) {
     long[] delays =
         probes.entrySet().stream()
             .filter(entry -> referenceIds.contains(entry.getKey()))
             .filter(entry -> !Objects.equals(domains.get(entry.getKey()), domains.get(nodeId)))
-            .mapToLong(entry -> Math.max(entry.getValue().getDelayMillis(), membership.isLate(entry.getKey()) ? getDelayMillis(nodeId) : 0))
+            .mapToLong(
+                entry ->
+                    Math.max(
+                        entry.getValue().getDelayMillis(),
+                        membership.isLate(entry.getKey()) ? getDelayMillis(nodeId) : 0))
             .sorted()
             .toArray();
     return delays.length == 0

@@ -1,19 +1,20 @@
 package io.termflow.log.leader;
 
-import java.util.List;
-import java.util.ArrayList;
 import io.termflow.log.state.ClockLags;
 import io.termflow.log.state.LogCommand;
 import io.termflow.log.state.LogCommand.RecordClockLag;
-import io.termflow.protocol.runtime.SteadyClock;
 import io.termflow.protocol.message.CatalogMessage.Retention;
 import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.protocol.runtime.SteadyClock;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 
 /**
  * Checks the age of rows against the monotonic clock, so that no error of a wall clock makes them
- * expire early. It covers the rows of one term, and tells later terms of errors through {@link ClockLags}.
+ * expire early. It covers the rows of one term, and tells later terms of errors through {@link
+ * ClockLags}.
  */
 final class RetentionClock {
   /** Rows were stamped {@code offsetMicros} ahead of the monotonic clock at {@code lastMillis}. */
@@ -43,7 +44,10 @@ final class RetentionClock {
     termStartMillis = loop.getMonotonicMillis();
   }
 
-  /** Records that rows get the time {@code timeMicros} now. Returns the commands that must share their entry. */
+  /**
+   * Records that rows get the time {@code timeMicros} now. Returns the commands that must share
+   * their entry.
+   */
   List<LogCommand> recordStamp(long timeMicros) {
     long nowMillis = loop.getMonotonicMillis();
     long offsetMicros = timeMicros - nowMillis * 1000;
@@ -59,7 +63,8 @@ final class RetentionClock {
       return List.of();
     }
     unconfirmedMicros = lags.listUnconfirmedMicros().stream().reduce(timeMicros, Math::min);
-    return List.of(new RecordClockLag(unconfirmedMicros, RecordClockLag.UNKNOWN, RecordClockLag.UNKNOWN));
+    return List.of(
+        new RecordClockLag(unconfirmedMicros, RecordClockLag.UNKNOWN, RecordClockLag.UNKNOWN));
   }
 
   /** Returns the commands that bound the lag of earlier stamps, once the time is confirmed. */
@@ -101,7 +106,8 @@ final class RetentionClock {
     }
     long cutoffMicros = nowMicros - retentionMillis * 1000;
     return nowMillis - termStartMillis < retentionMillis
-        ? Math.min(cutoffMicros, lags.correctCutoff(retention.timeMicros() - retentionMillis * 1000))
+        ? Math.min(
+            cutoffMicros, lags.correctCutoff(retention.timeMicros() - retentionMillis * 1000))
         : cutoffMicros;
   }
 }

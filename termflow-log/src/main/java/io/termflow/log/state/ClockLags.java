@@ -18,7 +18,9 @@ public final class ClockLags {
     lagsByFirstMicros.put(lag.firstMicros(), lag);
     if (lagsByFirstMicros.size() > MAX_RECORD_COUNT) {
       lagsByFirstMicros.remove(
-          Collections.min(lagsByFirstMicros.values(), Comparator.comparingLong(RecordClockLag::lagMicros)).firstMicros());
+          Collections.min(
+                  lagsByFirstMicros.values(), Comparator.comparingLong(RecordClockLag::lagMicros))
+              .firstMicros());
     }
   }
 

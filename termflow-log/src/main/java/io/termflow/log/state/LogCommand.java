@@ -104,8 +104,9 @@ public sealed interface LogCommand {
   record ReleaseGeneration(PartitionId partition, int generation) implements LogCommand {}
 
   /**
-   * Rows with times from {@code firstMicros} may have been stamped up to {@code lagMicros} too early,
-   * and were written before {@code endMicros}. Replaces the record with the same {@code firstMicros}.
+   * Rows with times from {@code firstMicros} may have been stamped up to {@code lagMicros} too
+   * early, and were written before {@code endMicros}. Replaces the record with the same {@code
+   * firstMicros}.
    */
   @StoredName("RecordClockLag")
   record RecordClockLag(long firstMicros, long endMicros, long lagMicros) implements LogCommand {

@@ -56,7 +56,7 @@ public final class LogState {
       @Added List<RowFileTable.RowFile> rowFiles,
       @Added List<LogCommand.SealGeneration> seals,
       @Added Map<Long, Long> writeFences,
-@Added List<LogCommand.RecordClockLag> clockLags) {}
+      @Added List<LogCommand.RecordClockLag> clockLags) {}
 
   private final SegmentStores stores;
   private final BlockCache cache;
@@ -225,7 +225,8 @@ public final class LogState {
                 List.copyOf(droppedTableIds),
                 List.copyOf(rowFiles.getFiles()),
                 seals.listSeals(),
-                writeFences, clockLags.listLags()),
+                writeFences,
+                clockLags.listLags()),
             1 << 12);
     return stores
         .submitChange(() -> current.forEach(partition -> partition.getStore().syncFiles()))

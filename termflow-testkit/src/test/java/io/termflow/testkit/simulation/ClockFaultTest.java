@@ -179,7 +179,8 @@ class ClockFaultTest {
 
   @ParameterizedTest
   @CsvSource({"1, 0", "1, 400000", "3, 1", "3, 30000", "3, 400000"})
-  void rowsThatWereWrittenWithALateClockStayForTheRetention(int hostCount, long restartDelayMillis) {
+  void rowsThatWereWrittenWithALateClockStayForTheRetention(
+      int hostCount, long restartDelayMillis) {
     startCluster(10, 1, hostCount);
     stopClusterForMillis(3_600_000);
     listMachines(0).forEach(machine -> machine.setClockOffsetMicros(-3_000_000_000L));
