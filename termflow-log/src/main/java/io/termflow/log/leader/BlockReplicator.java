@@ -61,8 +61,6 @@ public final class BlockReplicator {
   private long leadershipCount;
 
   private boolean isLeading;
-  private int localStoreCount;
-  private long localProgressMillis;
 
   public BlockReplicator(
       EventLoop loop,
@@ -82,6 +80,10 @@ public final class BlockReplicator {
   /** Applies to later statements. Members change one at a time, so the majorities intersect. */
   public void setPeers(List<Address> newPeers) {
     peers = newPeers;
+  }
+
+  boolean hasPeers() {
+    return !peers.isEmpty();
   }
 
   boolean hasPeer(Address address) {
@@ -162,29 +164,9 @@ public final class BlockReplicator {
     for (int index = 0; index < blocks.size(); index++) {
       StoreBlock block = blocks.get(index);
       sequences[index % sequences.length] =
-          sequences[index % sequences.length].thenCompose(_ -> storeLocalBlock(block));
+          sequences[index % sequences.length].thenCompose(_ -> localBlocks.storeBlock(block));
     }
     return CompletableFuture.allOf(sequences);
-  }
-
-  private CompletableFuture<?> storeLocalBlock(StoreBlock block) {
-    CompletableFuture<?> synced = localBlocks.storeBlock(block);
-    if (localStoreCount++ == 0) {
-      localProgressMillis = loop.getMonotonicMillis();
-    }
-    return synced.whenComplete(
-        (_, _) -> {
-          localStoreCount--;
-          localProgressMillis = loop.getMonotonicMillis();
-        });
-  }
-
-  /**
-   * Returns whether blocks wait for this server's disk, which has synced none for {@code
-   * durationMillis}.
-   */
-  boolean isDiskStalled(long durationMillis) {
-    return localStoreCount > 0 && loop.getMonotonicMillis() - localProgressMillis >= durationMillis;
   }
 
   /** The blocks of one statement or base on their way to all followers. */

@@ -38,7 +38,7 @@ import org.slf4j.LoggerFactory;
 /** What a log server does only while it leads, for one term. */
 public final class LogLeader {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogLeader.class);
-  private static final long DISK_CHECK_INTERVAL_MILLIS = 250;
+  private static final long DISK_CHECK_INTERVAL_MILLIS = 500;
 
   private final EventLoop loop;
   private final ConsensusGroup group;
@@ -93,19 +93,26 @@ public final class LogLeader {
             tables -> idleTables.checkTables(tables, () -> isStopped));
 
     loop.schedule(limits.retentionIntervalMillis(), this::applyRetention);
-    loop.schedule(DISK_CHECK_INTERVAL_MILLIS, this::checkDisk);
+    checkDisk(state.getEntryCount());
   }
 
-  /** The group compares its members' disks by their entries, and a large statement has none yet. */
-  private void checkDisk() {
-    if (!isStopped) {
-      CompletableFuture<Done> probe =
-          replicator.isDiskStalled(DISK_CHECK_INTERVAL_MILLIS)
-              ? appendBarrier()
-              : CompletableFuture.completedFuture(Message.DONE);
-      var _ =
-          probe.whenComplete((_, _) -> loop.schedule(DISK_CHECK_INTERVAL_MILLIS, this::checkDisk));
-    }
+  /**
+   * The group compares its members' disks by their entries, and a statement can wait for the disk
+   * before it has an entry. So no interval passes without one.
+   */
+  private void checkDisk(long previousEntryCount) {
+    loop.schedule(
+        DISK_CHECK_INTERVAL_MILLIS,
+        () -> {
+          if (isStopped) {
+            return;
+          }
+          if (replicator.hasPeers() && state.getEntryCount() == previousEntryCount) {
+            var _ = appendBarrier().whenComplete((_, _) -> checkDisk(state.getEntryCount()));
+          } else {
+            checkDisk(state.getEntryCount());
+          }
+        });
   }
 
   public PartitionHandover getHandover() {
