@@ -1,6 +1,6 @@
 # HANG-23: a log leader that reached no coordinator failed every write
 
-An independent tester of the storage fixes suspected it, and a developer reproduced it. The fix of
+An independent tester of the storage fixes suspected it, and one of the core reproduced it. The fix of
 [LOSS-12](loss-12-older-member-votes.md) caused it.
 
 **Symptom.** One follower was down, and the leader was cut off from the coordinators. Every write failed with `40003`, although the other follower reached them.

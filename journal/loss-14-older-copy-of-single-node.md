@@ -15,6 +15,9 @@ waits, and fails with `40003` after 30 s.
 **Failed attempt.** At first each gave up on the other after 1 or 2 s, and the log server dated its copies with an entry
 per second. A copy from the outage itself still lost the writes of that outage.
 
+An independent tester of the fix found two holes in its exemptions. The repeat of a longer retention counted as a shorter one, so
+a shorter one is now exempt only if every earlier change has a witness. And a `DROP` in a block was not exempt.
+
 **Remaining.** `DROP` of a relation, a shorter retention, `RESET`, `drain` and `rebalance` do not wait for a log server that
 is down, because they are the remedies for a lost or full log. A copy of the coordinator from that outage can undo them, which
 removes no data. Workers cannot be the witnesses instead: one that had saved the position of a wrong directory would later stop
@@ -27,5 +30,6 @@ coordinator is down, and neither does `CREATE TABLE` or a change of roles with o
 **Tests.** In `OlderDiskTest`, `copyThatLacksOnlyTheLastChangeIsRefusedAfterAPowerLoss`,
 `writeIsAcknowledgedOnlyAfterTheCoordinatorReturns` and `catalogChangeIsAcknowledgedOnlyAfterTheLogServerReturns`. In
 `reproductions/log/`: `old_log_copy_reuses_offsets.py`, `old_coordinator_copy_reuses_table_id.py`,
+`longer_retention_is_acknowledged_without_witness.py`, `drop_in_block_needs_log_server.py`,
 `log_copy_during_coordinator_outage.py` and `coordinator_copy_during_log_outage.py`.
 `coordinator_copy_restores_dropped_table.py` shows what remains.

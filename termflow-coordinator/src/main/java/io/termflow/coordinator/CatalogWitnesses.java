@@ -33,6 +33,11 @@ final class CatalogWitnesses {
   private final Membership membership;
   private final long term;
 
+  /** The last entry that may require a witness, and the last one that has got one in this term. */
+  private long requiredIndex;
+
+  private long recordedIndex;
+
   CatalogWitnesses(
       EventLoop loop, ClusterState state, ConsensusGroup group, Membership membership, long term) {
     this.loop = loop;
@@ -40,6 +45,7 @@ final class CatalogWitnesses {
     this.group = group;
     this.membership = membership;
     this.term = term;
+    requiredIndex = state.getLeaders().getLastIndex();
   }
 
   /**
@@ -54,7 +60,11 @@ final class CatalogWitnesses {
               CatalogMessage.SetDraining _,
               CatalogMessage.Rebalance _ ->
               false;
-          case CatalogMessage.SetRetention retention -> !shortensRetention(retention);
+          case CatalogMessage.PublishTables block ->
+              !block.tables().isEmpty() || !block.comments().isEmpty();
+          // If the current retention has no witness, an older copy can have a shorter one.
+          case CatalogMessage.SetRetention retention ->
+              recordedIndex < requiredIndex || !shortensRetention(retention);
           default -> true;
         };
   }
@@ -78,9 +88,17 @@ final class CatalogWitnesses {
 
   /** Without a witness, it fails with a retryable error only if {@code isRequired}. */
   CompletableFuture<Done> recordPosition(boolean isRequired) {
-    return isRequired
-        ? recordPositionUntil(loop.getMonotonicMillis() + RECORD_TIMEOUT_MILLIS)
-        : saveOnLogServers().thenApply(_ -> Message.DONE);
+    if (!isRequired) {
+      return saveOnLogServers().thenApply(_ -> Message.DONE);
+    }
+    long index = state.getLeaders().getLastIndex();
+    requiredIndex = index;
+    return recordPositionUntil(loop.getMonotonicMillis() + RECORD_TIMEOUT_MILLIS)
+        .thenApply(
+            done -> {
+              recordedIndex = Math.max(recordedIndex, index);
+              return done;
+            });
   }
 
   private CompletableFuture<Done> recordPositionUntil(long deadlineMillis) {
