@@ -55,7 +55,7 @@ final class StatementBinder {
               && plan.binding().statement() instanceof BoundStatement.Insert insert
               && !(insert.source() instanceof BoundStatement.QueryRows)
               && execution.views.viewIds().isEmpty();
-      if (isChecked || execution.readsOnlyPinnedViews()) {
+      if (isChecked || (execution.readsOnlyPinnedViews() && hasCurrentPlainViews(plan))) {
         return execution;
       } else if (execution.loadEpochs() <= plan.catalog().getVersion()) {
         checkedReceiveCount = receiveCount;
@@ -68,6 +68,15 @@ final class StatementBinder {
     execution = new Execution(session, statement, plan, parameters, nowMicros, memory);
     execution.loadEpochs();
     return execution;
+  }
+
+  /** A pin does not cover the plain views on its view. */
+  private boolean hasCurrentPlainViews(StatementPlan plan) {
+    if (plan.binding().expandedLength() == 0) {
+      return true;
+    }
+    catalogCache.refreshIfReachable();
+    return catalogCache.getCached().getVersion() == plan.catalog().getVersion();
   }
 
   StatementPlan bindWithCurrentCatalog(PreparedStatement statement) {
