@@ -20,8 +20,9 @@ pgJDBC reported them as failed. `SET LOCAL termflow.write_id; INSERT` in one que
 **Rejected.** Running each batch as a block would have refused schema scripts and batches on two tables, made a batch of
 updates quadratic, and returned `40001` to programs that never saw it.
 
-**What remains.** Tables commit one after another, and most definitions and `FLUSH` commit the earlier writes, because no
-commit spans two logs or the catalog. The error of a later statement says so, and is `40003` if it would invite a retry; pgJDBC
+**What remains.** Tables commit one after another, and drops, renames of relations, new materialized views and `FLUSH` commit the earlier
+writes, because no commit spans two logs or the catalog. Committing after a drop could lose rows that were copied from the dropped table, and views read only committed rows.
+The error of a later statement says so, and is `40003` if it would invite a retry; pgJDBC
 still marks every entry since its last `Sync` as failed. A batch above the size limit of a transaction commits in parts, and any later error is `40003`.
 
 **Cost.** A pipeline's writes are invisible until its `Sync`. A pipeline that reads a result before its `Sync` can get `40001`.

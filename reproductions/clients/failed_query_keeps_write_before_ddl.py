@@ -4,7 +4,7 @@ import sys
 from harness import *
 from clients_support import *
 
-STATEMENTS = ["SELECT 1"] if IS_CONTROL else ["ALTER TABLE other ADD note text", "FLUSH"]
+STATEMENTS = ["SELECT 1"] if IS_CONTROL else ["DROP TABLE other", "FLUSH"]
 
 with exit_on_setup_failure(), Cluster("write_before_ddl", 17640, workers=1) as cluster:
     cluster.run_sql("CREATE TABLE other (id int)")

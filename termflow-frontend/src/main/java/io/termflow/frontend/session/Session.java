@@ -336,8 +336,26 @@ public final class Session implements AutoCloseable {
           StatementNode.Update _,
           StatementNode.Delete _,
           StatementNode.CopyFrom _ -> {}
-      default -> implicit.commitEarly();
+      default -> {
+        if (isIndependentOfRows(bound)) {
+          implicit.prepareIndependentStatement();
+        } else {
+          implicit.commitEarly();
+        }
+      }
     }
+  }
+
+  /** Returns whether {@code bound} is an alteration that removes no data and renames no relation. */
+  private boolean isIndependentOfRows(@Nullable BoundStatement bound) {
+    return switch (bound) {
+      case BoundStatement.AlterSchema alter ->
+          services.catalogCache().getCached().findRelation(alter.relation().id()) instanceof Relation current
+              && current.name().equals(alter.relation().name())
+              && alter.relation().listVisiblePositions().containsAll(current.listVisiblePositions());
+      case BoundStatement.SetPartitionCount _, BoundStatement.SetErrorPolicy _, BoundStatement.SetParallelism _ -> true;
+      case null, default -> false;
+    };
   }
 
   @Override
