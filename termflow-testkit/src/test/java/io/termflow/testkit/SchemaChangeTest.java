@@ -161,7 +161,9 @@ final class SchemaChangeTest {
         ALTER MATERIALIZED VIEW totals RENAME total TO cents;
         ALTER MATERIALIZED VIEW totals RENAME TO sums;
         CREATE TABLE events (other int);
-        CREATE MATERIALIZED VIEW weights AS SELECT r.label, sum(weight) FROM renamed r JOIN keyed USING (id) GROUP BY 1;
+        CREATE MATERIALIZED VIEW weights AS SELECT r.label, sum(weight) FROM renamed r JOIN keyed USING (id) GROUP BY 1""");
+    execute(
+        """
         INSERT INTO renamed VALUES (2, 20, 'new');
         INSERT INTO keyed VALUES (3, 'c', 3);
         UPDATE keyed SET weight = weight + 1 WHERE id = 2;

@@ -172,9 +172,15 @@ final class TransactionTest {
   void alterationThatRemovesNothingDoesNotCommitEarlierWrites(String mode) throws SQLException {
     useQueryMode(mode);
     String writes = "INSERT INTO events (id) VALUES (1); INSERT INTO items VALUES (1, 1); ";
-    assertThrows(SQLException.class, () -> execute(writes + "ALTER TABLE events ADD note text; ALTER TABLE events SET (partitions = 3); SELECT 1 / 0"));
+    assertThrows(
+        SQLException.class,
+        () ->
+            execute(
+                writes
+                    + "ALTER TABLE events ADD note text; ALTER TABLE events SET (partitions = 3); SELECT 1 / 0"));
     assertEquals("0;0", execute("SELECT count(*) FROM events; SELECT count(*) FROM items"));
-    execute(writes + "ALTER TABLE items ADD added int DEFAULT 7; INSERT INTO items VALUES (2, 2, 2)");
+    execute(
+        writes + "ALTER TABLE items ADD added int DEFAULT 7; INSERT INTO items VALUES (2, 2, 2)");
     assertEquals("1|1|7,2|2|2", execute("SELECT * FROM items ORDER BY 1"));
   }
 

@@ -346,14 +346,23 @@ public final class Session implements AutoCloseable {
     }
   }
 
-  /** Returns whether {@code bound} is an alteration that removes no data and renames no relation. */
+  /**
+   * Returns whether {@code bound} is an alteration that removes no data and renames no relation.
+   */
   private boolean isIndependentOfRows(@Nullable BoundStatement bound) {
     return switch (bound) {
       case BoundStatement.AlterSchema alter ->
-          services.catalogCache().getCached().findRelation(alter.relation().id()) instanceof Relation current
+          services.catalogCache().getCached().findRelation(alter.relation().id())
+                  instanceof Relation current
               && current.name().equals(alter.relation().name())
-              && alter.relation().listVisiblePositions().containsAll(current.listVisiblePositions());
-      case BoundStatement.SetPartitionCount _, BoundStatement.SetErrorPolicy _, BoundStatement.SetParallelism _ -> true;
+              && alter
+                  .relation()
+                  .listVisiblePositions()
+                  .containsAll(current.listVisiblePositions());
+      case BoundStatement.SetPartitionCount _,
+          BoundStatement.SetErrorPolicy _,
+          BoundStatement.SetParallelism _ ->
+          true;
       case null, default -> false;
     };
   }
