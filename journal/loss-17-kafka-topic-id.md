@@ -19,7 +19,8 @@ definition.
 
 ## Limits
 
-- A backup without rows that an earlier release took has no id, so nothing can tell its topic from a mirror.
+- A backup without rows that an earlier release took has no id, so nothing can tell its topic from a mirror
+  (`reproductions/operations/second_release_backup_skips_mirrored_records.py`).
 - A full restore against a mirror reports `TOPIC_REPLACED`, and reads the saved records again. The mirror's offsets have
   no known relation to the saved ones.
 - Records do not name their topic's id. The reader asks for it after each change of the consumer's metadata. If the asked
