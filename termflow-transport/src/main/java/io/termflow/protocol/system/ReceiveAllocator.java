@@ -13,6 +13,9 @@ final class ReceiveAllocator extends DefaultMaxMessagesRecvByteBufAllocator {
   private static final int SHARED_BUFFER_BYTES = 256 << 10;
   private static final int MIN_POOLED_BUFFER_BYTES = 4 << 10;
 
+  /** A turn of a busy loop takes long, and small messages wait behind the large ones. */
+  private static final int MAX_READS_PER_TURN = 32;
+
   private static final FastThreadLocal<ByteBuf> SHARED_BUFFERS =
       new FastThreadLocal<>() {
         @Override
@@ -25,6 +28,10 @@ final class ReceiveAllocator extends DefaultMaxMessagesRecvByteBufAllocator {
           buffer.release();
         }
       };
+
+  ReceiveAllocator() {
+    super(MAX_READS_PER_TURN);
+  }
 
   @Override
   public ExtendedHandle newHandle() {
