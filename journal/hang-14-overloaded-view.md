@@ -12,9 +12,11 @@ sets the target from the time that earlier epochs took to commit. A task's own b
 A minimal epoch after each slow one measures the fixed cost, so that a view with costly epochs does not shrink them until it stalls.
 
 **Limits.** An epoch has at least one stored block and one whole statement of each partition. If rows suddenly cost much more, two epochs
-still have the old size. The first epoch of a new view has no row limit on keyed tables, where it would meet replaced versions.
+still have the old size. The first epoch of a new view has a row limit only if its one input is append-only. An independent
+tester showed that a limit on some inputs made `CREATE` exceed a state limit, and that a dimension table's load raised the limit too far.
 A view on views takes all changes of its inputs in one epoch, so under overload its commits become rarer.
 
 **Cost.** A term needs a few more epochs to reach its full epoch size; not measured. The fetch request has one more field.
 
-**Tests.** `reproductions/guards/overloaded_view_commits_nothing.py`, `EpochRowLimitTest`.
+**Tests.** `reproductions/guards/overloaded_view_commits_nothing.py`, `overloaded_join_commits_nothing.py`,
+`first_epoch_exceeds_state_limit.py`, `EpochRowLimitTest`.

@@ -55,13 +55,14 @@ final class EpochRowLimit {
             FIXED_COST_FACTOR * elapsedMillis,
             MIN_SLOW_MILLIS,
             areAllProbes ? Long.MAX_VALUE : slowMillis);
-    long projectedCount =
-        (long) ((double) rowCount * (double) slowMillis / 2 / (double) elapsedMillis);
+    double factor = (double) slowMillis / 2 / (double) elapsedMillis;
     if (elapsedMillis > slowMillis && rowCount > 0) {
-      maxRowCount = Math.max(1, projectedCount);
+      maxRowCount = Math.clamp((long) (factor * (double) rowCount), 1, maxRowCount);
       isProbeDue = !isProbeRunning && openEpochs.stream().noneMatch(OpenEpoch::isProbe);
     } else {
-      maxRowCount = Math.clamp(Math.max(2 * rowCount, projectedCount), maxRowCount, MAX_ROW_COUNT);
+      // Rows beyond the limit, as in the load of a dimension table, may be unusually cheap.
+      double projectedCount = Math.max(2, factor) * (double) Math.min(rowCount, maxRowCount);
+      maxRowCount = Math.clamp((long) projectedCount, maxRowCount, MAX_ROW_COUNT);
     }
   }
 }

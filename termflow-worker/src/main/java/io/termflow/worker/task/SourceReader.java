@@ -342,10 +342,15 @@ final class SourceReader {
     }
   }
 
-  /** A new view should not start among the versions that a keyed table has replaced. */
+  /**
+   * A new view should start neither among the versions that a keyed table has replaced, nor with
+   * one input far ahead of another, because such an epoch can fail or exceed the state limit.
+   */
   private boolean hasRowLimit(Partition partition) {
     return netInput == null
-        && !(partition.hasPrimaryKey && epochCount == 1 && mode instanceof RestoreMode.NewView);
+        && !(epochCount == 1
+            && mode instanceof RestoreMode.NewView
+            && (partition.hasPrimaryKey || partition.sourceIndexes.size() < sourceCount));
   }
 
   /**
