@@ -21,7 +21,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class TopRows {
   /** No budget covers the sort columns that a read holds. */
-  private static final long MAX_BYTES = 8 << 20;
+  private static final long MAX_BYTES = Runtime.getRuntime().maxMemory() / 12;
+
+  /** From this size on, the excess rows are a quarter of the limit at most. */
+  private static final long EARLY_DISCARD_BYTES = 4 << 20;
 
   private final RowReader reader;
   private final UndoLog undoLog;
@@ -71,7 +74,7 @@ final class TopRows {
         rowCount += selectedCount;
         byteCount += batches.getLast().estimateBytes();
       }
-      if (rowCount >= 2L * limit) {
+      if (rowCount - limit >= (byteCount < EARLY_DISCARD_BYTES ? limit : Math.ceilDiv(limit, 4))) {
         discardExcessRows();
       }
     }
