@@ -8,9 +8,21 @@ Independent testers of the guards and of recovery saw these.
 
 **Cause.** `TopRows` kept the sort columns of twice the limit on the worker's heap, outside its budget, and then read the rows in random order.
 
-**Fix.** Above 8 MiB, the cursor returns all matching rows instead. The frontend, which sorts in any case, prunes them by bytes within
-the statement's memory. Selected rows are read in the order of their ids.
+**Fix.** It now keeps a quarter more than a large limit. Above a twelfth of the heap, the cursor returns all matching rows instead,
+and the frontend sorts them. Selected rows are read in the order of their ids.
 
-**Cost.** Such a read transfers the whole view.
+**Cost.** Such a read transfers the whole view, and fails with `53200` if that exceeds the statement's memory. A fixed threshold of 8 MiB
+therefore refused reads that had worked, as an independent tester showed.
 
-**Test.** `reproductions/guards/sorted_reads_of_spilled_view.py`.
+**Tests.** `sorted_reads_of_spilled_view.py` and `sorted_limit_loads_whole_view.py` in `reproductions/guards`.
+
+## 100 views over one row of 10 MB (partly fixed)
+
+**Symptom.** An unrelated view was delayed by 6 to 12 s.
+
+**Cause.** Its fetches and deltas waited behind the large ones: on the log server, on the connections to holders, and in their stores.
+
+**Fix.** Small fetches and small writes go first, and deltas of over 4 MiB use the bulk connection.
+
+**Still open.** The delay was 1.1 to 2.2 s in four runs, against a limit of 2 s. The likely rest is the steps of the 100 tasks, each of which
+handles the whole value. `reproductions/guards/views_of_large_row_delay_other_view.py` is an intermittent expected failure.

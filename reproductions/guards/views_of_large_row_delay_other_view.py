@@ -1,4 +1,4 @@
-# Expected failure: HANG-15
+# Expected failure: HANG-15 (intermittent)
 """Exits 1 if 100 views that read one row of 10 MB delay an unrelated view by over 2 s."""
 from guards_support import *
 

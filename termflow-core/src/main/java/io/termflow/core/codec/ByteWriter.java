@@ -55,7 +55,9 @@ public final class ByteWriter {
       if (length > maxLength) {
         throw new BufferOverflowException();
       }
-      buffer = Arrays.copyOf(buffer, Math.max(length, buffer.length * 2));
+      // Without a margin, the few bytes after a large value would double the buffer.
+      int marginBytes = Math.min(length / 64, Integer.MAX_VALUE - length);
+      buffer = Arrays.copyOf(buffer, Math.max(length + marginBytes, buffer.length * 2));
     }
     return position;
   }

@@ -34,6 +34,9 @@ public final class Block implements ColumnSource {
   /** A selection of more than one in this many rows is already dense. */
   private static final int MIN_SUBSET_DIVISOR = 4;
 
+  /** A vector has a copy of its dictionary, which {@link #estimateBytes} does not count. */
+  private static final int MAX_CACHED_VECTOR_BYTES = 4 << 20;
+
   private final StoredBlock stored;
   private final long logBytes;
   private final AtomicReferenceArray<@Nullable EncodedVector> columns;
@@ -90,8 +93,11 @@ public final class Block implements ColumnSource {
   public EncodedVector getColumn(int column) {
     EncodedVector vector = columns.get(column);
     if (vector == null) {
-      vector = new EncodedVector(stored.rows().columns().get(column), getRowCount());
-      columns.set(column, vector);
+      byte[] bytes = stored.rows().columns().get(column);
+      vector = new EncodedVector(bytes, getRowCount());
+      if (bytes.length <= MAX_CACHED_VECTOR_BYTES) {
+        columns.set(column, vector);
+      }
     }
     return vector;
   }

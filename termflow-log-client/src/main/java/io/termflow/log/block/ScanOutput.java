@@ -53,7 +53,9 @@ final class ScanOutput {
       encodedColumns.add(stored.columns().get(column));
     }
     EncodedBatch projected = new EncodedBatch(stored.rowCount(), encodedColumns, stored.weights());
-    if (rowCount == block.getRowCount() && rowCount >= MIN_PASSED_ROW_COUNT) {
+    if (rowCount == block.getRowCount()
+        && (rowCount >= MIN_PASSED_ROW_COUNT
+            || EncodedBatches.countBytes(projected) >= MAX_PENDING_BYTES)) {
       encodePending();
       addBatch(projected);
       return;

@@ -3,6 +3,7 @@ package io.termflow.log.scan;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
+import io.termflow.log.block.Block;
 import io.termflow.log.block.BlockScanner;
 import io.termflow.log.block.FilterRegistry;
 import io.termflow.log.state.BacklogCache;
@@ -32,6 +33,10 @@ public final class FetchService {
   private static final long MAX_DISK_BYTES = 8 << 20;
   private static final int DISK_SCANNER_COUNT = 2;
   private static final long SOCKET_POLL_MILLIS = 1;
+
+  /** Such a fetch overtakes the waiting ones, so that large rows do not delay other views. */
+  private static final long SMALL_FETCH_BYTES = 256 << 10;
+
   public static final int SCANNER_COUNT = DISK_SCANNER_COUNT + 1;
 
   /** It keeps no plan, which would hold evicted blocks in memory. */
@@ -82,9 +87,21 @@ public final class FetchService {
       return CompletableFuture.completedFuture(fetched);
     }
     WaitingFetch fetch = new WaitingFetch(connection, reads, new CompletableFuture<>());
-    waitingFetches.add(fetch);
+    if (!needsDisk && isSmall(plans)) {
+      waitingFetches.addFirst(fetch);
+    } else {
+      waitingFetches.add(fetch);
+    }
     startWaitingFetches();
     return fetch.response();
+  }
+
+  private static boolean isSmall(List<ReadPlan> plans) {
+    return plans.stream()
+            .flatMap(plan -> plan.cachedBlocks().stream())
+            .mapToLong(Block::estimateBytes)
+            .sum()
+        <= SMALL_FETCH_BYTES;
   }
 
   private List<ReadPlan> planReads(List<PartitionRead> reads) {
@@ -127,7 +144,11 @@ public final class FetchService {
     long responseBytes = memory.getResponseBytes();
     var _ =
         loop.runBlocking(
-                () -> scanPlans(fetch.reads(), planReads(fetch.reads()), scanner, responseBytes))
+                () ->
+                    backlog.runScan(
+                        () ->
+                            scanPlans(
+                                fetch.reads(), planReads(fetch.reads()), scanner, responseBytes)))
             .whenCompleteAsync(
                 (fetched, failure) -> {
                   idleDiskScanners.push(scanner);

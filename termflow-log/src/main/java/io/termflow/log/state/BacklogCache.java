@@ -11,6 +11,8 @@ import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 
 /**
  * The blocks most recently read from disk. Readers that fall behind together, as after a pause or a
@@ -19,6 +21,10 @@ import java.util.TreeMap;
 public final class BacklogCache {
   private record Position(PartitionId partition, long offset) {}
 
+  /** The size of the largest value, of which a scan holds several copies. */
+  private static final long CAPACITY_BYTES_PER_SCAN = 16 << 20;
+
+  private final Semaphore scanPermits;
   private final long capacityBytes;
   private final NavigableMap<Position, Block> blocksByEnd =
       new TreeMap<>(Comparator.comparing(Position::partition).thenComparingLong(Position::offset));
@@ -27,6 +33,19 @@ public final class BacklogCache {
 
   public BacklogCache(long capacityBytes) {
     this.capacityBytes = capacityBytes;
+    scanPermits =
+        new Semaphore(
+            Math.clamp(capacityBytes / CAPACITY_BYTES_PER_SCAN, 1, Integer.MAX_VALUE), true);
+  }
+
+  /** Blocks until the server has memory for one more scan, and then runs {@code scan}. */
+  public <T> T runScan(Supplier<T> scan) {
+    scanPermits.acquireUninterruptibly();
+    try {
+      return scan.get();
+    } finally {
+      scanPermits.release();
+    }
   }
 
   /**

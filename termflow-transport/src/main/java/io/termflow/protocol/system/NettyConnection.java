@@ -55,6 +55,7 @@ final class NettyConnection extends FramedConnection {
   @Override
   protected void transmitFrame(ByteWriter frame) {
     loop.getOutputBuffer().appendFrame(this, frame);
+    loop.releaseSendBuffer();
   }
 
   /** Sends whole frames, and releases {@code frames} when they are written. */

@@ -50,7 +50,11 @@ final class NettyEventLoop implements EventLoop {
   private static final int CONNECT_TIMEOUT_MILLIS = 2000;
 
   private static final int MAX_UNSENT_BYTES = 2 * FramedConnection.MAX_FRAME_BYTES;
-  static final int MAX_REUSED_BUFFER_BYTES = 16 << 20;
+
+  /** Each loop keeps several such buffers outside the memory budget. */
+  static final long MAX_REUSED_BUFFER_BYTES =
+      Math.min(16 << 20, Runtime.getRuntime().maxMemory() / 128);
+
   private static final int MAX_REUSED_BUFFER_COUNT = 4;
 
   private final SystemEnvironment environment;
@@ -200,11 +204,14 @@ final class NettyEventLoop implements EventLoop {
 
   /** Returns the emptied buffer in which this loop encodes one frame at a time. */
   ByteWriter getSendBuffer() {
+    sendBuffer.truncate(0);
+    return sendBuffer;
+  }
+
+  void releaseSendBuffer() {
     if (sendBuffer.getBuffer().length > MAX_REUSED_BUFFER_BYTES) {
       sendBuffer = new ByteWriter(1024);
     }
-    sendBuffer.truncate(0);
-    return sendBuffer;
   }
 
   SocketRelay getRelay(NettyEventLoop socketLoop, long delayMillis) {

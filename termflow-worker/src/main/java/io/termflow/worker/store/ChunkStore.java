@@ -21,9 +21,11 @@ import io.termflow.worker.store.SegmentFile.Location;
 import io.termflow.worker.store.SegmentFile.NamedChunk;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
@@ -53,14 +55,20 @@ public final class ChunkStore {
    */
   private static final int BUSY_TERM_COUNT = 16;
 
-  private record PendingWrite(List<NamedChunk> chunks, CompletableFuture<Message.Done> future) {}
+  /**
+   * The lowest {@code priority} is written first, so large deltas do not delay other views. It is
+   * the sum of the write's size and the bytes written before its arrival, so none starves.
+   */
+  private record PendingWrite(
+      long priority, List<NamedChunk> chunks, CompletableFuture<Message.Done> future) {}
 
   private final EventLoop loop;
   private final Disk disk;
   private final ChunkAdmission admission;
   private final ChunkIndex index = new ChunkIndex();
   private final Queue<SegmentFile> spareSegments = new ArrayDeque<>();
-  private final Queue<PendingWrite> pendingWrites = new ArrayDeque<>();
+  private final Queue<PendingWrite> pendingWrites =
+      new PriorityQueue<>(Comparator.comparingLong(PendingWrite::priority));
   private final ByteWriter writeBuffer = new ByteWriter(4096);
   private final DeltaPredictor deltaPredictor = new DeltaPredictor();
   private EventLoop.@Nullable Timer lingerTimer;
@@ -71,6 +79,7 @@ public final class ChunkStore {
 
   private long nextSyncMillis = Long.MIN_VALUE;
   private long nextSegmentNumber;
+  private long writtenBytes;
   private boolean isWriting;
   private boolean isCompacting;
 
@@ -286,7 +295,9 @@ public final class ChunkStore {
   }
 
   private CompletableFuture<Message.Done> enqueueWrite(List<NamedChunk> chunks, long dueMillis) {
-    PendingWrite write = new PendingWrite(chunks, new CompletableFuture<>());
+    long byteCount = chunks.stream().mapToLong(named -> named.chunk().bytes().length).sum();
+    PendingWrite write =
+        new PendingWrite(writtenBytes + byteCount, chunks, new CompletableFuture<>());
     pendingWrites.add(write);
     if (dueMillis < writeDueMillis) {
       writeDueMillis = dueMillis;
@@ -322,6 +333,7 @@ public final class ChunkStore {
       for (NamedChunk named : writes.getLast().chunks()) {
         chunks.add(named);
         byteCount += named.chunk().bytes().length;
+        writtenBytes += named.chunk().bytes().length;
       }
     }
     if (pendingWrites.isEmpty()) {
