@@ -264,6 +264,10 @@ final class PeerMonitors {
     linkMonitor.removeFollower(peerIndex);
     monitorThreads.remove(Thread.currentThread());
     monitoredIndexes.remove(peerIndex);
+    if (!owner.isClosed()) {
+      // Without this peer, the grants so far can be a majority.
+      owner.handleLeaseGrant();
+    }
   }
 
   /** Probes the peer as soon as a read waits. The renewals repeat a round whose probe fails. */
