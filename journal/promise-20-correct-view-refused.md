@@ -2,8 +2,10 @@
 
 **Found by** an independent tester of upgrades: a view with `char(2) = ANY (ARRAY['DE', 'FR'])`, whose input retention had removed, failed with `55000`.
 
-**Cause.** `NARROWED_ELEMENTS` was derived from the types alone.
+A second tester found the same for a harmless `LIMIT`, an `EXISTS` beside compared sums, and a union of several number types.
 
-**Fix.** Constant elements that convert to `char` or `real` exactly are no defect.
+**Cause.** The detection of these defects also matched correct plans.
 
-**Tests.** `reproductions/operations/upgrade_refuses_correct_any_array_view.py` and `PlanDefectTest`.
+**Fix.** Constant elements that convert to `char` or `real` exactly are no defect. The other defects of this kind no longer prevent reads; the view is still replaced if it can be.
+
+**Tests.** `reproductions/operations/upgrade_refuses_*.py` and `PlanDefectTest`.

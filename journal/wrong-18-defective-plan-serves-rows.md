@@ -8,11 +8,10 @@ for rows written after the upgrade, with a warning.
 **Fix.** `Execution.checkPlanDefects` precedes every read and subscription. If the view can be replaced, the statement waits for that and is bound again. Otherwise it fails with `55000`, the
 defect and the remedy. The dashboard and `view_has_error` now show the error too. A query that the current binder refuses is no evidence of a defect, so its view keeps serving.
 
-A tester then found that defects which were classed as unlikely still computed wrong values for new rows. Those now prevent reads too. Their detection is narrower instead: a default that
-really is rounded, a template with over 6 digits, a zone with transitions, an order that can tie.
+A default of `lag` that really is rounded, and `to_char` of a real with 6 decimal places, were classed as unlikely, although ordinary rows are wrong. They prevent reads too.
 
-**What remains.** A view that cannot be replaced keeps serving if its defect is a rounding to 15 digits, a stale rank, or a pattern that differs on rare text. Nothing stored shows whether such a view
-is affected, nearly none is, and a refusal would make its history unreadable. `second_release_variance_keeps_15_digits.py` shows one.
+**What remains.** A view that cannot be replaced keeps serving if its defect is `UNLIKELY`. Nothing stored shows whether such a view is affected. Refusing most of them was tried, and made correct
+views unreadable ([PROMISE-20](promise-20-correct-view-refused.md)). `second_release_variance_keeps_15_digits.py` shows one.
 
 **Not chosen.** Continuing from the old state with a new plan is not exact, because the state already contains the defect's results.
 

@@ -160,12 +160,16 @@ final class ComparisonBinder {
       return resolveIn(value, elements);
     }
     DataType wideType = kind == TypeKind.CHAR ? DataType.TEXT : DataType.DOUBLE;
-    if (!elements.stream()
-        .allMatch(
-            element ->
-                FunctionDefects.convertsExactly(
-                    element, DataType.of(kind), wideType, context.getZone()))) {
-      context.getAvoidedDefects().add(PlanDefect.NARROWED_ELEMENTS);
+    for (Expression element : elements) {
+      if (!FunctionDefects.convertsExactly(
+          element, DataType.of(kind), wideType, context.getZone())) {
+        context
+            .getAvoidedDefects()
+            .add(
+                Expressions.collectColumns(element).isEmpty()
+                    ? PlanDefect.NARROWED_ELEMENTS
+                    : PlanDefect.NARROWED_COLUMNS);
+      }
     }
     return resolveIn(context.resolveCast(value, wideType), elements);
   }

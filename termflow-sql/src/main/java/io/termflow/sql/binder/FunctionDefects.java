@@ -22,16 +22,9 @@ final class FunctionDefects {
   /** Literal text, which every matcher treats alike unless it ignores case. */
   private static final Pattern LITERAL_PATTERN = Pattern.compile("[\\w ,:;/@=%^$.-]*");
 
-  /** The classes that had only ASCII members, and the first member of a bracket in SIMILAR TO. */
-  private static final Pattern CHANGED_MEMBERS =
-      Pattern.compile("\\\\[yY]|\\[:(print|graph|punct):|\\[[^]]*\\\\W|(?<!\\\\)\\[\\^?][^]]*[_%]");
-
-  private static final Pattern NON_GREEDY_QUANTIFIER = Pattern.compile("(?<!\\\\)[*+?}]\\?");
-
-  /** Earlier releases refused longer patterns. */
-  private static final int MAX_PATTERN_LENGTH = 4096;
-
   private static final int REAL_DIGIT_COUNT = 6;
+  private static final Pattern LONG_FRACTION =
+      Pattern.compile("[.dD][09]{" + REAL_DIGIT_COUNT + "}");
 
   private FunctionDefects() {}
 
@@ -55,7 +48,11 @@ final class FunctionDefects {
     if (name.equals("to_char")
         && firstKind == TypeKind.REAL
         && exceedsRealDigits(arguments.get(1))) {
-      return Optional.of(PlanDefect.REAL_DIGITS);
+      String template = findText(arguments.get(1));
+      return Optional.of(
+          template != null && LONG_FRACTION.matcher(template).find()
+              ? PlanDefect.REAL_FRACTION_DIGITS
+              : PlanDefect.REAL_DIGITS);
     }
     return name.equals(Expressions.NULLIF)
             && (firstKind == TypeKind.TIMESTAMP || firstKind == TypeKind.DATE)
@@ -103,12 +100,6 @@ final class FunctionDefects {
                 : operand);
     if (pattern == null) {
       return Optional.of(PlanDefect.TEXT_MATCHING);
-    }
-    if (pattern.length() <= MAX_PATTERN_LENGTH
-        && (CHANGED_MEMBERS.matcher(pattern).find()
-            || (!MATCH_FUNCTIONS.contains(name)
-                && NON_GREEDY_QUANTIFIER.matcher(pattern).find()))) {
-      return Optional.of(PlanDefect.PATTERN_SEMANTICS);
     }
     String flags =
         arguments.size() > (name.equals("regexp_replace") ? 3 : 2)

@@ -291,7 +291,7 @@ final class Decorrelator {
         expression, node -> Expressions.isCall(node, Expressions.CHECK_SINGLE_ROW));
   }
 
-  static boolean isCorrelated(LogicalPlan left, LogicalPlan right) {
+  private static boolean isCorrelated(LogicalPlan left, LogicalPlan right) {
     return Plans.collectReferences(right).intersects(Columns.getOutputIds(left));
   }
 }

@@ -15,17 +15,18 @@ public enum PlanDefect {
   IGNORED_RETRACTIONS(2, "the first rank of an inequality join can count a row more than once"),
   TEXT_MATCHING(
       3, Effect.UNLIKELY, "a regular expression or initcap can have matched other characters"),
-  PATTERN_SEMANTICS(
-      3, "a regular expression has matched as in Perl, or with classes of only ASCII characters"),
-  REAL_DIGITS(3, "to_char can show more than 6 digits of a real"),
+  REAL_DIGITS(3, Effect.UNLIKELY, "to_char can show more than 6 digits of a real"),
   LAST_BIT(3, Effect.UNLIKELY, "power, exp or ln of doubles can differ in its last bit"),
   ZONE_HISTORY(3, Effect.UNLIKELY, "a time before 1970 can have had the offset of another zone"),
-  SHIFTED_NULLIF(3, "nullif moves a local time that the time zone skips"),
+  REAL_FRACTION_DIGITS(3, "to_char shows more than 6 digits of a real"),
+  SHIFTED_NULLIF(3, Effect.UNLIKELY, "nullif moves a local time that the time zone skips"),
   NARROWED_DEFAULT(3, "lag or lead rounds its default to the column's type"),
   PADDED_DEFAULT(
       3, Effect.UNLIKELY, "lag or lead shows its default with the column's scale or length"),
   NARROWED_ELEMENTS(3, "ANY or ALL converts the elements of an array to real or char"),
-  UNPAIRED_SET_TYPES(3, "a chain of set operations compares its first inputs in a later type"),
+  NARROWED_COLUMNS(3, Effect.UNLIKELY, "ANY or ALL can round a column in an array to real or char"),
+  UNPAIRED_SET_TYPES(
+      3, Effect.UNLIKELY, "a chain of set operations compares its first inputs in a later type"),
   ROUNDED_STATISTICS(
       3, Effect.UNLIKELY, "a variance or regression rounds its arguments to 15 digits"),
   STALE_WINDOW_PREFIX(
@@ -34,7 +35,7 @@ public enum PlanDefect {
   SKIPPED_ROW_COUNTED(
       3, Effect.FAILING_ROWS, "a skipped row can count in some aggregates of its group"),
   SKIPPED_OVERFLOW(
-      3, Effect.FAILING_ROWS, "a row that is skipped for an overflow can still affect other rows"),
+      3, Effect.UNLIKELY, "a row that is skipped for an overflow can still affect other rows"),
   DISTINCT_ON_ELEMENTS(3, "DISTINCT ON keeps only one row of a set-returning function"),
   UNION_WITHOUT_COLUMNS(
       3, "UNION or DISTINCT without columns has a row although its input has none"),
@@ -42,15 +43,15 @@ public enum PlanDefect {
       3, "a percentile takes its fraction from a key that its grouping set lacks"),
   NULL_EXTREME(3, "a comparison with the NULL maximum or minimum of an empty subquery loses rows"),
   ROUNDED_NOW(3, "a predicate on a rounded now() changes up to a second early or late"),
-  GROUPING_SET_TIES(3, "each grouping set can choose other rows among ties"),
-  CORRELATED_SUMS(3, "a floating-point sum can differ from the same sum in a correlated subquery"),
+  GROUPING_SET_TIES(3, Effect.UNLIKELY, "each grouping set can choose other rows among ties"),
   CORRELATED_COPIES(
       3,
       Effect.UNLIKELY,
       "two floating-point sums of the same rows can differ where the query compares them"),
-  IGNORED_INPUT_ORDER(3, "LIMIT or an aggregate ignores the order of an array, a series or a list"),
-  NEEDLESS_SKIP(
-      3, Effect.FAILING_ROWS, "a row can be skipped for an operand that its result does not use"),
+  IGNORED_INPUT_ORDER(
+      3,
+      Effect.UNLIKELY,
+      "LIMIT or an aggregate ignores the order of an array, a series or a list"),
   NEEDLESS_EVALUATION(
       3,
       Effect.UNLIKELY,
@@ -61,7 +62,7 @@ public enum PlanDefect {
     WRONG_ROWS,
     /** Only if an expression fails on a row, which suspends the view unless it skips such rows. */
     FAILING_ROWS,
-    /** Only by rounding, or in rare rows that the earlier release has computed. */
+    /** Only by rounding, on rare inputs, or in some of the plans that the detection matches. */
     UNLIKELY
   }
 
@@ -90,7 +91,7 @@ public enum PlanDefect {
 
   /** Returns whether a plan without this defect equals one with it, and only its rows differ. */
   boolean isInEvaluation() {
-    return this == TEXT_MATCHING || this == PATTERN_SEMANTICS || this == ZONE_HISTORY;
+    return this == TEXT_MATCHING || this == ZONE_HISTORY;
   }
 
   boolean isPresentIn(int plannerVersion) {

@@ -74,10 +74,6 @@ public final class Planner {
     if (current.root().equals(stored.root()) && current.sources().equals(stored.sources())) {
       context.avoidedDefects().removeIf(defect -> !defect.isInEvaluation());
     }
-    if (context.avoidedDefects().contains(PlanDefect.CORRELATED_COPIES)
-        && hasCorrelatedSubquery(root)) {
-      context.avoidedDefects().add(PlanDefect.CORRELATED_SUMS);
-    }
     List<PlanNode> storedNodes = FailureSites.listNodes(stored.root());
     if (storedNodes.stream().anyMatch(NearestJoins::ignoresRetractions)) {
       context.avoidedDefects().add(PlanDefect.IGNORED_RETRACTIONS);
@@ -104,12 +100,6 @@ public final class Planner {
     PlannerContext context = PlannerContext.create(root, timeZone);
     planView(root, context);
     return context.appliedRules().stream().map(Class::getSimpleName).sorted().toList();
-  }
-
-  private static boolean hasCorrelatedSubquery(LogicalPlan plan) {
-    return (plan instanceof LogicalPlan.Apply apply
-            && Decorrelator.isCorrelated(apply.left(), apply.right()))
-        || Plans.getInputs(plan).stream().anyMatch(Planner::hasCorrelatedSubquery);
   }
 
   private static DataflowPlan planView(LogicalPlan root, PlannerContext context) {

@@ -237,9 +237,7 @@ final class SubqueryHoisting {
     LogicalPlan lower = replaceInput(node, isLeft, apply.left());
     LogicalPlan hoisted = hoistSubqueries(lower, isLeft);
     if (hoisted == null && canFail(apply)) {
-      context
-          .avoidedDefects()
-          .add(node instanceof Sort ? PlanDefect.NEEDLESS_SKIP : PlanDefect.NEEDLESS_EVALUATION);
+      context.avoidedDefects().add(PlanDefect.NEEDLESS_EVALUATION);
       hoisted = lower instanceof Join join ? rewriteJoin(join) : lower;
     }
     return hoisted == null ? null : replaceInput(apply, true, hoisted);

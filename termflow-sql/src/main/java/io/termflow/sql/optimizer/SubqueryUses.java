@@ -124,11 +124,11 @@ final class SubqueryUses {
       return;
     }
     if (!(expression instanceof Call call)) {
-      // A condition that the outer rows cannot evaluate may guard the later ones.
+      // An omitted condition may protect the later ones, so no caller lets the result fail.
       conditions.add(
           Expressions.joinConjuncts(
               path.stream()
-                  .takeWhile(condition -> Columns.readsOnly(condition, conditionIds))
+                  .filter(condition -> Columns.readsOnly(condition, conditionIds))
                   .toList()));
       return;
     }
@@ -137,9 +137,14 @@ final class SubqueryUses {
     for (int index = 0; index < arguments.size(); index++) {
       Expression argument = arguments.get(index);
       if (call.name().equals(Expressions.CASE) && index % 2 == 1) {
-        Expression isTaken = createIsTrue(arguments.get(index - 1));
-        addUses(argument, Lists.concatenate(reached, List.of(isTaken)));
-        reached.add(Expressions.createNot(isTaken));
+        Expression isTaken = arguments.get(index - 1);
+        addUses(
+            argument,
+            Lists.concatenate(
+                reached,
+                Lists.mapList(Expressions.splitConjuncts(isTaken), SubqueryUses::createIsTrue)));
+        Expressions.splitDisjuncts(isTaken)
+            .forEach(disjunct -> reached.add(Expressions.createNot(createIsTrue(disjunct))));
         continue;
       }
       addUses(argument, reached);

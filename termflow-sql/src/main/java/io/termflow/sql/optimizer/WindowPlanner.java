@@ -113,7 +113,7 @@ final class WindowPlanner {
         || arguments.stream().noneMatch(Failures::hasPartialFunction)) {
       return addCall.apply(arguments, type);
     }
-    context.avoidedDefects().add(PlanDefect.NEEDLESS_SKIP);
+    context.avoidedDefects().add(PlanDefect.NEEDLESS_EVALUATION);
     List<Expression> offset = arguments.subList(1, Math.min(2, arguments.size()));
     Map<Expression, Expression> values = new HashMap<>();
     UnaryOperator<Expression> readValue =

@@ -34,8 +34,10 @@ final class PlanDefectTest {
 UNREADABLE | SELECT lag(n, 1, '0.25') OVER (ORDER BY k) FROM e
 REPLACED | SELECT lag(n, 1, '0') OVER (ORDER BY k), lead(n, 1, NULL) OVER (ORDER BY k) FROM e
 UNREADABLE | SELECT to_char(r, '99.999999') FROM e
+REPLACED | SELECT to_char(r, '999999.99'), r = ANY (ARRAY[k, 1]) FROM e
+UNREADABLE_IF_SKIPPING | SELECT count(DISTINCT 1 / k), count(DISTINCT s) FROM e
 KEPT | SELECT to_char(r, '999.99') FROM e
-UNREADABLE | SELECT nullif(l, t) FROM e
+REPLACED | SELECT nullif(l, t) FROM e
 REPLACED | SELECT 10 ^ k FROM e
 REPLACED | SELECT t AT TIME ZONE 'Europe/Oslo' FROM e
 REPLACED | SELECT t AT TIME ZONE s FROM e
@@ -43,22 +45,22 @@ KEPT | SELECT f ^ 2, t::date, t AT TIME ZONE 'America/New_York' FROM e
 UNREADABLE | SELECT r = ANY (ARRAY[0.1, 2]) FROM e
 UNREADABLE | SELECT s::char(2) = ANY (ARRAY['a ', 'b']) FROM e
 KEPT | SELECT r = ANY (ARRAY[0.5, 2]), s::char(2) = ANY (ARRAY['a', 'abc']) FROM e
-UNREADABLE | SELECT n FROM e EXCEPT SELECT r FROM e EXCEPT SELECT f FROM e
+REPLACED | SELECT n FROM e EXCEPT SELECT r FROM e EXCEPT SELECT f FROM e
 KEPT | SELECT n FROM e UNION ALL SELECT n FROM e UNION ALL SELECT f FROM e
-UNREADABLE | SELECT s, sum(n) FROM (SELECT DISTINCT ON (k) * FROM e ORDER BY k, t) d GROUP BY ROLLUP (s), ROLLUP (k) HAVING count(DISTINCT r) > 0
+REPLACED | SELECT s, sum(n) FROM (SELECT DISTINCT ON (k) * FROM e ORDER BY k, t) d GROUP BY ROLLUP (s), ROLLUP (k) HAVING count(DISTINCT r) > 0
 KEPT | SELECT s, count(DISTINCT m) FROM (SELECT s, max(n) OVER (PARTITION BY k) m FROM e) d GROUP BY ROLLUP (s)
-UNREADABLE | SELECT k FROM e GROUP BY k HAVING sum(f) >= ALL (SELECT sum(f) FROM e i WHERE i.k = e.k GROUP BY s)
-UNREADABLE | SELECT (SELECT x FROM unnest(a) x LIMIT 1) FROM e
-UNREADABLE | SELECT regexp_match(s, '.*?([0-9]+)') FROM e
-UNREADABLE | SELECT regexp_replace(s, '[^[:print:]]', '') FROM e
+REPLACED | SELECT k FROM e GROUP BY k HAVING sum(f) >= ALL (SELECT sum(f) FROM e i WHERE i.k = e.k GROUP BY s)
+REPLACED | SELECT (SELECT x FROM unnest(a) x LIMIT 1) FROM e
+REPLACED | SELECT regexp_match(s, '.*?([0-9]+)') FROM e
+REPLACED | SELECT regexp_replace(s, '[^[:print:]]', '') FROM e
 REPLACED | SELECT s ~* 'k' FROM e
 REPLACED | SELECT regexp_replace(s, 'k', '', 'gi') FROM e
 REPLACED | SELECT s ~ '(?i)k' FROM e
 KEPT | SELECT s ~ '^k', regexp_replace(s, 'k', 'i', 'g') FROM e
-UNREADABLE_IF_SKIPPING | SELECT count(DISTINCT k * k), count(DISTINCT s) FROM e
-UNREADABLE_IF_SKIPPING | SELECT CASE WHEN k > 0 THEN (SELECT sum(i.k / e.k) FROM e i) END FROM e
+REPLACED | SELECT count(DISTINCT k * k), count(DISTINCT s) FROM e
+REPLACED | SELECT CASE WHEN k > 0 THEN (SELECT sum(i.k / e.k) FROM e i) END FROM e
 """)
-  void defectPreventsReadsIfNewRowsAreWrong(Effect expected, String sql) {
+  void defectPreventsReadsOnlyIfOrdinaryRowsAreWrong(Effect expected, String sql) {
     Binding binding =
         Binder.bindStatement(
             SqlParser.parseStatements(sql).getFirst(), List.of(), database, database.zone);
