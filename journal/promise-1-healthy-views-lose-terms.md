@@ -10,6 +10,7 @@ survived reset views. One overload caused 25 rebalances, 5 changes of parallelis
 | A host was degraded after 270 ms of delay, or at once if it had stalled with the coordinator leader. A worker was after 600 ms, and a stopped one was dead after 1 s | A host is degraded only together with a worker that has 1.6 s of delay. No worker is dead before 2 s of silence, unless its session closes | `HostFailureTest.stallOfAWorkerOrHostResetsNothing`, `short_stall_empties_host.py` |
 | The delays of separate stalls added up | A second without delay clears the sum | `separateStallsOfAHostDoNotAddUp` |
 | When all workers fell silent, the delays of the first were excused, so the last looked slower than they | A silent reference counts as at least as slow as the suspect | `WorkerFailureTest.lastWorkerToFallSilentIsNotDegraded` |
+| A leader that was cut off from one host gave up its workers before it handed over to a follower that reached them | The longer timeouts, and no node fails by silence during the last second of such a transfer | `cut_between_two_hosts_resets_views.py` |
 | The link timeout was 0.8 s | It is 2 s | `short_link_outage_resets_view.py`, `SimulationTest` |
 | The record of a broken link covers all workers of two hosts for 2 minutes. Any report reset each view on such a pair whose barrier was 200 ms late | The record must be recent, and the view stalled for 1 s | `brokenLinkResetsNoViewThatCommits` |
 | `OverloadRelief` trusted busy times, which an overload inflates unevenly. Parallelism recognized an overload only among more than 16 views | `ClusterLoad` stops both | `CapacityTest.generalOverloadStartsNoMove` |

@@ -124,6 +124,7 @@ public final class DegradedWorkers {
             .filter(nodeId -> hostId.equals(domains.get(nodeId)) && !isDegraded(nodeId))
             .toList();
     if (workerIds.size() < MIN_SLOW_HOST_WORKER_COUNT
+        || membership.areFailuresDeferred()
         || workerIds.stream().anyMatch(membership::isDelayExplained)
         || !areFewDomains(
             Stream.concat(workerIds.stream(), avoidanceEndMillis.keySet().stream()), domains)) {
@@ -195,7 +196,7 @@ public final class DegradedWorkers {
     for (List<String> workerIds : slowDomains.values()) {
       List<String> foundIds =
           findDegradedWorkers(workerIds, domains, Math.max(overloadMillis, surgeMillis));
-      if (!foundIds.isEmpty() && isWithinBudget(foundIds, domains)) {
+      if (!foundIds.isEmpty() && !membership.areFailuresDeferred() && isWithinBudget(foundIds, domains)) {
         for (String nodeId : foundIds) {
           LOGGER.info(
               "worker {} is degraded: its pings were overdue for {} ms, those of other workers for {} ms",

@@ -33,6 +33,9 @@ public final class LeaderReachability {
   /** Bounds the connections that an overload with many late nodes causes. */
   private static final int MAX_SUSPECT_COUNT = 8;
 
+  /** Covers the probe of all nodes, and the transfer. */
+  private static final long TRANSFER_TIMEOUT_MILLIS = 1000;
+
   private static final long MIN_INTERVAL_MILLIS = 1000;
   private static final long MAX_INTERVAL_MILLIS = 8000;
 
@@ -95,13 +98,15 @@ public final class LeaderReachability {
     loop.observe(
         findSuccessors(followers, suspects, timeoutMillis / 2)
             .thenCompose(
-                successors ->
-                    successors.isEmpty()
-                        ? CompletableFuture.completedFuture(successors)
-                        : findSuccessors(
+                successors -> {
+                  if (successors.isEmpty()) {
+                    return CompletableFuture.completedFuture(successors);
+                  }
+                  membership.deferFailures(TRANSFER_TIMEOUT_MILLIS);
+                  return findSuccessors(
                             successors.stream().map(Successor::node).toList(),
                             List.copyOf(nodes.getNodes()),
-                            timeoutMillis)),
+                            timeoutMillis); }),
         successors -> {
           successors.stream()
               .min(Comparator.comparingInt(Successor::unreachableCount))

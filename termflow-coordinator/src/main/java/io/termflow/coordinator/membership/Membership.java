@@ -77,6 +77,7 @@ public final class Membership {
   private final Map<String, CompletableFuture<Boolean>> awaitedRegistrations = new HashMap<>();
   private @Nullable Listener listener;
   private boolean isConfirmingFailures;
+  private long deferralEndMillis;
   private boolean hasLeadershipId;
 
   public Membership(
@@ -110,6 +111,15 @@ public final class Membership {
     return hasSession(nodeId)
         ? detector.isDelayExplained(nodeId, clock.getMillis())
         : gracePeriod.isRegistrationOngoing(clock.getMillis());
+  }
+
+  /** Keeps silent nodes alive and undegraded, because the fault may be this leader's. */
+  void deferFailures(long durationMillis) {
+    deferralEndMillis = clock.getMillis() + durationMillis;
+  }
+
+  boolean areFailuresDeferred() {
+    return clock.getMillis() < deferralEndMillis;
   }
 
   public void setListener(Listener newListener) {
@@ -360,7 +370,7 @@ public final class Membership {
     detector.listNodeIdsToPing(clock.getMillis()).forEach(this::pingNode);
     detector.planInspections(clock.getMillis()).forEach(this::startInspection);
     boolean isGraceOver = gracePeriod.hasExpired(sessions.keySet(), clock.getMillis());
-    if (isConfirmingFailures
+    if (isConfirmingFailures || areFailuresDeferred()
         || (!isGraceOver
             && detector
                 .findFailedNodes(degradedWorkers::isDegraded, clock.getMillis())
