@@ -196,7 +196,9 @@ public final class DegradedWorkers {
     for (List<String> workerIds : slowDomains.values()) {
       List<String> foundIds =
           findDegradedWorkers(workerIds, domains, Math.max(overloadMillis, surgeMillis));
-      if (!foundIds.isEmpty() && !membership.areFailuresDeferred() && isWithinBudget(foundIds, domains)) {
+      if (!foundIds.isEmpty()
+          && !membership.areFailuresDeferred()
+          && isWithinBudget(foundIds, domains)) {
         for (String nodeId : foundIds) {
           LOGGER.info(
               "worker {} is degraded: its pings were overdue for {} ms, those of other workers for {} ms",

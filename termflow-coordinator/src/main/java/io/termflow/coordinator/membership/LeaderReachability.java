@@ -104,9 +104,10 @@ public final class LeaderReachability {
                   }
                   membership.deferFailures(TRANSFER_TIMEOUT_MILLIS);
                   return findSuccessors(
-                            successors.stream().map(Successor::node).toList(),
-                            List.copyOf(nodes.getNodes()),
-                            timeoutMillis); }),
+                      successors.stream().map(Successor::node).toList(),
+                      List.copyOf(nodes.getNodes()),
+                      timeoutMillis);
+                }),
         successors -> {
           successors.stream()
               .min(Comparator.comparingInt(Successor::unreachableCount))

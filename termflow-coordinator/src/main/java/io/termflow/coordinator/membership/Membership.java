@@ -370,7 +370,8 @@ public final class Membership {
     detector.listNodeIdsToPing(clock.getMillis()).forEach(this::pingNode);
     detector.planInspections(clock.getMillis()).forEach(this::startInspection);
     boolean isGraceOver = gracePeriod.hasExpired(sessions.keySet(), clock.getMillis());
-    if (isConfirmingFailures || areFailuresDeferred()
+    if (isConfirmingFailures
+        || areFailuresDeferred()
         || (!isGraceOver
             && detector
                 .findFailedNodes(degradedWorkers::isDegraded, clock.getMillis())
