@@ -2,6 +2,7 @@
 
 Each entry records one decision or review: the problem, the options, the measurements and the failed
 attempts. Its figures are those of the code at that time. [docs/](../docs) describes the present.
+[known-bugs.md](known-bugs.md) lists the entries about bugs.
 
 ## Recovery protocol
 
