@@ -16,16 +16,18 @@ the writes in progress. Followers and page files checked nothing. Only entries f
   keeps the space to stay in Raft. A statement that no majority can store fails with `53100`.
 - `SpaceReclaimer` deletes rows ahead of the entries. The leader reports its floors and row files, and the coordinator the
   dropped tables. Both are committed facts, so the order does not matter, and a drop needs no leader.
+- Retention needs a commit, which was impossible after another program had filled a majority's disks. A server now keeps a
+  `ReserveFile`, and deletes it only when the disk is full and rows have expired. Deleting those rows without a commit was rejected:
+  a server without a leader cannot know which row files the uncommitted entries refer to.
 
 ## Limits
 
-If another program fills the disks of a majority completely, only `DROP TABLE` frees space, because retention needs a commit
-(`retention_cannot_free_full_disk.py`). Deleting expired rows without one was rejected: a server without a leader cannot know which row
-files the uncommitted entries refer to. A reserve file would cost every server over 64 MiB, and the other program could take that space too.
+The file costs 192 MiB of each log disk that stores 384 MiB or more. A program that goes on writing can take the released space
+before the commit; then only `DROP TABLE` frees space.
 
 ## Tests
 
-`updates_fill_log_disks_permanently.py`, `full_follower_never_rejoins.py`; in `KeyedRecoveryTest`, `concurrentUpdatesLeaveTheReserve`,
+`retention_cannot_free_full_disk.py`, `updates_fill_log_disks_permanently.py`, `full_follower_never_rejoins.py`; in `KeyedRecoveryTest`, `concurrentUpdatesLeaveTheReserve`,
 `fullFollowerCatchesUpAfterARemoval` and `dropFreesADiskThatIsCompletelyFull`.
 
 `LogGroupsTest.clientThatPrecedesNewGroupsUsesThemOnlyForNewTables` read "the latest rows" right after a write, which a follower may

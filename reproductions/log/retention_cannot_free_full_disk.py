@@ -1,4 +1,3 @@
-# Expected failure: HANG-5
 """Exits 1 if retention frees no space after another program has filled the disks of all log servers, so that writes never resume.
 With --control, 200 MiB stay free, which is also less than the reserve."""
 import contextlib

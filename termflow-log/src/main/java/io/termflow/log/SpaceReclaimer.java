@@ -4,6 +4,7 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.log.leader.DiskSpace;
 import io.termflow.log.state.LogState;
+import io.termflow.log.state.Partition;
 import io.termflow.log.state.RowFileTable;
 import io.termflow.log.storage.PartitionId;
 import io.termflow.log.storage.SegmentStore;
@@ -11,14 +12,17 @@ import io.termflow.log.storage.SegmentStores;
 import io.termflow.protocol.client.CoordinatorClient;
 import io.termflow.protocol.message.CatalogMessage.GetRetention;
 import io.termflow.protocol.message.CatalogMessage.Retention;
+import io.termflow.protocol.message.CatalogMessage.TableRetention;
 import io.termflow.protocol.message.LogMessage.GetRemovedRows;
 import io.termflow.protocol.message.LogMessage.PartitionFloor;
 import io.termflow.protocol.message.LogMessage.RemovedRows;
+import io.termflow.protocol.message.Message;
 import io.termflow.protocol.model.Address;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.ConnectionPool;
 import io.termflow.protocol.runtime.EventLoop;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
@@ -65,7 +69,7 @@ final class SpaceReclaimer {
       return;
     }
     var _ =
-        coordinator.call(new GetRetention(), CALL_TIMEOUT_MILLIS).thenAccept(this::deleteTables);
+        coordinator.call(new GetRetention(), CALL_TIMEOUT_MILLIS).thenAccept(retention -> { deleteTables(retention); prepareRetention(retention); });
     for (Address peer : peers.get()) {
       var _ =
           connections
@@ -89,6 +93,48 @@ final class SpaceReclaimer {
           stores.listStores(isDropped).forEach(store -> raiseFloor(store, SegmentStore.DROPPED));
           stores.getRowFiles().deleteFiles(fileIds::contains);
         });
+  }
+
+  /**
+   * Expired rows are deleted only after a commit, which needs space. That space is released only if
+   * there are such rows, because the program that has filled the disk could take it.
+   */
+  private void prepareRetention(Retention retention) {
+    if (diskSpace.hasSpace(DiskSpace.Use.REPLICATION, 0)) {
+      return;
+    }
+    Map<Long, TableRetention> tables =
+        retention.tables().stream()
+            .collect(Collectors.toMap(table -> table.table().id(), table -> table));
+    List<Partition> partitions = List.copyOf(state.getPartitions());
+    var _ =
+        loop.runBlocking(
+            () -> {
+              for (Partition partition : partitions) {
+                TableRetention table = tables.get(partition.getBounds().id().tableId());
+                if (table != null && hasExpiredRows(partition, table, retention.timeMicros())) {
+                  diskSpace.releaseReserveFile();
+                  break;
+                }
+              }
+              return Message.DONE;
+            });
+  }
+
+  private static boolean hasExpiredRows(Partition partition, TableRetention table, long nowMicros) {
+    long retentionMillis = table.table().retentionMillis();
+    if (retentionMillis < 0 || retentionMillis >= nowMicros / 1000) {
+      return false;
+    }
+    int index = partition.getBounds().id().partition();
+    long[] activeOffsets = table.activeOffsets();
+    SegmentStore store = partition.getStore();
+    long floorOffset = store.getFloorOffset();
+    return store.findExpiredOffset(
+            floorOffset,
+            index < activeOffsets.length ? activeOffsets[index] : Long.MAX_VALUE,
+            nowMicros - retentionMillis * 1000)
+        > floorOffset;
   }
 
   private void deleteRows(RemovedRows removed) {

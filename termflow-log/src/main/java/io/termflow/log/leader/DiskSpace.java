@@ -35,6 +35,7 @@ public final class DiskSpace {
   private final EventLoop loop;
   private final Disk disk;
   private final LogLimits limits;
+  private final ReserveFile reserveFile;
   private long measuredBytes;
   private long shortBytes;
 
@@ -51,6 +52,7 @@ public final class DiskSpace {
     this.loop = loop;
     this.disk = disk;
     this.limits = limits;
+    reserveFile = new ReserveFile(disk, limits.reservedDiskBytes());
     measureDisk();
     loop.schedule(MEASURE_INTERVAL_MILLIS, this::handleTimer);
   }
@@ -109,7 +111,12 @@ public final class DiskSpace {
     return hasSpace;
   }
 
-  private long getFreeBytes() {
+  /** Frees the space of the {@link ReserveFile} until the disk has room for it again. Blocks. */
+  public void releaseReserveFile() {
+    reserveFile.deleteFile();
+  }
+
+  private synchronized long getFreeBytes() {
     return measuredBytes - unwrittenBytes - unmeasuredBytes;
   }
 
@@ -117,9 +124,14 @@ public final class DiskSpace {
     CompletableFuture<?> measured =
         loop.getMonotonicMillis() < nextMeasureMillis
             ? CompletableFuture.completedFuture(Message.DONE)
-            : loop.runBlocking(Executors.callable(this::measureDisk, Message.DONE));
+            : loop.runBlocking(Executors.callable(this::refreshSpace, Message.DONE));
     var _ =
         measured.whenComplete((_, _) -> loop.schedule(MEASURE_INTERVAL_MILLIS, this::handleTimer));
+  }
+
+  private void refreshSpace() {
+    reserveFile.adjustSize(Math.min(getFreeBytes(), disk.getFreeBytes()));
+    measureDisk();
   }
 
   private void measureDisk() {
