@@ -69,7 +69,13 @@ final class SpaceReclaimer {
       return;
     }
     var _ =
-        coordinator.call(new GetRetention(), CALL_TIMEOUT_MILLIS).thenAccept(retention -> { deleteTables(retention); prepareRetention(retention); });
+        coordinator
+            .call(new GetRetention(), CALL_TIMEOUT_MILLIS)
+            .thenAccept(
+                retention -> {
+                  deleteTables(retention);
+                  prepareRetention(retention);
+                });
     for (Address peer : peers.get()) {
       var _ =
           connections

@@ -567,6 +567,36 @@ final class SchemaChangeTest {
   }
 
   @Test
+  void replacementWarnsOfRemovedRowsInANewInput() throws Exception {
+    execute(
+        """
+        CREATE TABLE events (amount int) WITH (retention = '1 millisecond');
+        CREATE TABLE keyed (id int PRIMARY KEY);
+        CREATE MATERIALIZED VIEW totals AS SELECT count(*) FROM keyed;
+        INSERT INTO events VALUES (300)""");
+    while (!QueryLines.queryLines(client, "TABLE events", "|").isEmpty()) {
+      Thread.sleep(100);
+    }
+    try (Connection connection = openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute(
+          "CREATE OR REPLACE MATERIALIZED VIEW totals AS SELECT count(*) FROM events");
+      assertTrue(
+          String.valueOf(statement.getWarnings()).contains("removed rows of table \"events\""));
+    }
+  }
+
+  @Test
+  void createIfNotExistsWaitsForTheExistingView() throws SQLException {
+    String create =
+        "CREATE MATERIALIZED VIEW IF NOT EXISTS totals AS SELECT count(DISTINCT md5(repeat(amount::text, 2000))) FROM events";
+    execute("CREATE TABLE events (amount int); " + create);
+    execute("INSERT INTO events SELECT generate_series(1, 20000)");
+    execute(create);
+    assertRows("TABLE totals", "20000");
+  }
+
+  @Test
   void indexLookupsEqualTableScansThroughUpdatesAndResets() throws SQLException {
     execute(
         """

@@ -124,6 +124,11 @@ public final class ClusterGateway {
         readLoop, () -> coordinator.call(request, COORDINATOR_TIMEOUT_MILLIS), cancellation);
   }
 
+  /** Like {@link #callCoordinator}, but neither waits for the outcome nor reports it. */
+  public <R extends Message> void notifyCoordinator(Request<R> request) {
+    var _ = startCall(readLoop, () -> coordinator.call(request, COORDINATOR_TIMEOUT_MILLIS));
+  }
+
   /** Applies a change that was not bound to any relation's name or columns. */
   public CatalogChanged changeCatalog(CatalogChange change) {
     return changeCatalog(change, List.of());

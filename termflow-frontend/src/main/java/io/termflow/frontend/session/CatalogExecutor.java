@@ -25,7 +25,6 @@ import io.termflow.protocol.message.CatalogMessage.MoveState;
 import io.termflow.protocol.message.CatalogMessage.ReplacePlainView;
 import io.termflow.protocol.message.CatalogMessage.SetParallelism;
 import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
-import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.InputBinding;
 import io.termflow.protocol.model.KafkaSource;
 import io.termflow.protocol.model.PartitionRange;
@@ -162,18 +161,25 @@ final class CatalogExecutor {
     checkReadsNoReplacement(create.dependencyIds());
     DataflowPlan plan = planView(create.query());
     Relation.View view = create.createRelation(plan);
-    if (create.replaced() != null) {
-      new ViewReplacement(
-              session.services,
-              execution.plan.catalog(),
-              execution.cancellation,
-              session.client::sendNotice,
-              create.allowsRemovedRows())
-          .replaceView(
-              create.replaced(),
-              view,
-              create.parallelism(),
-              /* keepsErrorPolicy= */ create.skipsFailingRows() == null);
+    Relation.View replaced = create.replaced();
+    if (replaced != null) {
+      List<PartitionRange> ranges =
+          new ViewReplacement(
+                  session.services,
+                  execution.plan.catalog(),
+                  execution.cancellation,
+                  session.client::sendNotice,
+                  create.allowsRemovedRows())
+              .replaceView(
+                  replaced,
+                  view,
+                  create.parallelism(),
+                  /* keepsErrorPolicy= */ create.skipsFailingRows() == null);
+      if (!create.allowsRemovedRows()) {
+        warnOfRemovedRows(
+            create.name(),
+            ranges.stream().filter(range -> !replaced.hasSource(range.relationId())).toList());
+      }
       return Result.fromTag(CREATE_VIEW);
     }
     List<String> unboundedStates = Planner.findUnboundedState(plan, this::getRelation);
@@ -189,8 +195,27 @@ final class CatalogExecutor {
                 + state);
       }
       awaitNewView(createdView, created.version());
+    } else if (!awaitExistingRelation(create.name())) {
+      return createView(create);
     }
     return Result.fromTag(CREATE_VIEW);
+  }
+
+  /**
+   * A concurrent or interrupted CREATE leaves a view that has not caught up. Returns false if that
+   * view is dropped meanwhile, as after the failure of its statement.
+   */
+  private boolean awaitExistingRelation(String name) {
+    CatalogVersion catalog = session.services.catalogCache().getCurrent(execution.cancellation);
+    if (catalog.findRelation(name) instanceof Relation.View view) {
+      ViewWaiter.awaitViews(cluster, catalog, List.of(view.id()), execution.cancellation);
+      return session
+          .services
+          .catalogCache()
+          .getCurrent(execution.cancellation)
+          .hasViewOrSuccessor(view);
+    }
+    return true;
   }
 
   Result alterSchema(BoundStatement.AlterSchema alter) {
@@ -361,9 +386,9 @@ final class CatalogExecutor {
     }
   }
 
-  private void warnOfRemovedRows(String name, CommittedEpoch epoch) {
+  private void warnOfRemovedRows(String name, List<PartitionRange> ranges) {
     for (long inputId :
-        epoch.offsets().stream()
+        ranges.stream()
             .filter(range -> range.startOffset() > 0)
             .map(PartitionRange::relationId)
             .distinct()
@@ -416,7 +441,7 @@ final class CatalogExecutor {
             requireNonNull(view.errorState()),
             "materialized view \"" + name + "\" failed on its input: " + view.lastError());
       }
-      warnOfRemovedRows(name, requireNonNull(view.committed()));
+      warnOfRemovedRows(name, requireNonNull(view.committed()).offsets());
     } catch (TermflowException failure) {
       if (failure.getSqlState().isRetryable() || !tryDropView(created.id())) {
         throw UnknownOutcomes.createError(

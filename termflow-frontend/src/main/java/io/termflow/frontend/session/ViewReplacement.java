@@ -57,6 +57,9 @@ final class ViewReplacement {
   /** By the id of the view that each replaces. */
   private final Map<Long, Relation> replacements = new LinkedHashMap<>();
 
+  /** The committed input of each replacement, by the id of the view that it replaces. */
+  private final Map<Long, List<PartitionRange>> readRanges = new LinkedHashMap<>();
+
   ViewReplacement(
       Services services,
       CatalogVersion oldCatalog,
@@ -71,8 +74,11 @@ final class ViewReplacement {
     catalogCache = services.catalogCache();
   }
 
-  /** {@code parallelism}, and the state limit of {@code definition}, are 0 to keep the old one. */
-  void replaceView(
+  /**
+   * {@code parallelism}, and the state limit of {@code definition}, are 0 to keep the old one.
+   * Returns the ranges of input that the replacement had read before the switch.
+   */
+  List<PartitionRange> replaceView(
       Relation.View replaced, Relation.View definition, int parallelism, boolean keepsErrorPolicy) {
     List<ViewProperty> keptProperties = new ArrayList<>(List.of(ViewProperty.INDEXES));
     if (keepsErrorPolicy) {
@@ -85,6 +91,7 @@ final class ViewReplacement {
       keptProperties.add(ViewProperty.STATE_LIMIT);
     }
     replaceWithDependents(replaced, definition, parallelism, keptProperties);
+    return readRanges.getOrDefault(replaced.id(), List.of());
   }
 
   /** Replaces {@code view} with a new plan of its own query. */
@@ -203,8 +210,8 @@ final class ViewReplacement {
         }
       }
     } catch (TermflowException failure) {
-      if (nextPauseMillis != Long.MIN_VALUE && !failure.getSqlState().isRetryable()) {
-        cluster.callCoordinator(new CatalogMessage.PauseViews(oldIds, 0), new Cancellation());
+      if (nextPauseMillis != Long.MIN_VALUE) {
+        cluster.notifyCoordinator(new CatalogMessage.PauseViews(oldIds, 0));
       }
       throw failure;
     }
@@ -408,7 +415,9 @@ final class ViewReplacement {
                         : "\" failed on its input: ")
                     + epoch.lastError());
           } else if (epoch != null) {
-            checkRemovedRows(replaced, requireNonNull(epoch.committed()).offsets());
+            List<PartitionRange> ranges = requireNonNull(epoch.committed()).offsets();
+            checkRemovedRows(replaced, ranges);
+            readRanges.put(replacedId, ranges);
           }
         });
     return waitMillis;
