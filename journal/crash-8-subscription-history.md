@@ -6,8 +6,8 @@
 
 **Fix.** Subscribers need only checkpoints, so the history omits the offsets, also when it loads an older snapshot. Successive epochs share unchanged checkpoints and owners.
 
-**What remains.** No budget counts the history. It still has one checkpoint per task and changed epoch, for 120 s and up to 10,000 epochs of each view that has had a subscriber.
+The history still has one checkpoint per task and changed epoch. With 40 views and a loop of `FLUSH`, that coordinator had 50 MiB of live objects after 45 of the history's 120 s. `HistoryLimiter` now shortens the largest histories when their estimate exceeds an eighth of the leader's memory. It keeps 64 epochs of each view, and those that subscribers have renewed.
 
-**Cost.** None.
+**Cost.** Under that limit, a subscriber that resumes from a removed epoch gets `55000`, and needs a new snapshot. A follower with less memory than the leader is not protected.
 
-**Test.** `reproductions/recovery/subscription_history_ends_coordinator.py`. The simulation's subscriber now takes a past epoch's offsets from the observed commit.
+**Tests.** `subscription_history_ends_coordinator.py` and `flushed_history_exceeds_coordinator_memory.py` in `reproductions/recovery`. The simulation's subscriber now takes a past epoch's offsets from the observed commit.

@@ -3,12 +3,6 @@ from guards_support import *
 
 MEMORY_MIB, VIEW_COUNT, EPOCH_COUNT = 128, 24, 20 if IS_CONTROL else 500
 
-
-def measure_live_mib(pid):
-    jcmd_path = os.path.join(os.path.dirname(os.readlink(f"/proc/{pid}/exe")), "jcmd")
-    return int(subprocess.check_output([jcmd_path, str(pid), "GC.class_histogram"], text=True).split()[-1]) >> 20
-
-
 with Cluster("raft_cache", 17390, workers=2, java_options="-Dtermflow.epoch.ms=50", heap_options={"COORDINATOR": ""},
              arguments=["--memory", f"coordinator={MEMORY_MIB}MB"]) as cluster:
     cluster.run_sql("CREATE TABLE events (id int) WITH (partitions = 1024)")

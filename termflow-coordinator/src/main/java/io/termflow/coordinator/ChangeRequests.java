@@ -32,7 +32,7 @@ import java.util.concurrent.CompletableFuture;
 final class ChangeRequests {
 
   /** A subscriber that is further behind receives all of its missing epochs as one step. */
-  private static final int MAX_SEPARATE_EPOCH_COUNT = 64;
+  static final int MAX_SEPARATE_EPOCH_COUNT = 64;
 
   private static final EpochSteps NO_STEPS = new EpochSteps(List.of(), List.of());
 

@@ -71,6 +71,7 @@ import java.util.function.Supplier;
  */
 final class Leader {
   private static final int TICKS_PER_DEADLINE_CHECK = 2;
+  private static final int TICKS_PER_HISTORY_CHECK = 80;
 
   private final NodeConfig config;
   private final StorageCheck storageCheck;
@@ -83,6 +84,7 @@ final class Leader {
   private final ClusterState state;
   private final long term;
   private final CatalogMemory catalogMemory;
+  private final HistoryLimiter historyLimiter;
   private final Proposer proposer;
   private final ActiveClock clock;
   private final Membership membership;
@@ -115,6 +117,7 @@ final class Leader {
     this.term = term;
     catalogMemory = new CatalogMemory(state.getCatalog(), environment.getMemoryBudget());
     proposer = new Proposer(loop, group, term);
+    historyLimiter = new HistoryLimiter(state, proposer, environment.getMemoryBytes());
     clock = new ActiveClock(loop.getMonotonicMillis());
     membership = new Membership(loop, state, proposer, clock, term);
     reachability =
@@ -194,6 +197,9 @@ final class Leader {
     views.handleTick();
     commands.handleTick();
     statusAnnouncer.run();
+    if (tickCount % TICKS_PER_HISTORY_CHECK == 0) {
+      historyLimiter.trimHistories();
+    }
     if (++tickCount % TICKS_PER_DEADLINE_CHECK == 0) {
       membership.checkDeadlines();
       reachability.checkLateNodes();

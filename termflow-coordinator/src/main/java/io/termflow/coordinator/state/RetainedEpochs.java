@@ -144,6 +144,17 @@ public final class RetainedEpochs {
     return getHistory(viewId).values().stream().map(PastEpoch::epoch).toList();
   }
 
+  /**
+   * Returns those of the {@code oldestCount} epochs of the history that no subscriber has renewed.
+   */
+  public List<Long> listUnusedEpochs(long viewId, long oldestCount) {
+    return getHistory(viewId).values().stream()
+        .limit(oldestCount)
+        .filter(past -> !past.isRenewed())
+        .map(past -> past.epoch().epoch())
+        .toList();
+  }
+
   /** Returns the epochs of the view that dependent views have pinned. */
   public List<CommittedEpoch> listPinnedEpochs(long viewId) {
     return listPins().stream()
