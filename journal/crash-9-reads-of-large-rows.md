@@ -10,7 +10,7 @@ for the bytes after the value, and the buffers that each event loop kept.
 **Fix.** A large block that is selected whole keeps its encoding, and large dictionaries are not cached. Buffers grow with a margin, and
 a loop keeps none above 1/128 of the heap. A server runs one blocking scan for each 256 MB of memory; without that, six concurrent readers still ended it.
 
-**Limits.** The remaining copies are not reserved. Rows with several such values were not tried on a server this small.
+**Limits.** The remaining copies are not reserved. Six concurrent readers of rows with two such values did not end a server this small.
 
 **Cost.** A filter decodes a column of over 4 MiB for each read. Nodes under 2 GB reuse fewer buffers. Neither was measured.
 

@@ -14,7 +14,8 @@ A minimal epoch after each slow one measures the fixed cost, so that a view with
 **Limits.** An epoch has at least one stored block and one whole statement of each partition. If rows suddenly cost much more, two epochs
 still have the old size. The first epoch of a new view has a row limit only if its one input is append-only. An independent
 tester showed that a limit on some inputs made `CREATE` exceed a state limit, and that a dimension table's load raised the limit too far.
-A view on views takes all changes of its inputs in one epoch, so under overload its commits become rarer.
+A view on views takes all changes of its inputs in one epoch, so under overload its commits become rarer
+(`overloaded_dependent_commits_nothing.py`, an expected failure).
 
 **Cost.** A term needs a few more epochs to reach its full epoch size; not measured. The fetch request has one more field.
 

@@ -18,7 +18,8 @@ An independent tester of the guards found it.
 An evaluation reads only immutable batches, so it can be repeated, and abandoned when its task stops. Suspending the whole step was
 rejected, because reads and spilling would then see a state in the middle of a change.
 
-**Limits.** A worker has four evaluation threads, so four endless calls delay other views' slow calls, though not their fast ones. The
+**Limits.** A worker has four evaluation threads, so four endless calls delay other views' slow calls, though not their fast ones
+(`long_calls_occupy_evaluation_threads.py`, an expected failure). The
 results of large aggregates, such as a running `string_agg`, are not sliced by time.
 
 **Cost.** A filter with over 1,024 calls transfers more rows. A keyed write with a costly function changes threads. A row function
