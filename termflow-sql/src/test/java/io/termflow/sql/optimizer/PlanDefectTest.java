@@ -1,6 +1,7 @@
 package io.termflow.sql.optimizer;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.sql.binder.Binder;
@@ -37,7 +38,6 @@ UNREADABLE | SELECT to_char(r, '99.999999') FROM e
 REPLACED | SELECT to_char(r, '999999.99'), r = ANY (ARRAY[k, 1]) FROM e
 UNREADABLE_IF_SKIPPING | SELECT count(DISTINCT 1 / k), count(DISTINCT s) FROM e
 KEPT | SELECT to_char(r, '999.99') FROM e
-REPLACED | SELECT nullif(l, t) FROM e
 REPLACED | SELECT 10 ^ k FROM e
 REPLACED | SELECT t AT TIME ZONE 'Europe/Oslo' FROM e
 REPLACED | SELECT t AT TIME ZONE s FROM e
@@ -45,22 +45,44 @@ KEPT | SELECT f ^ 2, t::date, t AT TIME ZONE 'America/New_York' FROM e
 UNREADABLE | SELECT r = ANY (ARRAY[0.1, 2]) FROM e
 UNREADABLE | SELECT s::char(2) = ANY (ARRAY['a ', 'b']) FROM e
 KEPT | SELECT r = ANY (ARRAY[0.5, 2]), s::char(2) = ANY (ARRAY['a', 'abc']) FROM e
-REPLACED | SELECT n FROM e EXCEPT SELECT r FROM e EXCEPT SELECT f FROM e
 KEPT | SELECT n FROM e UNION ALL SELECT n FROM e UNION ALL SELECT f FROM e
-REPLACED | SELECT s, sum(n) FROM (SELECT DISTINCT ON (k) * FROM e ORDER BY k, t) d GROUP BY ROLLUP (s), ROLLUP (k) HAVING count(DISTINCT r) > 0
 KEPT | SELECT s, count(DISTINCT m) FROM (SELECT s, max(n) OVER (PARTITION BY k) m FROM e) d GROUP BY ROLLUP (s)
-REPLACED | SELECT k FROM e GROUP BY k HAVING sum(f) >= ALL (SELECT sum(f) FROM e i WHERE i.k = e.k GROUP BY s)
-REPLACED | SELECT (SELECT x FROM unnest(a) x LIMIT 1) FROM e
-REPLACED | SELECT regexp_match(s, '.*?([0-9]+)') FROM e
-REPLACED | SELECT regexp_replace(s, '[^[:print:]]', '') FROM e
 REPLACED | SELECT s ~* 'k' FROM e
 REPLACED | SELECT regexp_replace(s, 'k', '', 'gi') FROM e
 REPLACED | SELECT s ~ '(?i)k' FROM e
 KEPT | SELECT s ~ '^k', regexp_replace(s, 'k', 'i', 'g') FROM e
-REPLACED | SELECT count(DISTINCT k * k), count(DISTINCT s) FROM e
-REPLACED | SELECT CASE WHEN k > 0 THEN (SELECT sum(i.k / e.k) FROM e i) END FROM e
 """)
   void defectPreventsReadsOnlyIfOrdinaryRowsAreWrong(Effect expected, String sql) {
+    assertEquals(expected, findEffect(sql), sql);
+  }
+
+  /**
+   * Expected failure: WRONG-18. These plans can compute wrong rows, but stay readable. A fixed case
+   * belongs in the test above.
+   */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+"""
+UNREADABLE | SELECT nullif(l, t) FROM e
+UNREADABLE | SELECT n FROM e EXCEPT SELECT r FROM e EXCEPT SELECT f FROM e
+UNREADABLE | SELECT s, sum(n) FROM (SELECT DISTINCT ON (k) * FROM e ORDER BY k, t) d GROUP BY ROLLUP (s), ROLLUP (k) HAVING count(DISTINCT r) > 0
+UNREADABLE | SELECT k FROM e GROUP BY k HAVING sum(f) >= ALL (SELECT sum(f) FROM e i WHERE i.k = e.k GROUP BY s)
+UNREADABLE | SELECT (SELECT x FROM unnest(a) x LIMIT 1) FROM e
+UNREADABLE | SELECT regexp_match(s, '.*?([0-9]+)') FROM e
+UNREADABLE | SELECT regexp_replace(s, '[^[:print:]]', '') FROM e
+UNREADABLE_IF_SKIPPING | SELECT count(DISTINCT k * k), count(DISTINCT s) FROM e
+UNREADABLE_IF_SKIPPING | SELECT CASE WHEN k > 0 THEN (SELECT sum(i.k / e.k) FROM e i) END FROM e
+""")
+  void defectLacksItsRequiredEffect(Effect required, String sql) {
+    Effect actual = findEffect(sql);
+    assertNotEquals(required, actual, "the expected failure is fixed: " + sql);
+    assertEquals(Effect.REPLACED, actual, sql);
+  }
+
+  private Effect findEffect(String sql) {
     Binding binding =
         Binder.bindStatement(
             SqlParser.parseStatements(sql).getFirst(), List.of(), database, database.zone);
@@ -78,6 +100,6 @@ REPLACED | SELECT CASE WHEN k > 0 THEN (SELECT sum(i.k / e.k) FROM e i) END FROM
     } else if (defects.stream().anyMatch(defect -> defect.preventsReads(true))) {
       actual = Effect.UNREADABLE_IF_SKIPPING;
     }
-    assertEquals(expected, actual, sql + ": " + defects);
+    return actual;
   }
 }
