@@ -8,14 +8,14 @@ retention of an hour lost the rows of that period after 5 minutes, when the log 
 **Cause.** `RetentionClock` knew of the late stamps only in memory, for one term.
 
 **Fix.** The replicated state has `ClockLags`. The first write under an unconfirmed time opens a record in its own entry.
-Whichever leader sees the time confirmed bounds it. A leader also records each step forward that follows its stamps.
-Retention subtracts the recorded lag.
+Whichever leader sees the time confirmed bounds it. A leader also records each step forward that it observes.
+The records move with a partition to another log group, which no test checks. Retention subtracts the recorded lag.
 
 **Cost.** A new log command and snapshot field. After a change of leader, rows from the first 5 minutes of a cluster's
 run can stay that much longer.
 
-**Limits.** The records do not move with a partition to another log group. If most hosts confirm a late time, its
-correction protects only the rows of the term in which it happens.
+**Open.** If most hosts' clocks are late at a write, and are corrected while the log has no leader, the correction
+looks like an outage: `clock_corrected_during_outage_loses_rows.py`.
 
 **Test.** `ClockFaultTest.rowsThatWereWrittenWithALateClockStayForTheRetention`. The tester's script takes 6 minutes:
 `reproductions/operations/late_clock_after_outage_loses_rows.py`.

@@ -46,6 +46,7 @@ public final class LogLeader {
   private final LogState state;
   private final LogLimits limits;
   private final CommandAppender appender;
+  private final RetentionClock retentionClock;
   private final BlockReplicator replicator;
   private final CompletableFuture<BlockAllocator> allocator;
   private final Compactor compactor;
@@ -69,7 +70,7 @@ public final class LogLeader {
     this.term = term;
     this.state = state;
     this.limits = limits;
-    var retentionClock = new RetentionClock(loop, state.getClockLags());
+    retentionClock = new RetentionClock(loop, state.getClockLags());
     appender = new CommandAppender(loop, group, term, retentionClock);
     this.replicator = replicator;
     replicator.setLeading(true);
@@ -116,7 +117,7 @@ public final class LogLeader {
   }
 
   public PartitionHandover getHandover() {
-    return new PartitionHandover(state, appender, writer, producers);
+    return new PartitionHandover(state, appender, writer, producers, retentionClock);
   }
 
   public void stopLeading() {

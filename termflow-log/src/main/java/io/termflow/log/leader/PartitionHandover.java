@@ -24,18 +24,20 @@ public final class PartitionHandover {
 
   /** {@code bounds} has the generation after the move. */
   private record Handover(
-      PartitionBounds bounds, List<ProducerTable.LastWrite> writes, long writeFence) {}
+      PartitionBounds bounds, List<ProducerTable.LastWrite> writes, long writeFence, List<LogCommand.RecordClockLag> clockLags) {}
 
   private final LogState state;
   private final CommandAppender appender;
   private final StatementWriter writer;
   private final ProducerSequencer producers;
+  private final RetentionClock retentionClock;
 
   PartitionHandover(
       LogState state,
       CommandAppender appender,
       StatementWriter writer,
-      ProducerSequencer producers) {
+      ProducerSequencer producers, RetentionClock retentionClock) {
+    this.retentionClock = retentionClock;
     this.state = state;
     this.appender = appender;
     this.producers = producers;
@@ -65,7 +67,7 @@ public final class PartitionHandover {
     return new PartitionDescription(
         bounds.endOffset(),
         RecordCodec.encode(
-            Handover.class, new Handover(bounds, writes, state.getWriteFence(moved.tableId()))));
+            Handover.class, new Handover(bounds, writes, state.getWriteFence(moved.tableId()), state.getClockLags().listLags())));
   }
 
   public CompletableFuture<PartitionCopied> preloadIndex(PreloadIndex request) {
@@ -93,6 +95,10 @@ public final class PartitionHandover {
       var _ =
           appender.submitCommand(
               new LogCommand.FenceTable(handover.bounds().id().tableId(), handover.writeFence()));
+    }
+    retentionClock.recordAdoption();
+    for (LogCommand lag : handover.clockLags()) {
+      var _ = appender.submitCommand(lag);
     }
     return appender.submitCommand(new LogCommand.AdoptGeneration(handover.bounds()));
   }

@@ -23,7 +23,9 @@ final class RetentionClock {
   private static final long RESOLUTION_MICROS = 100_000;
 
   private final EventLoop loop;
-  private final long termStartMillis;
+
+  /** Rows without a {@link Stamp} are older than this. */
+  private long termStartMillis;
 
   /** Both fields increase. An earlier stamp with a higher offset would never be the minimum. */
   private final Deque<Stamp> stamps = new ArrayDeque<>();
@@ -34,8 +36,7 @@ final class RetentionClock {
   /** The lowest time that this term has recorded as unconfirmed. */
   private long unconfirmedMicros = Long.MAX_VALUE;
 
-  // The lowest time and offset of the stamps since the last recorded step of the clock.
-  private long minStampMicros = Long.MAX_VALUE;
+  /** The lowest offset of a stamp or a confirmed time since the last recorded step. */
   private long minOffsetMicros = Long.MAX_VALUE;
 
   RetentionClock(EventLoop loop, ClockLags lags) {
@@ -57,7 +58,6 @@ final class RetentionClock {
       lowestMicros = Math.min(lowestMicros, stamps.removeLast().offsetMicros());
     }
     stamps.add(new Stamp(lowestMicros, nowMillis));
-    minStampMicros = Math.min(minStampMicros, timeMicros);
     minOffsetMicros = Math.min(minOffsetMicros, offsetMicros);
     if (isTimeConfirmed || timeMicros >= unconfirmedMicros) {
       return List.of();
@@ -65,6 +65,11 @@ final class RetentionClock {
     unconfirmedMicros = lags.listUnconfirmedMicros().stream().reduce(timeMicros, Math::min);
     return List.of(
         new RecordClockLag(unconfirmedMicros, RecordClockLag.UNKNOWN, RecordClockLag.UNKNOWN));
+  }
+
+  /** The rows of a partition from another group have no stamps here. */
+  void recordAdoption() {
+    termStartMillis = loop.getMonotonicMillis();
   }
 
   /** Returns the commands that bound the lag of earlier stamps, once the time is confirmed. */
@@ -77,10 +82,11 @@ final class RetentionClock {
     long nowMicros = retention.timeMicros();
     long offsetMicros = nowMicros - loop.getMonotonicMillis() * 1000;
     if (minOffsetMicros < offsetMicros - 2 * SteadyClock.TOLERANCE_MICROS) {
-      commands.add(new RecordClockLag(minStampMicros, nowMicros, offsetMicros - minOffsetMicros));
-      minStampMicros = Long.MAX_VALUE;
-      minOffsetMicros = Long.MAX_VALUE;
+      // The negative time is a unique key that precedes every row.
+      commands.add(new RecordClockLag(-nowMicros, nowMicros, offsetMicros - minOffsetMicros));
+      minOffsetMicros = offsetMicros;
     }
+    minOffsetMicros = Math.min(minOffsetMicros, offsetMicros);
     for (long firstMicros : lags.listUnconfirmedMicros()) {
       commands.add(new RecordClockLag(firstMicros, nowMicros, nowMicros - firstMicros));
     }

@@ -43,9 +43,12 @@ public final class ClockLags {
 
   /** Returns the row time below which all rows were really written before {@code cutoffMicros}. */
   public long correctCutoff(long cutoffMicros) {
-    return lagsByFirstMicros.values().stream()
-        .filter(lag -> lag.endMicros() > cutoffMicros)
-        .mapToLong(lag -> Math.max(lag.firstMicros() - 1, cutoffMicros - lag.lagMicros()))
-        .reduce(cutoffMicros, Math::min);
+    long correctedMicros = cutoffMicros;
+    for (RecordClockLag lag : listLags().stream().sorted(Comparator.comparingLong(RecordClockLag::endMicros).reversed()).toList()) {
+      if (lag.firstMicros() <= correctedMicros && correctedMicros < lag.endMicros()) {
+        correctedMicros = Math.max(lag.firstMicros() - 1, correctedMicros - lag.lagMicros());
+      }
+    }
+    return correctedMicros;
   }
 }

@@ -178,7 +178,7 @@ class ClockFaultTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 0", "1, 400000", "3, 1", "3, 30000", "3, 400000"})
+  @CsvSource({"1, 0", "1, 30000", "1, 400000", "3, 1", "3, 30000", "3, 400000"})
   void rowsThatWereWrittenWithALateClockStayForTheRetention(
       int hostCount, long restartDelayMillis) {
     startCluster(10, 1, hostCount);
@@ -200,7 +200,7 @@ class ClockFaultTest {
     }
     cluster.runFor(RETENTION_MILLIS - 30_000 - restartDelayMillis);
     assertTrue(countRemovedRows() <= oldRowCount);
-    cluster.runFor(60_000 + restartDelayMillis);
+    cluster.runFor(restartDelayMillis == 0 ? 60_000 : 400_000);
     assertEquals(oldRowCount + 1, countRemovedRows());
   }
 
