@@ -16,6 +16,7 @@ A review of the tests' history found limits that had been raised, and rules that
 - `HostCacheTest` waits for the log's first election, which its first fetches used to measure. A reader that is behind
   still fetches at once; with pauses it did not catch up within the test's 2 s, and 86% of fetches hit.
 - Both scripts turn off the optimizing compiler. With it, 12 new processes on four cores had gaps of 2.8 and 3.4 s
-  in the views' first epochs. Seven gaps of the first audit from 3 to 12 machines were of that kind, and are not tested.
+  in the views' first epochs. Seven gaps of the first audit from 3 to 12 machines were of that kind;
+  `compilation_delays_new_cluster.py` is their expected failure.
 - The 12 machines share the script's four cores and one network namespace. A power loss is a stop signal and then a
   kill. Every machine returns with its disk, and no single log server is added.

@@ -1,7 +1,8 @@
 # PROMISE-2: a faulty leader delayed other views by over 2 s
 
 The project's records had it from separate machines. A developer reproduced it on one machine, with 14 nodes, bulk
-writes, and 25 to 60% packet loss on a leader's host: a view without a task there was delayed by up to 5.3 s.
+writes, and 25 to 60% packet loss on a leader's host: a view without a task there was delayed by 2.8 s. With the first and
+third fix below, further faults still took up to 5.3 s. Eight such faults on `6d0b823e` gave at most 2.1 s, and a write of 2.3 s.
 
 | Cause | Fix | Test |
 |---|---|---|

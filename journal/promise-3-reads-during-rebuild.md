@@ -11,7 +11,8 @@ the view was rebuilt, also on `6d0b823e`. Many drivers open such a block by defa
 the pin, and repeats the read as outside a block.
 
 **Limits.** No copy exists in these cases, so the read still fails: an earlier statement of the block, such as
-`get_epoch`, has pinned the lost epoch; the view is suspended; the rebuild takes over 60 s.
+`get_epoch`, has pinned the lost epoch; the view is suspended; the rebuild takes over 60 s. `get_epoch` could wait
+for the rebuild instead; `pinned_lost_epoch_fails_during_rebuild.py` shows that it does not.
 
 **Attempts that showed no failure.** With a reachable copy, reads succeeded while two of three holders were frozen
 (119 reads), and on the last of three workers with 512 MB while it restored 589 MiB (at most 1.7 s). The slow

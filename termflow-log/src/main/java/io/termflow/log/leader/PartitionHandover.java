@@ -24,7 +24,10 @@ public final class PartitionHandover {
 
   /** {@code bounds} has the generation after the move. */
   private record Handover(
-      PartitionBounds bounds, List<ProducerTable.LastWrite> writes, long writeFence, List<LogCommand.RecordClockLag> clockLags) {}
+      PartitionBounds bounds,
+      List<ProducerTable.LastWrite> writes,
+      long writeFence,
+      List<LogCommand.RecordClockLag> clockLags) {}
 
   private final LogState state;
   private final CommandAppender appender;
@@ -36,7 +39,8 @@ public final class PartitionHandover {
       LogState state,
       CommandAppender appender,
       StatementWriter writer,
-      ProducerSequencer producers, RetentionClock retentionClock) {
+      ProducerSequencer producers,
+      RetentionClock retentionClock) {
     this.retentionClock = retentionClock;
     this.state = state;
     this.appender = appender;
@@ -67,7 +71,12 @@ public final class PartitionHandover {
     return new PartitionDescription(
         bounds.endOffset(),
         RecordCodec.encode(
-            Handover.class, new Handover(bounds, writes, state.getWriteFence(moved.tableId()), state.getClockLags().listLags())));
+            Handover.class,
+            new Handover(
+                bounds,
+                writes,
+                state.getWriteFence(moved.tableId()),
+                state.getClockLags().listLags())));
   }
 
   public CompletableFuture<PartitionCopied> preloadIndex(PreloadIndex request) {

@@ -112,13 +112,16 @@ final class RetentionPlanner {
               tableListener.accept(retention.tables().stream().map(TableRetention::table).toList());
               Map<PartitionId, Long> readerOffsets = findReaderOffsets(boundsBefore.values());
               boolean isDiskNearlyFull = diskSpace.isNearlyFull();
-// No row expires until a newly found lag has been applied.
+              // No row expires until a newly found lag has been applied.
               List<LogCommand> clockCommands = clock.confirmStamps(retention);
               Map<Long, Long> cutoffsMicros = new HashMap<>();
               tables.forEach(
                   (id, table) ->
                       cutoffsMicros.put(
-                          id, clockCommands.isEmpty() ? clock.getCutoffMicros(retention, table.table().retentionMillis()) : Long.MIN_VALUE));
+                          id,
+                          clockCommands.isEmpty()
+                              ? clock.getCutoffMicros(retention, table.table().retentionMillis())
+                              : Long.MIN_VALUE));
               boundsBefore.forEach(
                   (partition, bounds) -> {
                     TableRetention table = tables.get(bounds.id().tableId());

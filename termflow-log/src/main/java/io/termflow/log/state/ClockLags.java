@@ -44,7 +44,10 @@ public final class ClockLags {
   /** Returns the row time below which all rows were really written before {@code cutoffMicros}. */
   public long correctCutoff(long cutoffMicros) {
     long correctedMicros = cutoffMicros;
-    for (RecordClockLag lag : listLags().stream().sorted(Comparator.comparingLong(RecordClockLag::endMicros).reversed()).toList()) {
+    for (RecordClockLag lag :
+        listLags().stream()
+            .sorted(Comparator.comparingLong(RecordClockLag::endMicros).reversed())
+            .toList()) {
       if (lag.firstMicros() <= correctedMicros && correctedMicros < lag.endMicros()) {
         correctedMicros = Math.max(lag.firstMicros() - 1, correctedMicros - lag.lagMicros());
       }
