@@ -15,6 +15,7 @@ recovering coordinator logs it with the server's id.
 **Remaining.** A leftover log server that is ahead still prevents the election, until it starts with an empty
 directory, or stops and the coordinators restart. Coordinators cannot tell it from one that proves the loss of
 their own entries. No script covers these remedies.
+`reproductions/log/leftover_log_server_blocks_new_coordinators.py` is the expected failure.
 
 **Cost.** An entry that only a worker or frontend has seen no longer delays an election. If the coordinators
 have lost it, that node stops instead.

@@ -32,7 +32,9 @@ because the position is then within that leader's log.
 ## Limits
 
 A truncation before a position's first epoch is stored is found only while the partition is shorter than the position.
-So is one of a broker whose epochs were restored to lower numbers. Neither was reproduced.
+So is one of a broker whose epochs were restored to lower numbers. The second case was not reproduced.
+`reproductions/operations/second_release_position_misses_truncation.py` is the expected failure of the first: a broker loses
+its tail during an upgrade, and 50 of 80 later records are skipped without a report.
 
 ## Cost
 

@@ -30,6 +30,8 @@ Its checks of write ids now follow a move to an added partition.
 
 While a new view catches up, its intermediate epochs can still show an old move out of order if
 an earlier release made the move. So can its first epoch, if it starts within a follower's lag of a move.
+`reproductions/operations/second_release_producer_move_is_misordered.py` is the expected failure of the first case: a view
+had write 109 of a producer, and only 4 of its writes. The second case has no script.
 
 ## Tests
 

@@ -17,6 +17,8 @@ simulation, and `HostFailureTest.silentHostLosesItsViewsSoonerThanOneWorker` too
 
 **Remaining.** A directory without an id is accepted: one that last ran with replicated coordinators of an
 earlier release. So is one whose position precedes the 256 leaderships that the coordinators keep.
+`reproductions/operations/second_release_worker_joins_new_cluster.py` is the expected failure of the first case, in which the
+restored view serves the old worker's rows. The second case has no script, because it takes 256 elections.
 
 **Cost.** At most one more change per leader. No format changes.
 

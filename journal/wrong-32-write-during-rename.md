@@ -17,6 +17,7 @@ without such a fence reports `40003`.
 Passing write ids on to the next table of the name would discard a new staging table's load that uses the same id.
 
 **Limit.** Write ids belong to a table. If a client loses the response to a write and retries after a rotation, it writes another table.
+`reproductions/clients/write_id_retry_after_rotation.py` is the expected failure.
 
 **Cost.** One log entry per group and rename, and one round trip per log client. A write no longer waits over a second for a failed coordinator.
 
