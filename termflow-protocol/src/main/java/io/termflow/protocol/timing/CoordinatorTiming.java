@@ -148,7 +148,7 @@ public enum CoordinatorTiming implements Timing {
   /** The interval of the pings to a host with a slow worker, which finds packet loss sooner. */
   FAST_PROBE_INTERVAL(10),
   /** For how long two responsive workers may fail to reach each other. */
-  LINK_TIMEOUT(2000),
+  LINK_TIMEOUT(1800),
   /** For how long a frontend may fail to reach a log server. */
   FRONTEND_LINK_TIMEOUT(800),
   /** For how long new connections fail before a leader or a worker's views move elsewhere. */
