@@ -15,7 +15,7 @@ A creation without a header is paired with a deletion that directly precedes it.
 the value fails after Kafka's retention.
 
 **Limits.** The creation is still `MALFORMED` if the row exceeds 32 MiB, if headers were removed and the partitions differ, or if it is late
-and the log was compacted meanwhile. Rows do not store their source position, so a replay of changes that swap keys, or an update of the value
+and the log was compacted meanwhile. Rows do not store their source position, so a replay of changes that swap keys ([WRONG-41](wrong-41-repeated-key-change.md)), or an update of the value
 that arrives over 5 s after the creation, can leave another value. `REPLICA IDENTITY FULL` avoids all of these.
 
 **Cost.** Two dry runs and up to two rounds of writes per key change that omits a value.

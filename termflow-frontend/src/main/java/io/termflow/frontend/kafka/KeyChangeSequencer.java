@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -50,7 +51,7 @@ final class KeyChangeSequencer {
   }
 
   /** Equal for the two events of a key change. */
-  private record ChangeId(List<Value> oldKey, List<Value> newKey, ChangePosition position) {}
+  record ChangeId(List<Value> oldKey, List<Value> newKey, ChangePosition position) {}
 
   private record KeyChange(ChangeId id, KeyEvent event) {
     boolean isPartialCreation() {
@@ -80,6 +81,7 @@ final class KeyChangeSequencer {
   private final KeyChangeParser parser;
   private final StoredRows storedRows;
   private final RecordHandler handler;
+  private final KeyChangeCache cache = new KeyChangeCache();
   private final Map<TopicPartition, RecordQueue> queues = new LinkedHashMap<>();
   private final SequencedMap<ChangeId, Integer> unmatchedCreationCounts = new LinkedHashMap<>();
 
@@ -153,10 +155,10 @@ final class KeyChangeSequencer {
   }
 
   /**
-   * For a {@code creation} without a header: returns the key that {@code previous}, the preceding
-   * event of its partition, has deleted in the same change.
+   * For a {@code creation} without a header: returns the row that {@code previous}, the preceding
+   * event of its partition, has deleted in the same change. {@code lookup} finds it by its key.
    */
-  @Nullable List<Value> findDeletedKey(ByteBuffer previous, ByteBuffer creation) {
+  @Nullable List<Value> findDeletedRow(ByteBuffer previous, ByteBuffer creation, Function<List<Value>, @Nullable List<Value>> lookup) {
     KeyEvent deletion = parser.parseEvent(previous);
     KeyEvent created = parser.parseEvent(creation);
     return deletion != null
@@ -164,7 +166,7 @@ final class KeyChangeSequencer {
             && deletion.isDeletion()
             && deletion.position().equals(created.position())
             && (writers.size() == 1 || created.position().logOffset() != ChangePosition.NO_OFFSET)
-        ? deletion.key()
+        ? cache.findOldRow(new ChangeId(deletion.key(), created.key(), created.position()), () -> lookup.apply(deletion.key()))
         : null;
   }
 
@@ -214,7 +216,7 @@ final class KeyChangeSequencer {
     int index = records.size() > 1 && records.get(1).value() == null ? 2 : 1;
     KeyChange next = index < records.size() ? parseChange(queue, records.get(index)) : null;
     if (next != null && !next.event().isDeletion() && next.id().equals(deletion.id())) {
-      List<Value> oldRow = next.isPartialCreation() ? findCurrentRow(next) : null;
+      List<Value> oldRow = next.isPartialCreation() ? cache.findOldRow(next.id(), () -> findCurrentRow(next)) : null;
       decodeRecords(queue, index + 1, () -> oldRow);
     }
   }
@@ -223,7 +225,7 @@ final class KeyChangeSequencer {
     Long tableOffset = unmatchedDeletions.remove(creation.id());
     if (tableOffset != null) {
       List<Value> oldRow =
-          creation.isPartialCreation() ? findRemovedRow(creation, tableOffset) : null;
+          creation.isPartialCreation() ? cache.findOldRow(creation.id(), () -> findRemovedRow(creation, tableOffset)) : null;
       decodeRecords(queue, 1, () -> oldRow);
     } else if (!creation.isPartialCreation()) {
       decodeCreation(queue, creation, null);
@@ -283,7 +285,8 @@ final class KeyChangeSequencer {
   }
 
   /** Decodes a creation before its deletion. */
-  private void decodeCreation(RecordQueue queue, KeyChange creation, @Nullable List<Value> oldRow) {
+  private void decodeCreation(RecordQueue queue, KeyChange creation, @Nullable List<Value> storedRow) {
+    List<Value> oldRow = cache.findOldRow(creation.id(), () -> storedRow);
     decodeRecords(queue, 1, () -> oldRow);
     if (oldRow != null) {
       storeRecords();

@@ -383,17 +383,17 @@ final class ReaderSession {
   private @Nullable List<Value> findDeletedRow(
       TopicPartition partition, ConsumerRecord<ByteBuffer, ByteBuffer> creation) {
     Deletion deletion = latestDeletions.get(partition);
-    List<Value> key =
-        deletion == null ? null : keyChanges.findDeletedKey(deletion.event(), creation.value());
-    if (deletion == null || key == null) {
+    if (deletion == null) {
       return null;
     }
     try {
+      return keyChanges.findDeletedRow(deletion.event(), creation.value(), key -> {
       getWriter(partition).addRows(decoder.finishBatch(), creation.offset());
       decoder.beginBatch(1);
       List<Value> row =
           storedRows.findRowAfter(getWriter(partition).getChangesBeforeDeletions(), key);
       return row == null && deletion.isFirstChange() ? storedRows.findLatestRemovedRow(key) : row;
+      });
     } catch (TermflowException failure) {
       // A failure of the log must end the session, and not mark the record as malformed.
       throw new CompletionException(failure);
