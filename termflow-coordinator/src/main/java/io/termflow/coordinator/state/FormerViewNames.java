@@ -52,6 +52,12 @@ final class FormerViewNames {
           && (oldView == null || !oldView.name().equals(view.name()))) {
         catalog.setEpochOffset(view.id(), ++rangeCount * Predecessor.EPOCHS_PER_RANGE);
         firstViewIds.putLast(view.name(), view.getFirstViewId());
+      } else if (rangeCount >= Predecessor.MIN_RESTORED_RANGE
+          && oldView == null
+          && view.predecessor() == null
+          && !view.isReplacement()) {
+        // The source cluster can have created a view with this name after its backup.
+        catalog.setEpochOffset(view.id(), rangeCount * Predecessor.EPOCHS_PER_RANGE);
       }
     }
     while (firstViewIds.size() > MAX_NAME_COUNT) {

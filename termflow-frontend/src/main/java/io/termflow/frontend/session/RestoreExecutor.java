@@ -55,7 +55,7 @@ final class RestoreExecutor {
 
   /** Random, because the source cluster and its other restores can have used any fixed range. */
   private final long epochOffset =
-      ThreadLocalRandom.current().nextLong(MAX_EPOCH_RANGE / 8, MAX_EPOCH_RANGE)
+      ThreadLocalRandom.current().nextLong(Predecessor.MIN_RESTORED_RANGE, MAX_EPOCH_RANGE)
           * Predecessor.EPOCHS_PER_RANGE;
 
   private final Execution execution;

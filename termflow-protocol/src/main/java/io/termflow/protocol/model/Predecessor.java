@@ -14,6 +14,9 @@ public record Predecessor(
   /** A view that commits 10 epochs per second needs 31 years for one range. */
   public static final long EPOCHS_PER_RANGE = 10_000_000_000L;
 
+  /** The lowest range of epochs that a restore chooses. */
+  public static final long MIN_RESTORED_RANGE = 100_000;
+
   Predecessor resolveFirstViewId(long viewId) {
     return firstViewId == 0 ? new Predecessor(viewId, lastEpoch, timeMicros, offsets) : this;
   }
