@@ -8,6 +8,7 @@ from log_support import *
 NEW_QUERY = "SELECT 100 * sum(amount)::bigint AS total FROM sales"
 CHANGES = {
     "plain": [f"CREATE OR REPLACE VIEW plain AS {NEW_QUERY}"],
+    "report": ["DROP TABLE orders CASCADE", "CREATE TABLE orders (total bigint)", "CREATE VIEW report AS SELECT total FROM orders"],
     "swapped": ["ALTER MATERIALIZED VIEW swapped RENAME TO previous", "ALTER MATERIALIZED VIEW staged RENAME TO swapped"],
     "recreated": ["DROP MATERIALIZED VIEW recreated", f"CREATE MATERIALIZED VIEW recreated AS {NEW_QUERY}"],
     "reloaded": ["BEGIN; DROP TABLE reloaded; CREATE TABLE reloaded (total bigint); INSERT INTO reloaded VALUES (100); COMMIT"]}
@@ -22,6 +23,7 @@ with Cluster("pin_is_lost_when_view_name_is_reused", 6750, workers=1) as cluster
     cluster.run_sql("CREATE TABLE reloaded (total bigint); INSERT INTO reloaded VALUES (1)")
     cluster.run_sql(f"CREATE MATERIALIZED VIEW staged AS {NEW_QUERY}")
     cluster.run_sql("CREATE VIEW plain AS SELECT sum(amount)::bigint AS total FROM sales")
+    cluster.run_sql("CREATE TABLE orders (total bigint); INSERT INTO orders VALUES (1); CREATE VIEW report AS SELECT total FROM orders")
     for name in ("swapped", "recreated"):
         cluster.run_sql(f"CREATE MATERIALIZED VIEW {name} AS SELECT sum(amount)::bigint AS total FROM sales")
     for name, statements in (CONTROL_CHANGES if IS_CONTROL else CHANGES).items():

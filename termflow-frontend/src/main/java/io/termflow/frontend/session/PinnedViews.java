@@ -6,6 +6,7 @@ import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.InputBinding;
 import io.termflow.protocol.model.Relation;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,7 +51,7 @@ final class PinnedViews {
         .allMatch(pin -> pin.catalog().getVersion() == catalog.getVersion())) {
       return catalog;
     }
-    Map<Long, Relation.View> pinnedByCurrentId = new HashMap<>();
+    Map<Long, Pin> pinnedByCurrentId = new HashMap<>();
     // For each replaced view and each plain view on it, the catalog at the time of the pin.
     Map<Long, CatalogVersion> pinnedCatalogs = new HashMap<>();
     List<Relation> relations = new ArrayList<>();
@@ -58,7 +59,7 @@ final class PinnedViews {
       Pin pin = relation instanceof Relation.View view ? findPin(view) : null;
       if (pin != null && pin.definition().id() != relation.id()) {
         Relation.View pinned = pin.definition();
-        pinnedByCurrentId.put(relation.id(), pinned);
+        pinnedByCurrentId.put(relation.id(), pin);
         pinnedCatalogs.put(relation.id(), pin.catalog());
         relations.add(pinned.withSchema(relation.name(), pinned.columns(), pinned.indexes()));
       } else if (relation instanceof Relation.PlainView view) {
@@ -79,7 +80,7 @@ final class PinnedViews {
                         .map(
                             binding ->
                                 bindToPinned(
-                                    binding, pinnedByCurrentId.get(binding.relationId()), catalog))
+                                    view, binding, pinnedByCurrentId.get(binding.relationId())))
                         .toList()));
       } else {
         relations.add(relation);
@@ -88,13 +89,28 @@ final class PinnedViews {
     return pinnedByCurrentId.isEmpty() ? catalog : catalog.createProvisional(relations);
   }
 
+  /**
+   * Columns can have been renamed since {@code pin}, so this uses the binding that {@code view} had
+   * then, or the names in its query if it is newer.
+   */
   private static InputBinding bindToPinned(
-      InputBinding binding, Relation.@Nullable View pinned, CatalogVersion catalog) {
-    if (pinned == null) {
+      Relation.PlainView view, InputBinding binding, @Nullable Pin pin) {
+    if (pin == null) {
       return binding;
     }
-    Relation current = catalog.getRelation(binding.relationId());
-    return binding.mapColumns(
-        pinned.id(), position -> pinned.findPosition(current.columns().get(position).name()));
+    return pin.catalog().getRelations().stream()
+        .filter(relation -> relation instanceof Relation.PlainView original && original.query().equals(view.query()))
+        .sorted(Comparator.comparing(original -> !original.name().equals(view.name())))
+        .flatMap(original -> ((Relation.PlainView) original).inputBindings().stream())
+        .filter(original -> original.relationId() == pin.definition().id() && original.name().equals(binding.name()))
+        .findFirst()
+        .orElseGet(() -> bindByName(binding, pin.definition()));
+  }
+
+  private static InputBinding bindByName(InputBinding binding, Relation.View pinned) {
+    List<String> columnNames =
+        binding.columnNames().stream().filter(name -> pinned.findPosition(name) >= 0).toList();
+    return new InputBinding(
+        binding.name(), pinned.id(), columnNames, columnNames.stream().map(pinned::findPosition).toList());
   }
 }

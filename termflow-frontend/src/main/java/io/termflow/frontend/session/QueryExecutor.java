@@ -121,8 +121,12 @@ final class QueryExecutor {
 
   private ResultRows computeResult() {
     if (session.transaction != null) {
-      execution.plan.namedRelations().forEach(session.transaction::pinName);
-      execution.views.views().forEach(session.transaction::pinName);
+      for (Relation relation : execution.plan.namedRelations()) {
+        session.transaction.pinName(relation, execution.plan.catalog());
+      }
+      for (Relation view : execution.views.views()) {
+        session.transaction.pinName(view, execution.plan.catalog());
+      }
     }
     execution.views.views().forEach(execution::checkPlanDefects);
     session.implicit.prepareRead(query.relations());

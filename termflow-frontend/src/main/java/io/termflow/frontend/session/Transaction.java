@@ -50,7 +50,7 @@ final class Transaction implements AutoCloseable {
   private final List<Savepoint> savepoints = new ArrayList<>();
 
   /** By name, the relation that the block's first query with that name used. */
-  private final Map<String, Relation> readRelations = new HashMap<>();
+  private final Map<String, RelationIdentity> readRelations = new HashMap<>();
 
   private PendingTables tables = PendingTables.NONE;
   private @Nullable CatalogVersion provisionalCatalog;
@@ -128,23 +128,12 @@ final class Transaction implements AutoCloseable {
   }
 
   /** Throws if an earlier query used the name of {@code relation} for another relation. */
-  void pinName(Relation relation) {
+  void pinName(Relation relation, CatalogVersion catalog) {
     if (PendingTables.isProvisional(relation)) {
       return;
     }
-    boolean isSameRelation =
-        switch (readRelations.putIfAbsent(relation.name(), relation)) {
-          case null -> true;
-          case Relation.View first ->
-              relation instanceof Relation.View view
-                  && view.getFirstViewId() == first.getFirstViewId();
-          case Relation.PlainView first ->
-              relation instanceof Relation.PlainView view
-                  && view.id() == first.id()
-                  && view.query().equals(first.query());
-          case Relation first -> relation.id() == first.id();
-        };
-    if (!isSameRelation) {
+    RelationIdentity identity = RelationIdentity.fromRelation(relation, catalog);
+    if (!identity.equals(readRelations.computeIfAbsent(relation.name(), _ -> identity))) {
       throw new TermflowException(
           SqlState.SERIALIZATION_FAILURE,
           "\""
