@@ -37,6 +37,11 @@ final class KeyChangeSequencer {
 
   private static final int MAX_UNMATCHED_COUNT = 10_000;
 
+  /** Many records share a millisecond, and the source's log orders the changes of one row. */
+  private static final Comparator<RecordQueue> WAITING_EVENT_ORDER =
+      Comparator.<RecordQueue>comparingLong(queue -> queue.records.getFirst().timestamp())
+          .thenComparingLong(queue -> requireNonNull(queue.waiting).id().position().logOffset());
+
   /** Decodes consecutive records of a partition. */
   interface RecordHandler {
     /**
@@ -88,7 +93,9 @@ final class KeyChangeSequencer {
   /** For each deletion that has stopped waiting, an offset at which the table had the old row. */
   private final SequencedMap<ChangeId, Long> unmatchedDeletions = new LinkedHashMap<>();
 
-  private long decodedCount;
+  /** Counts decoded records, and events that begin to wait; either can unblock another queue. */
+  private long progressCount;
+
   private boolean isStopped;
 
   KeyChangeSequencer(
@@ -123,12 +130,12 @@ final class KeyChangeSequencer {
             });
     long previousCount;
     do {
-      previousCount = decodedCount;
+      previousCount = progressCount;
       List.copyOf(queues.values()).forEach(this::advanceQueue);
-      if (decodedCount == previousCount) {
+      if (progressCount == previousCount) {
         releaseExpiredEvent();
       }
-    } while (decodedCount != previousCount);
+    } while (progressCount != previousCount);
     // A deletion's partition stays active until its next event is known.
     List<TopicPartition> paused =
         queues.values().stream()
@@ -158,7 +165,10 @@ final class KeyChangeSequencer {
    * For a {@code creation} without a header: returns the row that {@code previous}, the preceding
    * event of its partition, has deleted in the same change. {@code lookup} finds it by its key.
    */
-  @Nullable List<Value> findDeletedRow(ByteBuffer previous, ByteBuffer creation, Function<List<Value>, @Nullable List<Value>> lookup) {
+  @Nullable List<Value> findDeletedRow(
+      ByteBuffer previous,
+      ByteBuffer creation,
+      Function<List<Value>, @Nullable List<Value>> lookup) {
     KeyEvent deletion = parser.parseEvent(previous);
     KeyEvent created = parser.parseEvent(creation);
     return deletion != null
@@ -166,7 +176,9 @@ final class KeyChangeSequencer {
             && deletion.isDeletion()
             && deletion.position().equals(created.position())
             && (writers.size() == 1 || created.position().logOffset() != ChangePosition.NO_OFFSET)
-        ? cache.findOldRow(new ChangeId(deletion.key(), created.key(), created.position()), () -> lookup.apply(deletion.key()))
+        ? cache.findOldRow(
+            new ChangeId(deletion.key(), created.key(), created.position()),
+            () -> lookup.apply(deletion.key()))
         : null;
   }
 
@@ -193,6 +205,7 @@ final class KeyChangeSequencer {
         decodeRecords(queue, recordCount, null);
       }
       queue.waiting = change;
+      progressCount += change == null ? 0 : 1;
     }
     KeyChange waiting = queue.waiting;
     if (waiting == null || isStopped) {
@@ -216,7 +229,8 @@ final class KeyChangeSequencer {
     int index = records.size() > 1 && records.get(1).value() == null ? 2 : 1;
     KeyChange next = index < records.size() ? parseChange(queue, records.get(index)) : null;
     if (next != null && !next.event().isDeletion() && next.id().equals(deletion.id())) {
-      List<Value> oldRow = next.isPartialCreation() ? cache.findOldRow(next.id(), () -> findCurrentRow(next)) : null;
+      List<Value> oldRow =
+          next.isPartialCreation() ? cache.findOldRow(next.id(), () -> findCurrentRow(next)) : null;
       decodeRecords(queue, index + 1, () -> oldRow);
     }
   }
@@ -225,7 +239,9 @@ final class KeyChangeSequencer {
     Long tableOffset = unmatchedDeletions.remove(creation.id());
     if (tableOffset != null) {
       List<Value> oldRow =
-          creation.isPartialCreation() ? cache.findOldRow(creation.id(), () -> findRemovedRow(creation, tableOffset)) : null;
+          creation.isPartialCreation()
+              ? cache.findOldRow(creation.id(), () -> findRemovedRow(creation, tableOffset))
+              : null;
       decodeRecords(queue, 1, () -> oldRow);
     } else if (!creation.isPartialCreation()) {
       decodeCreation(queue, creation, null);
@@ -248,7 +264,7 @@ final class KeyChangeSequencer {
     RecordQueue queue =
         queues.values().stream()
             .filter(candidate -> candidate.waiting != null)
-            .min(Comparator.comparingLong(candidate -> candidate.records.getFirst().timestamp()))
+            .min(WAITING_EVENT_ORDER)
             .orElse(null);
     if (queue == null || isStopped || !isExpired(queue)) {
       return;
@@ -285,7 +301,8 @@ final class KeyChangeSequencer {
   }
 
   /** Decodes a creation before its deletion. */
-  private void decodeCreation(RecordQueue queue, KeyChange creation, @Nullable List<Value> storedRow) {
+  private void decodeCreation(
+      RecordQueue queue, KeyChange creation, @Nullable List<Value> storedRow) {
     List<Value> oldRow = cache.findOldRow(creation.id(), () -> storedRow);
     decodeRecords(queue, 1, () -> oldRow);
     if (oldRow != null) {
@@ -309,7 +326,7 @@ final class KeyChangeSequencer {
       queue.byteCount -= countBytes(records.getLast());
     }
     queue.waiting = null;
-    decodedCount += recordCount;
+    progressCount += recordCount;
     OffsetAndMetadata next =
         queue.records.isEmpty()
             ? queue.next

@@ -387,13 +387,18 @@ final class ReaderSession {
       return null;
     }
     try {
-      return keyChanges.findDeletedRow(deletion.event(), creation.value(), key -> {
-      getWriter(partition).addRows(decoder.finishBatch(), creation.offset());
-      decoder.beginBatch(1);
-      List<Value> row =
-          storedRows.findRowAfter(getWriter(partition).getChangesBeforeDeletions(), key);
-      return row == null && deletion.isFirstChange() ? storedRows.findLatestRemovedRow(key) : row;
-      });
+      return keyChanges.findDeletedRow(
+          deletion.event(),
+          creation.value(),
+          key -> {
+            getWriter(partition).addRows(decoder.finishBatch(), creation.offset());
+            decoder.beginBatch(1);
+            List<Value> row =
+                storedRows.findRowAfter(getWriter(partition).getChangesBeforeDeletions(), key);
+            return row == null && deletion.isFirstChange()
+                ? storedRows.findLatestRemovedRow(key)
+                : row;
+          });
     } catch (TermflowException failure) {
       // A failure of the log must end the session, and not mark the record as malformed.
       throw new CompletionException(failure);

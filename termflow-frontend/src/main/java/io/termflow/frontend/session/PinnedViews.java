@@ -99,10 +99,16 @@ final class PinnedViews {
       return binding;
     }
     return pin.catalog().getRelations().stream()
-        .filter(relation -> relation instanceof Relation.PlainView original && original.query().equals(view.query()))
+        .filter(
+            relation ->
+                relation instanceof Relation.PlainView original
+                    && original.query().equals(view.query()))
         .sorted(Comparator.comparing(original -> !original.name().equals(view.name())))
         .flatMap(original -> ((Relation.PlainView) original).inputBindings().stream())
-        .filter(original -> original.relationId() == pin.definition().id() && original.name().equals(binding.name()))
+        .filter(
+            original ->
+                original.relationId() == pin.definition().id()
+                    && original.name().equals(binding.name()))
         .findFirst()
         .orElseGet(() -> bindByName(binding, pin.definition()));
   }
@@ -111,6 +117,9 @@ final class PinnedViews {
     List<String> columnNames =
         binding.columnNames().stream().filter(name -> pinned.findPosition(name) >= 0).toList();
     return new InputBinding(
-        binding.name(), pinned.id(), columnNames, columnNames.stream().map(pinned::findPosition).toList());
+        binding.name(),
+        pinned.id(),
+        columnNames,
+        columnNames.stream().map(pinned::findPosition).toList());
   }
 }
