@@ -22,3 +22,6 @@ that arrives over 5 s after the creation, can leave another value. `REPLICA IDEN
 
 **Tests.** `reproductions/clients/debezium_key_change_loses_row.py`; in `MissingRecordsTest`, `keyChangesKeepOmittedValuesThroughReusedKeysAndAFailure`
 and `keyChangeKeepsOmittedValueIfOneEventIsLate`.
+
+**Expected failures.** `debezium_key_change_without_headers_loses_row.py` and `debezium_key_change_misses_late_update.py`, in
+`reproductions/clients`. A row over 32 MiB and a compacted log have no script.

@@ -12,3 +12,6 @@ the same in two restores of it. Two restores choose the same range with a probab
 **Cost.** Restored views have large epoch numbers. A view that is created by hand in a new cluster still starts at 1.
 
 **Test.** `reproductions/operations/subscription_resumes_in_restored_cluster.py`.
+
+**Expected failure.** `reproductions/operations/subscription_resumes_in_recreated_cluster.py`: a view that is created by hand in a new
+cluster accepts an epoch of the previous cluster.
