@@ -12,5 +12,4 @@ has just received a higher term needs that lock to report it. The member answere
 
 **Cost.** None known.
 
-**Tests.** `StepDownTest` shows the blocked appenders without the fix. `reproductions/history/resumed_leaders_block_each_other.py`
-depends on a race, and can pass without it.
+**Tests.** `StepDownTest` shows the blocked appenders without the fix.
