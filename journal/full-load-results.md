@@ -210,3 +210,18 @@ garbage too, but their live data was not measured.
 Both of those runs shared the machine with other programs, and fell behind. The second needed 16 minutes to catch up,
 during which the log server read 126 MB/s from its disk and took 3.2 cores. Row files bypass the page cache, so a
 backlog costs more than current input does. That may be why an overload on one machine sustains itself; it was not tested.
+
+### Worker kills before the second release
+
+```sh
+bin/termflow-bench --workers 400 --rate 2000000 --seconds 330 --warm-up 180 --kills 30 --readers 128
+```
+
+| Commit | Steady p99 | Kills | Affected: median, worst | Worker cores | Resets without a fault | Answers checked |
+|---|---|---|---|---|---|---|
+| `6e02dd45` | 0.34 s | 30 | 0.38, **0.66 s**; 29 kills at most 0.46 s | 13.2 | 1 | None |
+| `d9b86584`, later | **79 s** | 9 before the run ended | **12, 35 s** | 16.8 | 7 | 14 |
+| `d9b86584`, another machine, 250 s | **1.9 s** | 9 | **0.74, 11.4 s** | 15.4 | 2 | 3 |
+
+The second run was overloaded: it took 25.2 cores, of which the log server had 4.2, and every view's p99 was over 1 s.
+The three runs had different machines of one type. On the third, `6e02dd45` fell behind as well, so the host matters; the first release was not run there.

@@ -22,15 +22,15 @@ the [README](../README.md#known-issues) says what remains.
 | LOSS-13 | Fixed | [a restored replica became ALIVE without some rows](loss-13-restored-member-lacks-rows.md) |
 | LOSS-14 | **Open** | [a single coordinator or log server accepted an older copy](loss-14-older-copy-of-single-node.md) |
 | LOSS-15 | **Open** | [a wrong clock let retention remove new rows](loss-15-wrong-clock.md) |
-| LOSS-16 | Fixed | [records were skipped after a broker lost its tail](loss-16-kafka-truncation.md) |
+| LOSS-16 | **Open** | [records were skipped after a broker lost its tail](loss-16-kafka-truncation.md) |
 | LOSS-17 | **Open** | [another topic of the same name went unreported](loss-17-kafka-topic-id.md) |
 | LOSS-18 | Fixed | [lost copies of a subscriber's history were not replaced](loss-18-history-repair.md) |
 | LOSS-19 | Fixed | [a short disk removed the input of a view that only waited](loss-19-waiting-view.md) |
 | LOSS-20 | Fixed | [damage to the last journal frame was taken for a torn write](loss-20-last-journal-frame.md) |
 | LOSS-21 | Fixed | [checkpoints stayed on too few copies, and a corrupt record hid later chunks](loss-21-chunk-repair.md) |
-| LOSS-22 | Fixed | [compaction removed records without a report](loss-22-compacted-topics.md) |
-| LOSS-22 | Fixed | [COPY dropped a last CSV row `\.`](loss-22-csv-end-marker.md) |
-| LOSS-22 | Fixed | [a Debezium key change lost its row](loss-22-debezium-key-change.md) |
+| LOSS-22 | **Open** | [compaction removed records without a report](loss-22-compacted-topics.md) |
+| LOSS-22 | **Open** | [COPY dropped a last CSV row `\.`](loss-22-csv-end-marker.md) |
+| LOSS-22 | **Open** | [a Debezium key change lost its row](loss-22-debezium-key-change.md) |
 | LOSS-23, LOSS-27, WRONG-25 | Fixed | [Debezium's filler values were taken for data](loss-23-debezium-placeholders.md) |
 | LOSS-24 | Fixed | [a write was acknowledged after its table was archived and dropped](loss-24-commit-to-dropped-table.md) |
 | LOSS-25 | Fixed | [a drain counted a replaced disk as a copy](loss-25-drain-counts-replaced-disk.md) |
@@ -40,7 +40,8 @@ the [README](../README.md#known-issues) says what remains.
 | LOSS-30 | Fixed | [a backup omitted correct window views of an earlier release](loss-30-backup-omits-window-view.md) |
 | LOSS-31 | Fixed | [a Debezium truncate removed later changes without a report](loss-31-debezium-truncate-order.md) |
 | LOSS-32 | Fixed | [`now()` advanced within a query or pipeline](loss-32-time-and-settings-of-a-batch.md) |
-| LOSS-33 | Fixed | [rows with late stamps expired early under the next log leader](loss-33-late-stamps-after-leader-change.md) |
+| LOSS-33 | **Open** | [rows with late stamps expired early under the next log leader](loss-33-late-stamps-after-leader-change.md) |
+| LOSS-34 | Fixed | [a reader applied Debezium key changes out of order](loss-34-key-changes-out-of-order.md) |
 
 ## Wrong answers
 
@@ -67,23 +68,27 @@ the [README](../README.md#known-issues) says what remains.
 | WRONG-19, HANG-3 | Fixed | [patterns matched other text than in PostgreSQL, or never returned](wrong-19-regular-expressions.md) |
 | WRONG-20 | **Open** | [LIMIT and aggregates sorted the elements of an array](wrong-20-element-order.md) |
 | WRONG-21 | Fixed | [row counts near 2^63 wrapped](wrong-21-wrapped-row-counts.md) |
-| WRONG-22 | Fixed | [a producer's writes out of order, and one backup instant per group](wrong-22-producer-order.md) |
+| WRONG-22 | **Open** | [a producer's writes out of order, and one backup instant per group](wrong-22-producer-order.md) |
 | WRONG-23 | Fixed | [a lease served a superseded epoch after a hidden pause](wrong-23-leases-trust-clocks.md) |
 | WRONG-24 | **Open** | [the last bit of a power, and zones before 1970](wrong-24-last-bits-and-zones.md) |
 | WRONG-26 | Fixed | [an applied write reported 53200](wrong-26-applied-write-refused.md) |
-| WRONG-27 | Fixed | [a worker's directory from a previous cluster was accepted](wrong-27-directory-of-previous-cluster.md) |
-| WRONG-28 | Fixed | [a restore on top of a previous cluster's log duplicated every row](wrong-28-restore-over-old-log.md) |
+| WRONG-27 | **Open** | [a worker's directory from a previous cluster was accepted](wrong-27-directory-of-previous-cluster.md) |
+| WRONG-28 | **Open** | [a restore on top of a previous cluster's log duplicated every row](wrong-28-restore-over-old-log.md) |
 | WRONG-29 | Fixed | [a JSON member left its column NULL](wrong-29-member-names.md) |
 | WRONG-30 | Fixed | [statement_timestamp() did not advance in a block, and two more session errors](wrong-30-statement-timestamp.md) |
 | WRONG-31 | Fixed | [a statement that was bound again lost its write id](wrong-31-rebound-statement-loses-write-id.md) |
-| WRONG-32 | Fixed | [a retry with a write id was stored twice during a table rotation](wrong-32-write-during-rename.md) |
+| WRONG-32 | **Open** | [a retry with a write id was stored twice during a table rotation](wrong-32-write-during-rename.md) |
 | WRONG-33 | Fixed | [an upgraded view with a case-insensitive pattern counted deleted rows](wrong-33-changed-case-folding.md) |
 | WRONG-34 | Fixed | [a block lost its pin when another relation took the name](wrong-34-pin-of-reused-name.md) |
 | WRONG-35 | Fixed | [UNION ALL and windows lost the order of their inputs](wrong-35-order-of-union-inputs.md) |
-| WRONG-36 | Fixed | [a subscription resumed in a restored cluster](wrong-36-subscription-after-restore.md) |
+| WRONG-36 | **Open** | [a subscription resumed in a restored cluster](wrong-36-subscription-after-restore.md) |
 | WRONG-37 | Fixed | [a query read a dropped table as empty](wrong-37-dropped-table-reads-as-empty.md) |
 | WRONG-38 | Fixed | [a tombstone kept a row whose key is no text](wrong-38-tombstone-with-non-text-key.md) |
 | WRONG-39 | Fixed | [a block read the old definition of a replaced plain view](wrong-39-replaced-plain-view-in-block.md) |
+| WRONG-40 | Fixed | [a view definition succeeded with an incomplete result](wrong-40-incomplete-view-without-notice.md) |
+| WRONG-41 | **Open** | [a repeated Debezium key change copies the value of another row](wrong-41-repeated-key-change.md) |
+| WRONG-42 | Fixed | [a plain view read another column of a pinned view](wrong-42-pinned-column-after-rename.md) |
+| WRONG-43 | **Open** | [a view created after a restore accepts an epoch of the source cluster](wrong-43-view-created-after-restore.md) |
 
 ## Security
 
@@ -111,25 +116,25 @@ the [README](../README.md#known-issues) says what remains.
 | Id | State | Bug |
 |---|---|---|
 | HANG-1 | Fixed | [a partition at the coordinator leader stopped and reset every view](hang-1-leader-without-workers.md) |
-| HANG-2 | Fixed | [one slow expression stalled other views](hang-2-slow-expressions.md) |
+| HANG-2 | **Open** | [one slow expression stalled other views](hang-2-slow-expressions.md) |
 | HANG-3 | Fixed | [a case-insensitive pattern hung every worker in turn](hang-3-case-insensitive-pattern.md) |
 | HANG-4 | Fixed | [a worker without the log, and leaders without the frontends](hang-4-partial-partitions.md) |
-| HANG-5 | **Open** | [full log disks never recovered](hang-5-full-log-disks.md) |
+| HANG-5 | Fixed | [full log disks never recovered](hang-5-full-log-disks.md) |
 | HANG-6, HANG-17 | Fixed | [the log grew until writes stopped](hang-6-compaction.md) |
 | HANG-7 | Fixed | [old versions made a keyed table unreadable](hang-7-unreadable-table.md) |
 | HANG-8 | Fixed | [one corrupt bit stopped writes or retention](hang-8-corrupt-replica.md) |
 | HANG-9 | Fixed | [a change of members left a group leaderless or stuck](hang-9-membership-changes.md) |
 | HANG-10 | Fixed | [`cluster start` and the conversion of a log server after a membership command](hang-10-launcher-and-conversion.md) |
 | HANG-11 | **Open** | [errors that PostgreSQL does not raise suspended views](hang-11-needless-errors.md) |
-| HANG-12 | Fixed | [a view stayed suspended after its rows were corrected or deleted](hang-12-suspension-outlasts-rows.md) |
+| HANG-12 | **Open** | [a view stayed suspended after its rows were corrected or deleted](hang-12-suspension-outlasts-rows.md) |
 | HANG-13 | Fixed | [statement_timeout and cancel ended neither planning nor an expensive expression](hang-13-cancel-planning-and-expressions.md) |
-| HANG-14 | Fixed | [a view that could not keep up committed nothing](hang-14-overloaded-view.md) |
+| HANG-14 | **Open** | [a view that could not keep up committed nothing](hang-14-overloaded-view.md) |
 | HANG-15 | **Open** | [large rows and large sorted reads](hang-15-large-rows-and-sorted-reads.md) |
 | HANG-15 | **Open** | [UPDATE ... RETURNING starved under other writers](hang-15-returning-starves.md) |
 | HANG-16 | Fixed | [a backlog of changes to large rows stopped a Kafka reader](hang-16-kafka-write-size.md) |
 | HANG-18 | Fixed | [a canceled move kept its partial copy](hang-18-canceled-move.md) |
 | HANG-19 | Fixed | [a corrupt spill block that was read at a reset suspended the view](hang-19-corrupt-spill-at-reset.md) |
-| HANG-20 | Fixed | [one leftover node kept replicated coordinators leaderless](hang-20-leftover-node.md) |
+| HANG-20 | **Open** | [one leftover node kept replicated coordinators leaderless](hang-20-leftover-node.md) |
 | HANG-21 | Fixed | [a log server that had not registered led its group, and refused every client](hang-21-unregistered-log-leader.md) |
 | HANG-22 | Fixed | [a view stalled on a worker that reached only an isolated log follower](hang-22-isolated-log-follower.md) |
 | HANG-23 | Fixed | [a log leader that reached no coordinator failed every write](hang-23-log-leader-without-coordinator.md) |
@@ -138,14 +143,15 @@ the [README](../README.md#known-issues) says what remains.
 | HANG-26 | Fixed | [the guards of subqueries caused errors of their own](hang-26-subquery-guards.md) |
 | HANG-27 | Fixed | [one log server's hung disk blocked large writes, or reads](hang-27-hung-log-disk.md) |
 | HANG-28 | Fixed | [slow views stopped the log reads of a light view](hang-28-slow-views-block-log-reads.md) |
+| HANG-29 | **Open** | [the removal of a leading coordinator waits after resignations](hang-29-leader-removal-after-resignations.md) |
 
 ## Other promises
 
 | Id | State | Bug |
 |---|---|---|
 | PROMISE-1 | Fixed | [healthy views lost their term](promise-1-healthy-views-lose-terms.md) |
-| PROMISE-2 | Fixed | [a faulty leader delayed other views by over 2 s](promise-2-leader-faults-delay-views.md) |
-| PROMISE-3 | Fixed | [reads failed during a rebuild](promise-3-reads-during-rebuild.md) |
+| PROMISE-2 | **Open** | [a faulty leader delayed other views by over 2 s](promise-2-leader-faults-delay-views.md) |
+| PROMISE-3 | **Open** | [reads failed during a rebuild](promise-3-reads-during-rebuild.md) |
 | PROMISE-4 | Fixed | [schema changes broke cached statements, blocks and keyed writers](promise-4-schema-changes-and-writers.md) |
 | PROMISE-5 | Fixed | [SQLAlchemy 2.1 could not reflect, and large flushes failed](promise-5-sqlalchemy.md) |
 | PROMISE-6 | Fixed | [valid SQL failed with XX000](promise-6-internal-errors.md) |
@@ -155,6 +161,7 @@ the [README](../README.md#known-issues) says what remains.
 | PROMISE-9 | Fixed | [the dashboard gave wrong causes and advice](promise-9-dashboard-causes.md) |
 | PROMISE-10 | Fixed | [the documents contradicted each other, and never named P7](promise-10-contradictory-documents.md) |
 | PROMISE-11 | Fixed | [the differential test accepted errors that only Termflow raises](promise-11-differential-test.md) |
+| PROMISE-11 | Fixed | [fault tests passed although a promise was broken](promise-11-loosened-fault-tests.md) |
 | PROMISE-12 | Fixed | [a change of parallelism ended the subscription to a large view](promise-12-subscription-after-rescale.md) |
 | PROMISE-13 | Fixed | [a failing row that arrived during CREATE OR REPLACE made the view unreadable](promise-13-failing-row-at-switch.md) |
 | PROMISE-14 | Fixed | [a subscriber that needed over 120 s for its snapshot got no further](promise-14-slow-snapshot.md) |
@@ -167,3 +174,4 @@ the [README](../README.md#known-issues) says what remains.
 | PROMISE-21 | Fixed | [a replacement reset `on_error`](promise-21-replacement-resets-error-policy.md) |
 | PROMISE-22 | Fixed | [a backup saved the table of an uncommitted block](promise-22-backup-of-uncommitted-table.md) |
 | PROMISE-23 | **Open** | [UNION ALL with a huge OFFSET exceeds the statement's memory](promise-23-union-with-offset.md) |
+| PROMISE-24 | Fixed | [a replacement failed a block that had pinned the view through a plain view](promise-24-pin-through-plain-view.md) |
