@@ -34,7 +34,7 @@ those tables in spillable memory. A new coordinator leader makes one ordinary at
 A view that also reads an append-only table reads that whole log at every second attempt. If retention has
 removed any of it, only the other attempts can succeed. Those count the committed state together with the rows
 that replace it, so such a view needs a limit that holds both
-(`state_limit_counts_replaced_rows_after_retention.py`, an expected failure).
+(`state_limit_counts_replaced_rows_after_retention.py`, an intermittent expected failure: it passed once, for an unknown reason).
 
 ## Tests
 

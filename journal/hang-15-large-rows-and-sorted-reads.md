@@ -22,7 +22,10 @@ therefore refused reads that had worked, as an independent tester showed.
 
 **Cause.** Its fetches and deltas waited behind the large ones: on the log server, on the connections to holders, and in their stores.
 
-**Fix.** Small fetches and small writes go first, and deltas of over 4 MiB use the bulk connection.
+**Fix.** Small fetches and small writes go first.
 
-**Still open.** The delay was 1.1 to 2.2 s in four runs, against a limit of 2 s. The likely rest is the steps of the 100 tasks, each of which
+**Failed attempt.** Deltas of over 4 MiB also used the bulk connection. The delay was then 1.1 to 2.2 s in four runs, against a limit
+of 2 s, but the first checkpoint after a planned move exceeded the limit of `PlannedMoveTest`.
+
+**Still open.** The likely rest is the steps of the 100 tasks, each of which
 handles the whole value. `reproductions/guards/views_of_large_row_delay_other_view.py` is an intermittent expected failure.

@@ -6,7 +6,8 @@ During each change, the machine of the coordinator leader falls silent, and is t
 from concurrent.futures import ThreadPoolExecutor
 from operator_support import *
 
-AUDIT_SECONDS, SILENCE_SECONDS = 250, 3
+# The audit must outlast the changes, because it cannot date a move that follows its load.
+AUDIT_SECONDS, SILENCE_SECONDS = 340, 3
 # The audit counts a node as failed for 10 s after its fault, and excuses delays while two members are.
 FAULT_INTERVAL_SECONDS = 10.5
 CORES = sorted(os.sched_getaffinity(0))

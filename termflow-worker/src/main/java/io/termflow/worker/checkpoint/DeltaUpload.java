@@ -57,10 +57,7 @@ final class DeltaUpload {
     this.loop = loop;
     this.holders = holders;
     this.self = self;
-    this.isBulk =
-        isBulk
-            || delta.chunks().stream().mapToLong(chunk -> chunk.bytes().length).sum()
-                > MAX_REQUEST_BYTES;
+    this.isBulk = isBulk;
     this.onStored = onStored;
     this.onFailure = onFailure;
     List<StateDelta.Chunk> chunks = delta.chunks();
