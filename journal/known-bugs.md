@@ -161,7 +161,7 @@ the [README](../README.md#known-issues) says what remains.
 | PROMISE-9 | Fixed | [the dashboard gave wrong causes and advice](promise-9-dashboard-causes.md) |
 | PROMISE-10 | Fixed | [the documents contradicted each other, and never named P7](promise-10-contradictory-documents.md) |
 | PROMISE-11 | Fixed | [the differential test accepted errors that only Termflow raises](promise-11-differential-test.md) |
-| PROMISE-11 | Fixed | [fault tests passed although a promise was broken](promise-11-loosened-fault-tests.md) |
+| PROMISE-11 | **Open** | [fault tests passed although a promise was broken](promise-11-loosened-fault-tests.md) |
 | PROMISE-12 | Fixed | [a change of parallelism ended the subscription to a large view](promise-12-subscription-after-rescale.md) |
 | PROMISE-13 | Fixed | [a failing row that arrived during CREATE OR REPLACE made the view unreadable](promise-13-failing-row-at-switch.md) |
 | PROMISE-14 | Fixed | [a subscriber that needed over 120 s for its snapshot got no further](promise-14-slow-snapshot.md) |
