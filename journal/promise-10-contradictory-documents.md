@@ -10,5 +10,6 @@ An independent review of the promises found 16 contradictions. Most came from a 
 | Retention and stopped views | The fix of [LOSS-19](loss-19-waiting-view.md). A view with a failing row consumes its input, so it needs none retained |
 | Lazy `CASE` with subqueries | The fix of [HANG-11](hang-11-needless-errors.md), which is open in part |
 | Old directories of single nodes, `--join`, `08006`, the views of a stopped log group, 1 to 7 coordinators, `53100` | The text now says what the system does |
+| Two definitions of T20 | They were parts of one target. `docs/performance.md` alone has its limits |
 
 `docs/guarantees.md` lists P1 to P7 with their tests; `reproductions/operations/guarantees_omit_a_promise.py` checks that.
