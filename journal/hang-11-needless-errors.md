@@ -19,8 +19,8 @@ An independent tester of the SQL showed each case on a cluster. On an append-onl
 Deferring an outer join's columns without the condition was tried first. With `on_error = 'skip'` it dropped the preserved row, and the
 comparison with and without `EagerAggregation` showed the difference.
 
-Stored plans are replaced, which resumes them. The overflowing expiry is the exception: every time window has it, and replacing
-them all is out of proportion, so the changelog names the step.
+Stored plans are replaced, which resumes them. Nearly every plan can overflow needlessly, for example in its expiry, so that
+replacement waits until a row does (`upgrade_resumes_needlessly_suspended_views.py`).
 
 ## What remains
 

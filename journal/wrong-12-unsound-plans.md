@@ -12,8 +12,7 @@ An independent tester of the SQL compared each case with PostgreSQL 15; the scri
 | `percentile_fraction_in_rollup` | The fraction was read from the input rows | Keys that a set lacks are NULL in it |
 | `rounded_now_shifts_expiry` | A cast to `timestamptz(0)` was inverted as the identity, and a later cast rounded the bound | The rounding is inverted exactly, so the state stays bounded |
 
-Each has a `PlanDefect`. Ties and sums differ only on rare inputs, so such a view keeps serving if retention prevents its
-replacement. `second_release_defective_plans.py` checks the upgrade, and that five correct views keep their identity.
+Each has a `PlanDefect`. `second_release_defective_plans.py` checks the upgrade, and that five correct views keep their identity.
 
 The tie that was suspected in `above_correlated_average` needed no change: `pipelines.sql` compares `1.8 * avg` with
 PostgreSQL, and `EvaluationOrderTest` has an exact tie.

@@ -1,14 +1,20 @@
 package io.termflow.frontend.session;
 
 import io.termflow.core.TermflowException;
+import io.termflow.dataflow.operator.RowDescriber;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.frontend.cluster.CatalogVersion;
+import io.termflow.protocol.message.StatusMessage.ClusterProgress;
+import io.termflow.protocol.message.StatusMessage.ViewProgress;
 import io.termflow.protocol.model.Relation;
 import io.termflow.sql.binder.ViewDefinition;
 import io.termflow.sql.optimizer.PlanDefect;
+import io.termflow.sql.optimizer.PlanDefect.RowErrors;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -19,23 +25,36 @@ public final class DefectiveViews {
   /** Why {@code view} and its dependents cannot be read. */
   record Defect(Relation.View view, String message) {}
 
-  private record Defects(CatalogVersion catalog, Map<Long, Defect> byViewId) {}
+  /** For each view, those of itself and its upstream views whose defects can prevent reads. */
+  private record Suspects(CatalogVersion catalog, Map<Long, List<Relation.View>> byViewId) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(DefectiveViews.class);
+
+  private static final Set<String> OVERFLOW_CODES = Set.of("22003", "22008", "22015");
 
   /** Has only views of older planner versions. The plan of a view id never changes. */
   private final Map<Long, List<PlanDefect>> defectsByViewId = new ConcurrentHashMap<>();
 
-  private volatile @Nullable Defects cachedDefects;
+  /** The latest report of each of those views. */
+  private final Map<Long, RowErrors> errorsByViewId = new ConcurrentHashMap<>();
+
+  private volatile @Nullable Suspects cachedSuspects;
 
   /** Returns the defect of the view, or of one of its inputs, that prevents reads of it. */
   @Nullable Defect findDefect(CatalogVersion catalog, long viewId) {
-    Defects defects = cachedDefects;
-    if (defects == null || !defects.catalog().isEquivalentTo(catalog)) {
-      defects = new Defects(catalog, collectDefects(catalog));
-      cachedDefects = defects;
+    for (Relation.View view : listSuspects(catalog, viewId)) {
+      List<String> descriptions =
+          describeDefects(catalog, view, errorsByViewId.getOrDefault(view.id(), RowErrors.NONE));
+      if (!descriptions.isEmpty()) {
+        return new Defect(
+            view,
+            "rows can be wrong until materialized view \""
+                + view.name()
+                + "\" is replaced, because in the plan that an earlier release stored for it, "
+                + String.join(", and ", descriptions));
+      }
     }
-    return defects.byViewId().get(viewId);
+    return null;
   }
 
   /** Returns the message of {@link #findDefect}. */
@@ -44,12 +63,65 @@ public final class DefectiveViews {
     return defect == null ? null : defect.message();
   }
 
+  /** Returns the views for which {@link #findDefect} finds a defect if they skip a row. */
+  List<Relation.View> listSuspects(CatalogVersion catalog, long viewId) {
+    Suspects suspects = cachedSuspects;
+    if (suspects == null || !suspects.catalog().isEquivalentTo(catalog)) {
+      suspects = new Suspects(catalog, collectSuspects(catalog));
+      cachedSuspects = suspects;
+    }
+    return suspects.byViewId().getOrDefault(viewId, List.of());
+  }
+
+  /** A view reports its failing rows with the first commit of each term and leader. */
+  void recordErrors(ClusterProgress progress) {
+    for (int index = 0; index < progress.views().size(); index++) {
+      long viewId = progress.status().views().get(index).viewId();
+      ViewProgress view = progress.views().get(index);
+      if (view.commitMicros() > 0 && defectsByViewId.containsKey(viewId)) {
+        errorsByViewId.put(viewId, classifyErrors(view.failedRows()));
+      }
+    }
+  }
+
+  boolean hasReportedErrors(Relation.View view) {
+    return errorsByViewId.containsKey(view.id());
+  }
+
+  /** A row that {@code sample} omits can have overflowed. */
+  private static RowErrors classifyErrors(List<RowDescriber.Description> sample) {
+    if (sample.isEmpty()) {
+      return RowErrors.NONE;
+    }
+    long listedCount = sample.stream().mapToLong(RowDescriber.Description::rowCount).sum();
+    return listedCount < sample.getFirst().totalRowCount()
+            || sample.stream().anyMatch(row -> OVERFLOW_CODES.contains(row.sqlState().getCode()))
+        ? RowErrors.WITH_OVERFLOW
+        : RowErrors.WITHOUT_OVERFLOW;
+  }
+
+  boolean needsReplacement(CatalogVersion catalog, Relation.View view) {
+    RowErrors errors = errorsByViewId.getOrDefault(view.id(), RowErrors.NONE);
+    return listDefects(catalog, view).stream().anyMatch(defect -> defect.needsReplacement(errors));
+  }
+
   /** Returns the defects in the plan of {@code view} itself. */
   List<PlanDefect> listDefects(CatalogVersion catalog, Relation.View view) {
     return view.plan().plannerVersion() == DataflowPlan.PLANNER_VERSION
         ? List.of()
         : defectsByViewId.computeIfAbsent(
             view.id(), _ -> analyzePlan(catalog.getCommitted(), view));
+  }
+
+  /**
+   * Describes the defects that prevent reads of {@code view} while its rows have {@code errors}.
+   */
+  private List<String> describeDefects(
+      CatalogVersion catalog, Relation.View view, RowErrors errors) {
+    return listDefects(catalog, view).stream()
+        .filter(defect -> defect.preventsReads(view.skipsFailingRows() ? errors : RowErrors.NONE))
+        .map(PlanDefect::getDescription)
+        .toList();
   }
 
   /** A query that cannot be bound gives no evidence of a defect, and cannot be planned again. */
@@ -66,33 +138,22 @@ public final class DefectiveViews {
   }
 
   /** The catalog lists each view after its inputs. */
-  private Map<Long, Defect> collectDefects(CatalogVersion catalog) {
-    Map<Long, Defect> defects = new HashMap<>();
+  private Map<Long, List<Relation.View>> collectSuspects(CatalogVersion catalog) {
+    Map<Long, List<Relation.View>> suspectsByViewId = new HashMap<>();
     for (Relation relation : catalog.getRelations()) {
       if (relation instanceof Relation.View view) {
-        List<String> descriptions =
-            listDefects(catalog, view).stream()
-                .filter(defect -> defect.preventsReads(view.skipsFailingRows()))
-                .map(PlanDefect::getDescription)
-                .toList();
-        if (!descriptions.isEmpty()) {
-          defects.put(
-              view.id(),
-              new Defect(
-                  view,
-                  "rows can be wrong until materialized view \""
-                      + view.name()
-                      + "\" is replaced, because in the plan that an earlier release stored for it, "
-                      + String.join(", and ", descriptions)));
+        Map<Long, Relation.View> suspects = new LinkedHashMap<>();
+        if (!describeDefects(catalog, view, RowErrors.WITH_OVERFLOW).isEmpty()) {
+          suspects.put(view.id(), view);
         }
         for (DataflowPlan.Source source : view.plan().sources()) {
-          Defect inherited = defects.get(source.relationId());
-          if (inherited != null) {
-            defects.putIfAbsent(view.id(), inherited);
-          }
+          suspectsByViewId
+              .getOrDefault(source.relationId(), List.of())
+              .forEach(input -> suspects.put(input.id(), input));
         }
+        suspectsByViewId.put(view.id(), List.copyOf(suspects.values()));
       }
     }
-    return defects;
+    return suspectsByViewId;
   }
 }

@@ -190,7 +190,7 @@ final class Execution {
   /** Throws if a defect of a stored plan can affect the rows of {@code view}. */
   void checkPlanDefects(Relation.View view) {
     DefectiveViews.Defect defect =
-        session.services.defectiveViews().findDefect(plan.catalog(), view.id());
+        ViewRepair.findCurrentDefect(session.services, plan.catalog(), view, cancellation);
     if (defect != null) {
       throw ViewRepair.awaitRepair(session.services, plan.catalog(), defect, cancellation);
     }

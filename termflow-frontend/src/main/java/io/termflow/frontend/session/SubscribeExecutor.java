@@ -99,6 +99,20 @@ final class SubscribeExecutor {
       }
       client.flush();
       next = awaitStep(sentEpoch, /* hasSentHeader= */ true);
+      checkSkippedRows();
+    }
+  }
+
+  /** A row that is skipped during the subscription can reveal a defect of a stored plan. */
+  private void checkSkippedRows() {
+    DefectiveViews.Defect defect =
+        ViewRepair.findCurrentDefect(
+            execution.session.services,
+            execution.plan.catalog(),
+            subscribe.view(),
+            execution.cancellation);
+    if (defect != null) {
+      throw new TermflowException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, defect.message());
     }
   }
 

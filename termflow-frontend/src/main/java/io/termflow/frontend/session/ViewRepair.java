@@ -6,11 +6,16 @@ import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.protocol.message.MembershipMessage;
 import io.termflow.protocol.message.MembershipMessage.NodeState;
+import io.termflow.protocol.message.StatusMessage.ClusterProgress;
+import io.termflow.protocol.message.StatusMessage.GetClusterProgress;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.Role;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,6 +31,9 @@ public final class ViewRepair {
   private static final long READ_TIMEOUT_MILLIS = 30_000;
   private static final long READ_POLL_MILLIS = 50;
 
+  private record Retry(long delayMillis, long dueMillis) {}
+
+  private final Map<Long, Retry> retriesByViewId = new HashMap<>();
   private final Services services;
   private final Cancellation cancellation = new Cancellation();
 
@@ -36,6 +44,39 @@ public final class ViewRepair {
   /** Starts a thread that ends when no view has a defect. */
   public static void startThread(Services services) {
     Thread.ofVirtual().name("view-repair").start(new ViewRepair(services)::repairUntilDone);
+  }
+
+  /** Returns the defect that prevents reads of {@code view}, given the rows that fail now. */
+  static DefectiveViews.@Nullable Defect findCurrentDefect(
+      Services services, CatalogVersion catalog, Relation.View view, Cancellation cancellation) {
+    DefectiveViews views = services.defectiveViews();
+    List<Relation.View> suspects = views.listSuspects(catalog, view.id());
+    if (suspects.isEmpty()) {
+      return null;
+    }
+    long deadlineMillis = services.cluster().getMonotonicMillis() + READ_TIMEOUT_MILLIS;
+    while (true) {
+      ClusterProgress progress =
+          services.cluster().callCoordinator(new GetClusterProgress(), cancellation);
+      views.recordErrors(progress);
+      DefectiveViews.Defect defect = views.findDefect(catalog, view.id());
+      if (defect != null || suspects.stream().allMatch(views::hasReportedErrors)) {
+        return defect;
+      }
+      if (progress.catalogVersion() != catalog.getVersion()) {
+        throw new TermflowException(
+            SqlState.STALE_CATALOG,
+            "the catalog changed while materialized view \"" + view.name() + "\" was starting");
+      }
+      if (services.cluster().getMonotonicMillis() > deadlineMillis) {
+        throw new TermflowException(
+            SqlState.WRITE_CONFLICT,
+            "materialized view \""
+                + view.name()
+                + "\" depends on a plan of an earlier release that is wrong if it skips a row, and no commit has reported the skipped rows yet; retry");
+      }
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(READ_POLL_MILLIS));
+    }
   }
 
   /**
@@ -82,21 +123,23 @@ public final class ViewRepair {
   }
 
   private void repairUntilDone() {
-    long retryMillis = MIN_RETRY_MILLIS;
     while (true) {
       try {
         List<Relation.View> views = listDefectiveViews(getCatalog());
         if (views.isEmpty()) {
           return;
         }
+        services
+            .defectiveViews()
+            .recordErrors(
+                services.cluster().callCoordinator(new GetClusterProgress(), cancellation));
         if (isResponsibleFrontend()) {
           views.forEach(view -> repairView(view.name()));
-          retryMillis = Math.min(2 * retryMillis, MAX_RETRY_MILLIS);
         }
       } catch (TermflowException failure) {
         LOGGER.warn("could not check the stored plans: {}", failure.getMessage());
       }
-      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(retryMillis));
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(MIN_RETRY_MILLIS));
     }
   }
 
@@ -129,7 +172,13 @@ public final class ViewRepair {
   private void repairView(String name) {
     // The repair of an input also replaces its dependents.
     CatalogVersion catalog = getCatalog();
-    if (!(catalog.findRelation(name) instanceof Relation.View view) || !hasDefect(catalog, view)) {
+    if (!(catalog.findRelation(name) instanceof Relation.View view)
+        || !services.defectiveViews().needsReplacement(catalog, view)) {
+      return;
+    }
+    Retry retry =
+        retriesByViewId.getOrDefault(view.id(), new Retry(MIN_RETRY_MILLIS, Long.MIN_VALUE));
+    if (services.cluster().getMonotonicMillis() < retry.dueMillis()) {
       return;
     }
     if (catalog.findRelation(name + Relation.REPLACEMENT_SUFFIX) instanceof Relation.View pending
@@ -143,6 +192,9 @@ public final class ViewRepair {
           .replanView(view);
       LOGGER.info("replaced the defective plan of materialized view {}", name);
     } catch (TermflowException failure) {
+      long delayMillis = Math.min(2 * retry.delayMillis(), MAX_RETRY_MILLIS);
+      retriesByViewId.put(
+          view.id(), new Retry(delayMillis, services.cluster().getMonotonicMillis() + delayMillis));
       LOGGER.warn(
           "could not replace the defective plan of materialized view {}: {}",
           name,

@@ -22,6 +22,17 @@ final class FunctionDefects {
   /** Literal text, which every matcher treats alike unless it ignores case. */
   private static final Pattern LITERAL_PATTERN = Pattern.compile("[\\w ,:;/@=%^$.-]*");
 
+  /** An escape or a bracket expression. */
+  private static final Pattern ATOM =
+      Pattern.compile("\\\\.|\\[\\^?+]?+(?:\\[:\\w+:]|\\\\.|[^]])*+]");
+
+  private static final Pattern ASCII_ONLY_ATOM =
+      Pattern.compile("\\\\[yY]|\\[.*(\\\\W|\\[:(print|graph|punct):]).*");
+  private static final String QUANTIFIER = "(?:[*+?]|\\{\\d+,\\d*})";
+
+  /** The rest of this bracket expression was translated as if it were outside. */
+  private static final Pattern LEADING_BRACKET = Pattern.compile("\\[\\^?][^]]*[%_(]");
+
   private static final int REAL_DIGIT_COUNT = 6;
   private static final Pattern LONG_FRACTION =
       Pattern.compile("[.dD][09]{" + REAL_DIGIT_COUNT + "}");
@@ -101,6 +112,18 @@ final class FunctionDefects {
     if (pattern == null) {
       return Optional.of(PlanDefect.TEXT_MATCHING);
     }
+    if (Expressions.isCall(operand, "similar_to_escape")
+        && LEADING_BRACKET.matcher(pattern).find()) {
+      return Optional.of(PlanDefect.SIMILAR_BRACKET);
+    }
+    if (ATOM.matcher(pattern)
+        .results()
+        .anyMatch(atom -> ASCII_ONLY_ATOM.matcher(atom.group()).matches())) {
+      return Optional.of(PlanDefect.ASCII_CLASSES);
+    }
+    if (!MATCH_FUNCTIONS.contains(name) && hasMixedGreediness(pattern)) {
+      return Optional.of(PlanDefect.MIXED_GREEDINESS);
+    }
     String flags =
         arguments.size() > (name.equals("regexp_replace") ? 3 : 2)
             ? findText(arguments.getLast())
@@ -111,6 +134,15 @@ final class FunctionDefects {
             || !LITERAL_PATTERN.matcher(pattern).matches()
         ? Optional.of(PlanDefect.TEXT_MATCHING)
         : Optional.empty();
+  }
+
+  /** The first quantifier decides where such a match ends, unless an anchor does. */
+  private static boolean hasMixedGreediness(String pattern) {
+    String operators = ATOM.matcher(pattern.replace("\\Z", "$")).replaceAll(".").replace("(?", "(");
+    String greedyOperators = operators.replaceAll(QUANTIFIER + "\\?", "");
+    return !operators.endsWith("$")
+        && !greedyOperators.equals(operators)
+        && Pattern.compile(QUANTIFIER).matcher(greedyOperators).find();
   }
 
   private static boolean exceedsRealDigits(Expression template) {

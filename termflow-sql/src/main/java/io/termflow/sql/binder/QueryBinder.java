@@ -178,7 +178,12 @@ final class QueryBinder {
       types = mergeTypes(construct, earlierTypes, next);
       if (inputs.size() > 1 && convertsInexactly(earlierTypes, types)) {
         if (dependsOnPairing(construct, inputs, types)) {
-          context.getAvoidedDefects().add(PlanDefect.UNPAIRED_SET_TYPES);
+          context
+              .getAvoidedDefects()
+              .add(
+                  comparesRealWithNumeric(operation, inputs, types)
+                      ? PlanDefect.UNPAIRED_REALS
+                      : PlanDefect.UNPAIRED_SET_TYPES);
         }
         inputs = new ArrayList<>(List.of(combineRelations(operation, inputs, context)));
       }
@@ -211,16 +216,31 @@ final class QueryBinder {
         .anyMatch(
             column -> {
               TypeKind target = types.get(column).kind();
-              Set<TypeKind> kinds =
-                  inputs.stream()
-                      .map(input -> input.getValues().get(column).type().kind())
-                      .collect(Collectors.toSet());
+              Set<TypeKind> kinds = collectKinds(inputs, column);
               return INEXACT_KINDS.contains(types.get(column).getElementType().kind())
                   && !kinds.contains(target)
                   && !(kinds.size() == 1 && construct.equals("UNION"))
                   && !(target == TypeKind.DOUBLE
                       && Set.of(TypeKind.SMALLINT, TypeKind.INTEGER).containsAll(kinds));
             });
+  }
+
+  /** 0.1 equals its real as a real, but not as one of the doubles in {@code types}. */
+  private static boolean comparesRealWithNumeric(
+      SetOperation operation, List<BoundRelation> inputs, List<DataType> types) {
+    return !(operation.isAll() && operation.operator().name().equals("UNION"))
+        && IntStream.range(0, types.size())
+            .anyMatch(
+                column ->
+                    types.get(column).kind() == TypeKind.DOUBLE
+                        && collectKinds(inputs, column)
+                            .containsAll(Set.of(TypeKind.REAL, TypeKind.NUMERIC)));
+  }
+
+  private static Set<TypeKind> collectKinds(List<BoundRelation> inputs, int column) {
+    return inputs.stream()
+        .map(input -> input.getValues().get(column).type().kind())
+        .collect(Collectors.toSet());
   }
 
   /** Returns the types of the columns with the further input {@code next}. */

@@ -50,26 +50,35 @@ final class ComparedCopies {
     }
   }
 
+  /** Which calls count as compared copies. */
+  enum Scope {
+    EQUAL_PLANS,
+    /** All calls of one function on the same columns; different plans can select the same rows. */
+    EQUAL_COLUMNS,
+    /** The same, without the calls that arithmetic combines with a constant. */
+    UNSCALED
+  }
+
   private record Output(Lineage rows, Map<Integer, Lineage> columnsById) {}
 
   private final Predicate<AggregateFunction> isTracked;
   private final boolean requiresEqualPlans;
+  private final boolean ignoresScaledCalls;
   private final BitSet comparedIds = new BitSet();
   private int copyCount;
 
-  private ComparedCopies(Predicate<AggregateFunction> isTracked, boolean requiresEqualPlans) {
+  private ComparedCopies(Predicate<AggregateFunction> isTracked, Scope scope) {
     this.isTracked = isTracked;
-    this.requiresEqualPlans = requiresEqualPlans;
+    requiresEqualPlans = scope == Scope.EQUAL_PLANS;
+    ignoresScaledCalls = scope == Scope.UNSCALED;
   }
 
   /**
    * Returns the ids of the result columns of such calls, among those that satisfy {@code
-   * isTracked}. Different plans can select the same rows, so unless {@code requiresEqualPlans}
-   * holds, all calls of one function on the same columns count as copies.
+   * isTracked}.
    */
-  static BitSet findCalls(
-      LogicalPlan plan, Predicate<AggregateFunction> isTracked, boolean requiresEqualPlans) {
-    ComparedCopies search = new ComparedCopies(isTracked, requiresEqualPlans);
+  static BitSet findCalls(LogicalPlan plan, Predicate<AggregateFunction> isTracked, Scope scope) {
+    ComparedCopies search = new ComparedCopies(isTracked, scope);
     if (search.hasTrackedCall(plan)) {
       search.traceNode(plan);
     }
@@ -184,10 +193,17 @@ final class ComparedCopies {
         if (call.type().equals(DataType.BOOLEAN)) {
           recordComparison(result);
         }
-        yield result;
+        yield ignoresScaledCalls && appliesConstant(call)
+            ? new Lineage(result.hash(), Set.of())
+            : result;
       }
       default -> Lineage.combineParts(expression, List.of());
     };
+  }
+
+  private static boolean appliesConstant(Expression.Call call) {
+    return Set.of("+", "-", "*", "/").contains(call.name())
+        && call.arguments().stream().anyMatch(Columns::readsNone);
   }
 
   private void recordComparison(Lineage operands) {

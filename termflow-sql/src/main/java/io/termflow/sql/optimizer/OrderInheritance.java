@@ -54,6 +54,9 @@ final class OrderInheritance {
   /** Whether the last search found an order that has {@link PlanDefect#IGNORED_INPUT_ORDER}. */
   private boolean hasNewSource;
 
+  /** Whether that order includes the positions of an array. */
+  private boolean hasArraySource;
+
   /** Whether the operator of the current search stores or returns all rows of its input. */
   private boolean keepsAllRows;
 
@@ -113,6 +116,7 @@ final class OrderInheritance {
           default -> false;
         };
     hasNewSource = node instanceof DistinctOn;
+    hasArraySource = false;
     keepsAllRows = node instanceof Sort sort ? !selectsRows(sort) : !(node instanceof DistinctOn);
     Ordered input =
         needsOrder ? findOrder(Plans.getInputs(node).getFirst(), dependsOnPositions(node)) : null;
@@ -122,7 +126,10 @@ final class OrderInheritance {
     if (node instanceof Sort sort
         ? selectsRows(sort) && (hasNewSource || findOrder(sort.input(), false) == null)
         : hasNewSource) {
-      avoidedDefects.add(PlanDefect.IGNORED_INPUT_ORDER);
+      avoidedDefects.add(
+          hasArraySource && exposesOrder(node)
+              ? PlanDefect.IGNORED_ELEMENT_ORDER
+              : PlanDefect.IGNORED_INPUT_ORDER);
     }
     LogicalPlan ordered =
         switch (node) {
@@ -162,6 +169,14 @@ final class OrderInheritance {
     return new Project(ordered, Assignment.createIdentities(node.getColumns()));
   }
 
+  /** Returns false if the query uses only the number of rows of {@code node}, as EXISTS does. */
+  private boolean exposesOrder(LogicalPlan node) {
+    return node instanceof Sort sort && sort.input() instanceof Project project
+        ? project.assignments().stream()
+            .anyMatch(output -> isUsed(output.column()) && !Columns.readsNone(output.expression()))
+        : node.getColumns().stream().anyMatch(this::isUsed);
+  }
+
   /** Returns whether {@code sort} orders a select list that has a set-returning function. */
   private static boolean expandsSet(Sort sort) {
     return sort.input() instanceof Project(TableFunction function, List<Assignment> outputs)
@@ -199,6 +214,7 @@ final class OrderInheritance {
     Ordered ordered =
         switch (plan) {
           case TableFunction function -> {
+            hasArraySource |= !function.name().equals("generate_series");
             Ordered input = separateRows(function.input());
             Column position =
                 Objects.requireNonNullElseGet(

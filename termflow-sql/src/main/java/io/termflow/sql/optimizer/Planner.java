@@ -73,6 +73,8 @@ public final class Planner {
     DataflowPlan current = planView(root, context);
     if (current.root().equals(stored.root()) && current.sources().equals(stored.sources())) {
       context.avoidedDefects().removeIf(defect -> !defect.isInEvaluation());
+    } else {
+      context.avoidedDefects().add(PlanDefect.NEEDLESS_OVERFLOW);
     }
     List<PlanNode> storedNodes = FailureSites.listNodes(stored.root());
     if (storedNodes.stream().anyMatch(NearestJoins::ignoresRetractions)) {

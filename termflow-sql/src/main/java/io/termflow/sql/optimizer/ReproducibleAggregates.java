@@ -25,6 +25,8 @@ final class ReproducibleAggregates {
   /** The compared calls whose copies have equal plans; planner version 2 handled only these. */
   private final BitSet identicalIds = new BitSet();
 
+  private final BitSet unscaledIds = new BitSet();
+
   ReproducibleAggregates(PlannerContext context) {
     this.context = context;
   }
@@ -32,9 +34,11 @@ final class ReproducibleAggregates {
   LogicalPlan rewritePlan(LogicalPlan plan) {
     Predicate<AggregateFunction> isTracked =
         call -> isFloatSum(call) || call.name().endsWith("_agg");
-    BitSet comparedIds = ComparedCopies.findCalls(plan, isTracked, /* requiresEqualPlans= */ false);
+    BitSet comparedIds =
+        ComparedCopies.findCalls(plan, isTracked, ComparedCopies.Scope.EQUAL_COLUMNS);
     if (!comparedIds.isEmpty()) {
-      identicalIds.or(ComparedCopies.findCalls(plan, isTracked, /* requiresEqualPlans= */ true));
+      identicalIds.or(ComparedCopies.findCalls(plan, isTracked, ComparedCopies.Scope.EQUAL_PLANS));
+      unscaledIds.or(ComparedCopies.findCalls(plan, isTracked, ComparedCopies.Scope.UNSCALED));
     }
     return comparedIds.isEmpty()
         ? plan
@@ -90,7 +94,7 @@ final class ReproducibleAggregates {
     for (WindowFunction sum :
         Lists.extractItems(calls, call -> comparedIds.get(call.column().index()))) {
       if (!identicalIds.get(sum.column().index())) {
-        context.avoidedDefects().add(PlanDefect.CORRELATED_COPIES);
+        context.avoidedDefects().add(classifyCopy(sum.column().index()));
       }
       AggregateReducer reducer =
           new AggregateReducer(
@@ -144,13 +148,17 @@ final class ReproducibleAggregates {
                     Lists.concatenate(call.order(), tieBreakers))));
   }
 
+  private PlanDefect classifyCopy(int id) {
+    return unscaledIds.get(id) ? PlanDefect.CORRELATED_COPIES : PlanDefect.SCALED_COPIES;
+  }
+
   private void recordDefect(Aggregate aggregate, BitSet comparedIds) {
     for (AggregateFunction call : aggregate.functions()) {
       int id = call.column().index();
       if (comparedIds.get(id)) {
         context
             .avoidedDefects()
-            .add(identicalIds.get(id) ? PlanDefect.DIFFERENT_COPIES : PlanDefect.CORRELATED_COPIES);
+            .add(identicalIds.get(id) ? PlanDefect.DIFFERENT_COPIES : classifyCopy(id));
       }
     }
   }

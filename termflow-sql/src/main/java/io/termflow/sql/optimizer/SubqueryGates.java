@@ -59,7 +59,7 @@ final class SubqueryGates {
             right, apply.kind() == Apply.Kind.EXISTS ? new BitSet() : Columns.getOutputIds(right));
     List<Column> columns = right.getColumns();
     for (LogicalPlan check : gates.checks) {
-      context.avoidedDefects().add(PlanDefect.NEEDLESS_EVALUATION);
+      context.avoidedDefects().add(PlanDefect.NEEDLESS_SKIP);
       LogicalPlan noRows =
           new Project(
               check,

@@ -128,7 +128,7 @@ final class SubqueryGuards {
     if (right.equals(apply.right()) && condition.equals(apply.condition())) {
       return apply;
     }
-    context.avoidedDefects().add(PlanDefect.NEEDLESS_EVALUATION);
+    context.avoidedDefects().add(PlanDefect.NEEDLESS_SKIP);
     return new Apply(
         apply.kind(), addGuard(apply.left(), guard), right, condition, apply.markColumn());
   }

@@ -113,7 +113,7 @@ final class WindowPlanner {
         || arguments.stream().noneMatch(Failures::hasPartialFunction)) {
       return addCall.apply(arguments, type);
     }
-    context.avoidedDefects().add(PlanDefect.NEEDLESS_EVALUATION);
+    context.avoidedDefects().add(PlanDefect.NEEDLESS_SKIP);
     List<Expression> offset = arguments.subList(1, Math.min(2, arguments.size()));
     Map<Expression, Expression> values = new HashMap<>();
     UnaryOperator<Expression> readValue =

@@ -1,12 +1,12 @@
 package io.termflow.sql.optimizer;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.sql.binder.Binder;
 import io.termflow.sql.binder.Binding;
 import io.termflow.sql.binder.BoundStatement;
+import io.termflow.sql.optimizer.PlanDefect.RowErrors;
 import io.termflow.sql.parser.SqlParser;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,21 +51,6 @@ REPLACED | SELECT s ~* 'k' FROM e
 REPLACED | SELECT regexp_replace(s, 'k', '', 'gi') FROM e
 REPLACED | SELECT s ~ '(?i)k' FROM e
 KEPT | SELECT s ~ '^k', regexp_replace(s, 'k', 'i', 'g') FROM e
-""")
-  void defectPreventsReadsOnlyIfOrdinaryRowsAreWrong(Effect expected, String sql) {
-    assertEquals(expected, findEffect(sql), sql);
-  }
-
-  /**
-   * Expected failure: WRONG-18. These plans can compute wrong rows, but stay readable. A fixed case
-   * belongs in the test above.
-   */
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      quoteCharacter = '`',
-      textBlock =
-"""
 UNREADABLE | SELECT nullif(l, t) FROM e
 UNREADABLE | SELECT n FROM e EXCEPT SELECT r FROM e EXCEPT SELECT f FROM e
 UNREADABLE | SELECT s, sum(n) FROM (SELECT DISTINCT ON (k) * FROM e ORDER BY k, t) d GROUP BY ROLLUP (s), ROLLUP (k) HAVING count(DISTINCT r) > 0
@@ -75,11 +60,21 @@ UNREADABLE | SELECT regexp_match(s, '.*?([0-9]+)') FROM e
 UNREADABLE | SELECT regexp_replace(s, '[^[:print:]]', '') FROM e
 UNREADABLE_IF_SKIPPING | SELECT count(DISTINCT k * k), count(DISTINCT s) FROM e
 UNREADABLE_IF_SKIPPING | SELECT CASE WHEN k > 0 THEN (SELECT sum(i.k / e.k) FROM e i) END FROM e
+REPLACED | SELECT n FROM e UNION ALL SELECT r FROM e UNION ALL SELECT f FROM e
+REPLACED | SELECT k FROM e WHERE k > 0 GROUP BY k HAVING sum(f) > (SELECT sum(f) / 10 FROM e)
+UNREADABLE | SELECT k, string_agg(x::text, ',') FROM e, unnest(a) x GROUP BY k
+REPLACED | SELECT k FROM e WHERE EXISTS (SELECT x FROM unnest(a) x WHERE x > k LIMIT 1)
+REPLACED | SELECT (SELECT 1 FROM unnest(a) x WHERE x > k LIMIT 1) FROM e
+REPLACED | SELECT (SELECT x FROM generate_series(1, k) x LIMIT 1) FROM e
+KEPT | SELECT (SELECT x FROM unnest(a) x ORDER BY x LIMIT 1), (SELECT array_agg(x) FROM unnest(a) x) FROM e
+UNREADABLE | SELECT s ~ '\\yk' FROM e
+UNREADABLE | SELECT s ~ '[\\W_]' FROM e
+UNREADABLE | SELECT s SIMILAR TO '[^]_%]+' FROM e
+REPLACED | SELECT s ~ '.*?[0-9]+', s ~ '\\\\y[a-z]\\W', regexp_replace(s, '(?:<).*?[*>]', '') FROM e
+REPLACED | SELECT regexp_match(s, '^(.*?)-(.*)$'), regexp_match(s, '\\*?([0-9]+)') FROM e
 """)
-  void defectLacksItsRequiredEffect(Effect required, String sql) {
-    Effect actual = findEffect(sql);
-    assertNotEquals(required, actual, "the expected failure is fixed: " + sql);
-    assertEquals(Effect.REPLACED, actual, sql);
+  void defectPreventsReadsOnlyIfOrdinaryRowsAreWrong(Effect expected, String sql) {
+    assertEquals(expected, findEffect(sql), sql);
   }
 
   private Effect findEffect(String sql) {
@@ -94,10 +89,13 @@ UNREADABLE_IF_SKIPPING | SELECT CASE WHEN k > 0 THEN (SELECT sum(i.k / e.k) FROM
             binding.avoidedDefects(),
             new DataflowPlan(
                 other.sources(), other.root(), null, null, other.timeZone(), false, 2));
-    Effect actual = defects.isEmpty() ? Effect.KEPT : Effect.REPLACED;
-    if (defects.stream().anyMatch(defect -> defect.preventsReads(false))) {
+    Effect actual =
+        defects.stream().anyMatch(defect -> defect.needsReplacement(RowErrors.NONE))
+            ? Effect.REPLACED
+            : Effect.KEPT;
+    if (defects.stream().anyMatch(defect -> defect.preventsReads(RowErrors.NONE))) {
       actual = Effect.UNREADABLE;
-    } else if (defects.stream().anyMatch(defect -> defect.preventsReads(true))) {
+    } else if (defects.stream().anyMatch(defect -> defect.preventsReads(RowErrors.WITH_OVERFLOW))) {
       actual = Effect.UNREADABLE_IF_SKIPPING;
     }
     return actual;
