@@ -7,9 +7,13 @@ A review of the tests' history found limits that had been raised, and rules that
 | `AuditTest` | Enforces `P3_READ_FAILED` and `P4_TERM_CHANGED` | Passes |
 | `audit_under_faults.py` | The same audit on cores of its own, with the 2 s | Longest gap 1.0 s |
 | The simulator's link outages | Up to 1.5 s must keep the term | Passes since [PROMISE-1](promise-1-healthy-views-lose-terms.md) |
-| The leadership transfer | 4 of 4 must reach their successor. A failed run is repeated only if `StallMeter` measured a stall of the machine of 100 ms | **Failed once**: a follower that had just recovered stood for election too, and won. `RatisConsensusTest.everyTransferReachesItsSuccessor` is an intermittent expected failure; 4 of 20 is still enforced |
+| The leadership transfer | 4 of 4 must reach their successor. A failed run is repeated only if `StallMeter` measured a stall of the machine of 100 ms | Passes since the fix below |
 | `HostCacheTest` | Every fetch within 250 ms, and 90% hits with lagging followers too | Passes |
 | `audit_from_3_to_12_machines.py` | Two cores per machine, and the coordinator leader's machine fails in each of six changes | Longest gap 1.6 and 1.0 s in two runs |
+
+**The transfer.** The strict test failed once, because the chosen member was only preferred: another follower could stand for election
+first, and win. `VoteGuard` now admits no other candidate for 0.9 s. If the successor fails right then, the election takes that much longer.
+`RatisConsensusTest.otherMembersWaitForADelayedSuccessor` fails without the fix.
 
 **Differences from the originals.**
 

@@ -1,4 +1,3 @@
-# Expected failure: HANG-29 (intermittent)
 """Exits 1 if the removal of the leading coordinator takes over 30 s in a healthy group whose other members have resigned before."""
 from operator_support import *
 

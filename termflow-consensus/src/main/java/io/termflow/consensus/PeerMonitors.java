@@ -5,11 +5,14 @@ import static java.util.Objects.requireNonNull;
 import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.EventLoop;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
@@ -71,7 +74,10 @@ final class PeerMonitors {
   private final PeerTransport transport;
   private final Set<Integer> monitoredIndexes = ConcurrentHashMap.newKeySet();
   private final Set<Thread> monitorThreads = ConcurrentHashMap.newKeySet();
-  private final Set<Integer> possibleSuccessors = ConcurrentHashMap.newKeySet();
+
+  /** By member index, the status of each follower that has answered its last lease renewal. */
+  private final Map<Integer, MemberStatus> followerStatuses = new ConcurrentHashMap<>();
+
   private final LeaderDiskMonitor diskMonitor;
   private final LeaderLinkMonitor linkMonitor;
   private final ConfirmationRounds rounds = new ConfirmationRounds();
@@ -175,10 +181,7 @@ final class PeerMonitors {
   boolean tryTransfer(long term, int memberIndex) {
     long deadlineMillis = loop.getMonotonicMillis() + TRANSFER_TIMEOUT_MILLIS;
     while (owner.isLeading(term) && loop.getMonotonicMillis() < deadlineMillis) {
-      List<Integer> indexes =
-          possibleSuccessors.stream()
-              .filter(index -> memberIndex == ConsensusGroup.ANY_MEMBER || index == memberIndex)
-              .toList();
+      List<Integer> indexes = listSuccessors(memberIndex);
       if (indexes.isEmpty()) {
         break;
       }
@@ -197,6 +200,26 @@ final class PeerMonitors {
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
     }
     return false;
+  }
+
+  /** A leader that asks for any member cannot continue, so even a slow successor is better. */
+  private List<Integer> listSuccessors(int memberIndex) {
+    List<Integer> preferredIndexes = listFollowers(MemberStatus::canTakeOver);
+    if (memberIndex != ConsensusGroup.ANY_MEMBER) {
+      return preferredIndexes.contains(memberIndex) ? List.of(memberIndex) : List.of();
+    }
+    return preferredIndexes.isEmpty() ? listFollowers(MemberStatus::isRecovered) : preferredIndexes;
+  }
+
+  /** The order begins after this member, so that repeated transfers reach every member. */
+  private List<Integer> listFollowers(Predicate<MemberStatus> condition) {
+    return followerStatuses.entrySet().stream()
+        .filter(entry -> condition.test(entry.getValue()))
+        .map(Map.Entry::getKey)
+        .sorted(
+            Comparator.comparing((Integer index) -> index < layout.selfIndex())
+                .thenComparing(Comparator.naturalOrder()))
+        .toList();
   }
 
   private void resignIfDiskLags(long term) {
@@ -260,7 +283,7 @@ final class PeerMonitors {
       }
       return;
     }
-    possibleSuccessors.remove(peerIndex);
+    followerStatuses.remove(peerIndex);
     linkMonitor.removeFollower(peerIndex);
     monitorThreads.remove(Thread.currentThread());
     monitoredIndexes.remove(peerIndex);
@@ -319,6 +342,7 @@ final class PeerMonitors {
           || leaderId.equals(member.getId())
           || !members.getLoggedMembers().hasMember(layout.selfIndex())
           || own.lastEntry().term() != own.term()
+          || !guard.admitCandidate(layout.selfIndex())
           || !selector.isSelected(
               own, guard.getSuccessorIndex(own.term()), loop.getMonotonicMillis())) {
         return;
@@ -366,14 +390,10 @@ final class PeerMonitors {
   private boolean renewLease(int peerIndex, long term, long dueMillis) {
     MemberStatus status = requestLease(peerIndex, term);
     if (status == null) {
-      possibleSuccessors.remove(peerIndex);
+      followerStatuses.remove(peerIndex);
       return false;
     }
-    if (status.canTakeOver()) {
-      possibleSuccessors.add(peerIndex);
-    } else {
-      possibleSuccessors.remove(peerIndex);
-    }
+    followerStatuses.put(peerIndex, status);
     if (!status.isLeaseGranted()) {
       return false;
     }

@@ -273,7 +273,7 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
       return new MemberStatus(
           term,
           LogPosition.EMPTY,
-          false,
+          guard.isRecovered(),
           guard.grantLease(leaderTerm, term),
           false,
           canTakeOver(),
@@ -305,17 +305,26 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
   boolean isLeaderSilent(DivisionInfo info) {
     return info.isFollower()
         && guard.getSilenceMillis() >= VoteGuard.VOTE_DELAY_MILLIS
-        && candidacy.canStandForElection(guard.getSilenceMillis());
+        && canStandForElection();
+  }
+
+  private boolean canStandForElection() {
+    return guard.getAwaitedSuccessorIndex() == layout.selfIndex()
+        || candidacy.canStandForElection(guard.getSilenceMillis());
   }
 
   private void checkVote(RequestVoteRequestProto request) throws IOException {
     LogPosition lastEntry =
         LogPosition.fromTermIndex(TermIndex.valueOf(request.getCandidateLastEntry()));
-    if (!guard.admitVote(request.getCandidateTerm(), lastEntry, request.getPreVote())) {
+    int candidateIndex =
+        GroupLayout.parseMemberIndex(
+            RaftPeerId.valueOf(request.getServerRequest().getRequestorId()));
+    if (!guard.admitCandidate(candidateIndex)
+        || !guard.admitVote(request.getCandidateTerm(), lastEntry, request.getPreVote())) {
       throw new IOException(
           "no vote in term "
               + request.getCandidateTerm()
-              + ": the member is recovering or has granted a lease");
+              + ": the member is recovering, has granted a lease or awaits another candidate");
     }
   }
 
@@ -344,9 +353,7 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
 
   private byte[] sendRequest(RaftRpcRequestProto header, FrameKind kind, byte[] body)
       throws IOException {
-    if (kind == FrameKind.REQUEST_VOTE
-        ? !candidacy.canStandForElection(guard.getSilenceMillis())
-        : hasResigned()) {
+    if (kind == FrameKind.REQUEST_VOTE ? !canStandForElection() : hasResigned()) {
       throw new IOException("the member has resigned");
     }
     return getClient(getTargetIndex(header)).sendRequest(kind, body, CALL_TIMEOUT_MILLIS);

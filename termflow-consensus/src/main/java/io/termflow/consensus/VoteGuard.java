@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Leases: after granting a lease to a leader, the member refuses all votes for a while, or until
  * it learns of that leader's {@link Resignation}. That only prevents needless elections; reads use
  * {@link ConfirmationRounds}.
+ *
+ * <p>Transfers: for {@link #SUCCESSOR_TIMEOUT_MILLIS} after a resignation, only the successor that
+ * it names can be elected.
  */
 final class VoteGuard {
   /** Also the silence after which followers replace their leader. */
@@ -35,6 +38,7 @@ final class VoteGuard {
   static final long ELECTION_WINDOW_MILLIS = 150;
 
   static final long RECOVERY_TIMEOUT_MILLIS = 5000;
+  static final long SUCCESSOR_TIMEOUT_MILLIS = 3 * VOTE_DELAY_MILLIS;
 
   private final int selfIndex;
   private final Supplier<MemberSet> latestMembers;
@@ -57,6 +61,7 @@ final class VoteGuard {
   private long leaseTerm;
   private long ignoredTerm;
   private long ignoringEndMillis;
+  private long successorDeadlineMillis;
   private volatile Resignation resignation = Resignation.NONE;
 
   /**
@@ -238,6 +243,18 @@ final class VoteGuard {
     return resignation.term() == term ? resignation.successorIndex() : -1;
   }
 
+  /** Returns the only member that may be elected now, or -1 without a transfer in progress. */
+  synchronized int getAwaitedSuccessorIndex() {
+    return highestLeaderTerm <= resignation.term() && clock.getAsLong() < successorDeadlineMillis
+        ? resignation.successorIndex()
+        : -1;
+  }
+
+  boolean admitCandidate(int candidateIndex) {
+    int successorIndex = getAwaitedSuccessorIndex();
+    return successorIndex < 0 || successorIndex == candidateIndex;
+  }
+
   /**
    * Refuses the silent leader of {@code term} during the election that follows. One delayed message
    * of it would otherwise make this member withhold its vote.
@@ -259,6 +276,7 @@ final class VoteGuard {
       return false;
     }
     resignation = reported;
+    successorDeadlineMillis = clock.getAsLong() + SUCCESSOR_TIMEOUT_MILLIS;
     if (leaseTerm <= reported.term()) {
       voteDelayEndMillis = initialVoteDelayEndMillis;
     }

@@ -14,7 +14,6 @@ import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -122,10 +121,7 @@ class RatisConsensusTest {
     }
   }
 
-  /**
-   * Expected failure: PROMISE-11 (intermittent), which is reported as skipped. A stall of the
-   * machine can cause an election, so only a measured one voids a failure.
-   */
+  /** A stall of the machine can cause an election, so only a measured one voids a failure. */
   @Test
   void everyTransferReachesItsSuccessor() throws Exception {
     for (int attempt = 1; ; attempt++) {
@@ -137,11 +133,29 @@ class RatisConsensusTest {
             return;
           } catch (AssertionError failure) {
             if (meter.getMaxStallMillis() < VoteGuard.VOTE_DELAY_MILLIS / 3 || attempt == 5) {
-              Assumptions.abort("open bug PROMISE-11: " + failure.getMessage());
+              throw failure;
             }
           }
         }
       }
+    }
+  }
+
+  @Test
+  void otherMembersWaitForADelayedSuccessor() throws Exception {
+    try (TestGroup group = new TestGroup(directory, 5)) {
+      group.startAll();
+      group.appendValues(1, 4);
+      group.waitUntilConverged();
+      Replica previous = group.appendValues(1, 4);
+      int successorIndex = (previous.index + 1) % 5;
+      // The successor answers the others, but its own requests do not arrive.
+      group.setRequestsBlocked(successorIndex, true);
+      TestGroup.waitUntil(
+          () -> previous.transferLeadership(previous.leaderTerm, successorIndex).join());
+      Thread.sleep(VoteGuard.ELECTION_WINDOW_MILLIS);
+      group.setRequestsBlocked(successorIndex, false);
+      assertEquals(successorIndex, group.appendValues(1, 4).index);
     }
   }
 

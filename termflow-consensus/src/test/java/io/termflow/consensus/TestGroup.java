@@ -243,6 +243,10 @@ final class TestGroup implements AutoCloseable {
     }
   }
 
+  void setRequestsBlocked(int index, boolean isBlocked) {
+    Arrays.stream(relays[index]).forEach(relay -> relay.setBlocked(isBlocked));
+  }
+
   /** Returns the leader of the highest term, or null. */
   Replica findLeader() {
     return Arrays.stream(replicas)

@@ -75,7 +75,8 @@ public interface ConsensusGroup {
   /**
    * Resigns in favor of the member with {@code memberIndex}, or of {@link #ANY_MEMBER}, which is
    * then elected without a timeout. Completes with false, and changes nothing, if that member lags
-   * or has recently resigned for being slow.
+   * or has recently resigned for being slow. {@link #ANY_MEMBER} selects such a slow member only if
+   * there is no other.
    */
   default CompletableFuture<Boolean> transferLeadership(long term, int memberIndex) {
     return CompletableFuture.completedFuture(false);
