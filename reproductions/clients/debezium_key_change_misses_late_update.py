@@ -1,4 +1,3 @@
-# Expected failure: LOSS-22
 """Exits 1 if a key change that omits a value keeps an outdated one, because the partition of the old key is late."""
 import sys
 from harness import *

@@ -1,6 +1,6 @@
-# Expected failure: WRONG-41
 """Exits 1 if a swap of keys that Debezium repeats after a restart of the reader gives a row the large value of another row.
 
+In the table "evicted", the swap is older than the stored history, so its rows may be missing if that is reported.
 With --control the reader's frontend is not restarted.
 """
 import sys
@@ -9,19 +9,23 @@ from clients_support import *
 from key_change_support import *
 
 EXPECTED = [(1, "bbb"), (2, "aaa")]
+LATER_EVENTS = [create_event("c", 100, "ccc", 100)] + [record for key in range(100, 400) for record in create_key_change(key, key + 1, key + 1)]
+RECORDS = {"products": INITIAL_EVENTS + SWAP_EVENTS, "evicted": INITIAL_EVENTS + SWAP_EVENTS + LATER_EVENTS}
 
 with exit_on_setup_failure(), KafkaBroker(17678) as broker, Cluster("debezium_key_swap_after_restart", 17670, workers=1) as cluster:
-    broker.run_command("create", "products", 1)
-    records = INITIAL_EVENTS + SWAP_EVENTS
-    broker.send_records("products", records)
-    create_table(cluster, broker, "products")
-    wait_for_offset(cluster, "products", len(records))
+    for table, records in RECORDS.items():
+        broker.run_command("create", table, 1)
+        broker.send_records(table, records)
+        create_table(cluster, broker, table)
+        wait_for_offset(cluster, table, len(records))
     if not IS_CONTROL:
         [frontend_id] = cluster.list_nodes("frontend")
         cluster.kill_nodes(frontend_id)
         cluster.start_node(frontend_id)
-    broker.send_records("products", SWAP_EVENTS)
-    wait_for_offset(cluster, "products", len(records + SWAP_EVENTS))
-    actual = select_prefixes(cluster, "products")
-    print(f"expected={EXPECTED} actual={actual}")
-sys.exit(actual != EXPECTED)
+    for table, records in RECORDS.items():
+        broker.send_records(table, SWAP_EVENTS)
+        wait_for_offset(cluster, table, len(records + SWAP_EVENTS))
+    actual, evicted_rows = select_prefixes(cluster, "products"), select_prefixes(cluster, "evicted")[:-1]
+    errors = cluster.run_sql("SELECT DISTINCT table_name FROM termflow.kafka_errors")
+    print(f"expected={EXPECTED} actual={actual} evicted={evicted_rows} errors={errors}")
+sys.exit(actual != EXPECTED or not set(evicted_rows) <= set(EXPECTED) or errors != ([] if evicted_rows == EXPECTED else [("evicted",)]))

@@ -257,7 +257,23 @@ final class MissingRecordsTest {
       }
     }
     sql.waitForResult("SELECT * FROM " + name + " ORDER BY id", "1|reused\n2|moved");
+    assertEquals(isDeletionLate ? "UNVERIFIED|0|1" : "", sql.execute(selectErrors(name)));
     sql.execute("DROP TABLE " + name);
+  }
+
+  @Test
+  void keyChangeWithoutHeadersSpansTwoPolls() throws Exception {
+    broker.createTopic("split", 1);
+    try (var producer = broker.createProducer(Map.of())) {
+      producer.send(createEvent("split", "c", 3, "moved", 1)).get();
+      producer.send(createEvent("split", "d", 3, "", 2)).get();
+      createTable("split", "id integer PRIMARY KEY, note text", ", envelope = 'debezium'");
+      sql.waitForResult(
+          "SELECT next_offset FROM termflow.kafka_partitions WHERE table_name = 'split'", "2");
+      producer.send(createEvent("split", "c", 6, UNAVAILABLE, 2)).get();
+    }
+    sql.waitForResult("TABLE split", "6|moved");
+    sql.execute("DROP TABLE split");
   }
 
   private static List<ProducerRecord<String, String>> createKeyChange(

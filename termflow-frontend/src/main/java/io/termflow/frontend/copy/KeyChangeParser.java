@@ -12,11 +12,23 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the keys of Debezium's deletions and creations, without adding a row to any batch. */
+/** Reads the keys of Debezium's events, without adding a row to any batch. */
 public final class KeyChangeParser {
-  /** {@code omittedColumns} are those for which a creation has a placeholder. */
+  /** {@code omittedColumns} are those for which the new row has a placeholder. */
   public record KeyEvent(
-      boolean isDeletion, List<Value> key, List<Integer> omittedColumns, ChangePosition position) {}
+      String operation, List<Value> key, List<Integer> omittedColumns, ChangePosition position) {
+    public boolean isDeletion() {
+      return operation.equals("d");
+    }
+
+    public boolean isCreation() {
+      return operation.equals("c");
+    }
+
+    public boolean isPartialCreation() {
+      return isCreation() && !omittedColumns.isEmpty();
+    }
+  }
 
   private final Relation.Table table;
   private final RecordDecoder rows;
@@ -30,17 +42,17 @@ public final class KeyChangeParser {
     debezium = new DebeziumDecoder(table, rows);
   }
 
-  /** Returns null for another operation, and for a malformed event. */
+  /** Returns null for a truncate, a snapshot's row, and a malformed event. */
   public @Nullable KeyEvent parseEvent(ByteBuffer value) {
     try {
       DebeziumDecoder.Event event =
           DebeziumDecoder.parseEvent(ChangeDecoder.readText(value, jsonConverter));
-      if (!event.isDeletion() && !event.operation().equals("c")) {
+      if (event.isTruncate() || event.operation().equals("r")) {
         return null;
       }
       List<Integer> omittedColumns = new ArrayList<>();
       List<Value> key = decodeKey(debezium.convertEvent(event, omittedColumns));
-      return new KeyEvent(event.isDeletion(), key, omittedColumns, event.getPosition());
+      return new KeyEvent(event.operation(), key, omittedColumns, event.getPosition());
     } catch (TermflowException _) {
       return null;
     }

@@ -56,6 +56,7 @@ final class DebeziumTruncate {
           position.rewindTo(offset);
           position.latestChange = null;
         }
+        position.clearKeyChanges();
         position.isTruncatePending = false;
         writer.storeRecords();
       }

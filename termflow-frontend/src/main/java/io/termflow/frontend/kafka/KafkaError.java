@@ -57,7 +57,9 @@ public record KafkaError(
     GAP,
     /** The broker lost records that were read, and may reuse their offsets. */
     TRUNCATED,
-    TOPIC_REPLACED
+    TOPIC_REPLACED,
+    /** The reader continued on an assumption that it cannot check. */
+    UNVERIFIED
   }
 
   /** Returns the start of a record as text, with U+FFFD for invalid bytes. */

@@ -1,22 +1,29 @@
 package io.termflow.frontend.kafka;
 
+import static io.termflow.frontend.kafka.KeyChangeHistory.hashValues;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.batch.Value;
 import io.termflow.frontend.copy.KeyChangeParser;
 import io.termflow.frontend.copy.KeyChangeParser.KeyEvent;
 import io.termflow.protocol.model.KafkaPosition.ChangePosition;
+import io.termflow.protocol.model.KafkaPosition.DeletedRow;
+import io.termflow.protocol.model.KafkaPosition.HistoryEntry;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -30,12 +37,23 @@ import org.jspecify.annotations.Nullable;
  * creation omits the unchanged large values, so it needs the old row as it was just before the
  * deletion. Each event has the other's key in a header, and its partition waits for the other
  * event. The deletion is not stored before the creation, so a new session still finds the old row.
+ * An event whose counterpart does not arrive continues: a deletion records where the table's log
+ * has its row, and a creation is reported as unverified.
  */
 final class KeyChangeSequencer {
   /** The other event can be late, filtered, or before the stored position. */
   private static final long TIMEOUT_MILLIS = 5000;
 
+  private static final String NEW_KEY_HEADER = "__debezium.newkey";
   private static final int MAX_UNMATCHED_COUNT = 10_000;
+
+  /** Of all partitions together, for each kind of {@link KeyChangeHistory}. */
+  private static final int MAX_HISTORY_COUNT = 30_000;
+
+  private static final String UNVERIFIED_MESSAGE =
+      "the deletion of this key change did not arrive within "
+          + TIMEOUT_MILLIS
+          + " ms, so the row has the omitted values that its old key had then, which can be of another version; set REPLICA IDENTITY FULL on the source table";
 
   /** Many records share a millisecond, and the source's log orders the changes of one row. */
   private static final Comparator<RecordQueue> WAITING_EVENT_ORDER =
@@ -56,13 +74,18 @@ final class KeyChangeSequencer {
   }
 
   /** Equal for the two events of a key change. */
-  record ChangeId(List<Value> oldKey, List<Value> newKey, ChangePosition position) {}
-
-  private record KeyChange(ChangeId id, KeyEvent event) {
-    boolean isPartialCreation() {
-      return !event.omittedColumns().isEmpty();
+  private record ChangeId(List<Value> oldKey, List<Value> newKey, ChangePosition position) {
+    long hashDeletion() {
+      return hashValues(
+          List.of(
+              Value.of(hashValues(oldKey)),
+              Value.of(hashValues(newKey)),
+              Value.of(position.logOffset()),
+              Value.of(position.timeMillis())));
     }
   }
+
+  private record KeyChange(ChangeId id, KeyEvent event) {}
 
   /** The polled records of a partition that are not decoded yet. */
   private static final class RecordQueue {
@@ -86,12 +109,11 @@ final class KeyChangeSequencer {
   private final KeyChangeParser parser;
   private final StoredRows storedRows;
   private final RecordHandler handler;
-  private final KeyChangeCache cache = new KeyChangeCache();
   private final Map<TopicPartition, RecordQueue> queues = new LinkedHashMap<>();
   private final SequencedMap<ChangeId, Integer> unmatchedCreationCounts = new LinkedHashMap<>();
 
-  /** For each deletion that has stopped waiting, an offset at which the table had the old row. */
-  private final SequencedMap<ChangeId, Long> unmatchedDeletions = new LinkedHashMap<>();
+  /** For each unverified creation, the hashes of the values that it has copied, by column. */
+  private final SequencedMap<ChangeId, Map<Integer, Long>> unverifiedValues = new LinkedHashMap<>();
 
   /** Counts decoded records, and events that begin to wait; either can unblock another queue. */
   private long progressCount;
@@ -156,6 +178,21 @@ final class KeyChangeSequencer {
     return queue == null ? 0 : queue.records.size();
   }
 
+  int getHistoryLimit() {
+    return MAX_HISTORY_COUNT / writers.size();
+  }
+
+  boolean isDeletionWithoutHeader(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
+    return record.value() != null
+        && record.headers().lastHeader(NEW_KEY_HEADER) == null
+        && parser.parseEvent(record.value()) instanceof KeyEvent event
+        && event.isDeletion();
+  }
+
+  boolean isSameEvent(ByteBuffer first, ByteBuffer second) {
+    return Objects.equals(parser.parseEvent(first), parser.parseEvent(second));
+  }
+
   /** Returns whether {@code partition} had waiting records, which must be polled again. */
   boolean discardRecords(TopicPartition partition) {
     return queues.remove(partition) != null;
@@ -176,9 +213,7 @@ final class KeyChangeSequencer {
             && deletion.isDeletion()
             && deletion.position().equals(created.position())
             && (writers.size() == 1 || created.position().logOffset() != ChangePosition.NO_OFFSET)
-        ? cache.findOldRow(
-            new ChangeId(deletion.key(), created.key(), created.position()),
-            () -> lookup.apply(deletion.key()))
+        ? lookup.apply(deletion.key())
         : null;
   }
 
@@ -218,45 +253,104 @@ final class KeyChangeSequencer {
   }
 
   private void tryDeletion(RecordQueue queue, KeyChange deletion) {
-    if (unmatchedCreationCounts.containsKey(deletion.id())) {
-      unmatchedCreationCounts.computeIfPresent(
-          deletion.id(), (_, count) -> count == 1 ? null : count - 1);
+    ChangeId id = deletion.id();
+    if (unmatchedCreationCounts.containsKey(id) || isCreationDecoded(id)) {
+      unmatchedCreationCounts.computeIfPresent(id, (_, count) -> count == 1 ? null : count - 1);
+      boolean isCorrected = correctUnverifiedRow(queue, id);
       decodeRecords(queue, 1, null);
+      if (isCorrected) {
+        storeRecords();
+      }
       return;
     }
     // In one partition, only a tombstone separates the two events, and one write stores both.
     var records = queue.records.stream().limit(3).toList();
     int index = records.size() > 1 && records.get(1).value() == null ? 2 : 1;
     KeyChange next = index < records.size() ? parseChange(queue, records.get(index)) : null;
-    if (next != null && !next.event().isDeletion() && next.id().equals(deletion.id())) {
+    if (next != null && !next.event().isDeletion() && next.id().equals(id)) {
       List<Value> oldRow =
-          next.isPartialCreation() ? cache.findOldRow(next.id(), () -> findCurrentRow(next)) : null;
+          next.event().isPartialCreation() ? findOldRow(queue.partition, id) : null;
       decodeRecords(queue, index + 1, () -> oldRow);
+    } else if (findDeletion(queue.partition, id) != null) {
+      decodeRecords(queue, 1, null);
     }
   }
 
   private void tryCreation(RecordQueue queue, KeyChange creation) {
-    Long tableOffset = unmatchedDeletions.remove(creation.id());
-    if (tableOffset != null) {
-      List<Value> oldRow =
-          creation.isPartialCreation()
-              ? cache.findOldRow(creation.id(), () -> findRemovedRow(creation, tableOffset))
-              : null;
-      decodeRecords(queue, 1, () -> oldRow);
-    } else if (!creation.isPartialCreation()) {
+    ChangeId id = creation.id();
+    if (isCreationDecoded(id)) {
+      decodeRecords(queue, 1, () -> null);
+    } else if (!creation.event().isPartialCreation()
+        || !getWriter(queue.partition).position.creations.isCompleteAt(id.position())) {
       decodeCreation(queue, creation, null);
-    } else if (queues.values().stream()
-        .map(other -> other.waiting)
-        .anyMatch(
-            other ->
-                other != null && other.event().isDeletion() && other.id().equals(creation.id()))) {
-      List<Value> oldRow = findCurrentRow(creation);
-      // After a restart, Debezium can repeat a deletion whose creation it had not sent.
-      decodeCreation(
-          queue,
-          creation,
-          oldRow != null ? oldRow : storedRows.findLatestRemovedRow(creation.id().oldKey()));
+    } else {
+      writers.keySet().stream()
+          .filter(partition -> hasReachedDeletion(partition, id))
+          .findFirst()
+          .ifPresent(partition -> decodeCreation(queue, creation, findOldRow(partition, id)));
     }
+  }
+
+  private boolean hasReachedDeletion(TopicPartition partition, ChangeId id) {
+    RecordQueue queue = queues.get(partition);
+    KeyChange waiting = queue == null ? null : queue.waiting;
+    return (waiting != null && waiting.event().isDeletion() && waiting.id().equals(id))
+        || findDeletion(partition, id) != null;
+  }
+
+  private @Nullable HistoryEntry findDeletion(TopicPartition partition, ChangeId id) {
+    return getWriter(partition).position.deletions.findEntry(id.hashDeletion());
+  }
+
+  /** Returns the position of the latest partial creation of {@code key}, if that is known. */
+  private Optional<ChangePosition> findCreation(List<Value> key) {
+    long hash = hashValues(key);
+    return writers.values().stream()
+        .flatMap(writer -> Stream.ofNullable(writer.position.creations.findEntry(hash)))
+        .map(HistoryEntry::position)
+        .findFirst();
+  }
+
+  private boolean isCreationDecoded(ChangeId id) {
+    return findCreation(id.newKey()).filter(id.position()::isAtOrBefore).isPresent();
+  }
+
+  /** Returns the row before the deletion, which {@code partition} has reached; null if unknown. */
+  private @Nullable List<Value> findOldRow(TopicPartition partition, ChangeId id) {
+    storeRecords();
+    HistoryEntry deletion = findDeletion(partition, id);
+    if (deletion != null) {
+      DeletedRow deleted = deletion.deletedRow();
+      return deleted == null ? null : storedRows.findDeletedRow(id.oldKey(), deleted);
+    }
+    return getWriter(partition).position.deletions.isCompleteAt(id.position())
+        ? storedRows.findCurrentRow(id.oldKey())
+        : null;
+  }
+
+  /**
+   * At the late deletion of an unverified creation, copies the values again that the new row still
+   * has. Returns whether it has added a change.
+   */
+  private boolean correctUnverifiedRow(RecordQueue queue, ChangeId id) {
+    Map<Integer, Long> copiedHashes = unverifiedValues.remove(id);
+    if (copiedHashes == null || !findCreation(id.newKey()).equals(Optional.of(id.position()))) {
+      return false;
+    }
+    List<Value> oldRow = findOldRow(queue.partition, id);
+    List<Value> newRow = storedRows.findCurrentRow(id.newKey());
+    if (oldRow == null || newRow == null) {
+      return false;
+    }
+    List<Value> corrected = new ArrayList<>(newRow);
+    copiedHashes.forEach(
+        (column, hash) -> {
+          if (hash == hashValues(List.of(newRow.get(column)))) {
+            corrected.set(column, oldRow.get(column));
+          }
+        });
+    getWriter(queue.partition).addUpsert(corrected);
+    return true;
   }
 
   /** Decodes the oldest waiting event, if no partition can be expected to have its counterpart. */
@@ -270,23 +364,34 @@ final class KeyChangeSequencer {
       return;
     }
     KeyChange change = requireNonNull(queue.waiting);
+    ChangeId id = change.id();
+    PartitionWriter writer = getWriter(queue.partition);
+    storeRecords();
+    List<Value> oldRow = storedRows.findCurrentRow(id.oldKey());
     if (change.event().isDeletion()) {
-      storeRecords();
-      unmatchedDeletions.putIfAbsent(change.id(), storedRows.getRange().endOffset());
-      evictOldestEntry(unmatchedDeletions);
+      if (writer.position.deletions.isCompleteAt(id.position())) {
+        DeletedRow deleted =
+            oldRow == null
+                ? null
+                : new DeletedRow(storedRows.getRange().endOffset(), hashValues(oldRow));
+        writer.position.deletions.addEntry(
+            new HistoryEntry(id.hashDeletion(), id.position(), deleted), getHistoryLimit());
+      }
       decodeRecords(queue, 1, null);
       return;
     }
-    // Either the deletion is late, or an earlier session has stored it and the key can be reused.
-    List<Value> currentRow = findCurrentRow(change);
-    List<Value> removedRow = storedRows.findLatestRemovedRow(change.id().oldKey());
-    boolean isAmbiguous =
-        currentRow != null
-            && removedRow != null
-            && change.event().omittedColumns().stream()
-                .anyMatch(column -> !currentRow.get(column).equals(removedRow.get(column)));
-    decodeCreation(
-        queue, change, isAmbiguous ? null : currentRow != null ? currentRow : removedRow);
+    if (oldRow != null) {
+      writer.addError(
+          writer.createError(
+              KafkaError.Kind.UNVERIFIED, queue.records.getFirst(), UNVERIFIED_MESSAGE));
+      Map<Integer, Long> copiedHashes = new HashMap<>();
+      for (int column : change.event().omittedColumns()) {
+        copiedHashes.put(column, hashValues(List.of(oldRow.get(column))));
+      }
+      unverifiedValues.put(id, copiedHashes);
+      evictOldestEntry(unverifiedValues);
+    }
+    decodeCreation(queue, change, oldRow);
   }
 
   private boolean isExpired(RecordQueue queue) {
@@ -301,9 +406,7 @@ final class KeyChangeSequencer {
   }
 
   /** Decodes a creation before its deletion. */
-  private void decodeCreation(
-      RecordQueue queue, KeyChange creation, @Nullable List<Value> storedRow) {
-    List<Value> oldRow = cache.findOldRow(creation.id(), () -> storedRow);
+  private void decodeCreation(RecordQueue queue, KeyChange creation, @Nullable List<Value> oldRow) {
     decodeRecords(queue, 1, () -> oldRow);
     if (oldRow != null) {
       storeRecords();
@@ -335,19 +438,8 @@ final class KeyChangeSequencer {
     isStopped = !handler.decodeRecords(queue.partition, records, next, previousRow);
   }
 
-  /**
-   * The new key has a row only if Debezium repeats the change, after which the old key can be
-   * reused.
-   */
-  private @Nullable List<Value> findCurrentRow(KeyChange creation) {
-    storeRecords();
-    List<Value> movedRow = storedRows.findCurrentRow(creation.id().newKey());
-    return movedRow != null ? movedRow : storedRows.findCurrentRow(creation.id().oldKey());
-  }
-
-  private @Nullable List<Value> findRemovedRow(KeyChange creation, long tableOffset) {
-    storeRecords();
-    return storedRows.findRemovedRow(creation.id().oldKey(), tableOffset);
+  private PartitionWriter getWriter(TopicPartition partition) {
+    return requireNonNull(writers.get(partition));
   }
 
   private void storeRecords() {
@@ -357,7 +449,7 @@ final class KeyChangeSequencer {
   /** Returns null unless {@code record} is an event of a key change that no truncate supersedes. */
   private @Nullable KeyChange parseChange(
       RecordQueue queue, ConsumerRecord<ByteBuffer, ByteBuffer> record) {
-    Header newKey = record.headers().lastHeader("__debezium.newkey");
+    Header newKey = record.headers().lastHeader(NEW_KEY_HEADER);
     Header header = newKey != null ? newKey : record.headers().lastHeader("__debezium.oldkey");
     if (header == null || header.value() == null || record.value() == null) {
       return null;
@@ -365,8 +457,9 @@ final class KeyChangeSequencer {
     KeyEvent event = parser.parseEvent(record.value());
     List<Value> otherKey = parser.parseKey(header.value());
     if (event == null
+        || !(event.isDeletion() || event.isCreation())
         || otherKey == null
-        || requireNonNull(writers.get(queue.partition)).position.isTruncated(event.position())) {
+        || getWriter(queue.partition).position.isTruncated(event.position())) {
       return null;
     }
     return new KeyChange(

@@ -21,6 +21,7 @@ import io.termflow.protocol.message.Message;
 import io.termflow.protocol.model.KafkaPosition;
 import io.termflow.protocol.model.KafkaSource;
 import io.termflow.protocol.model.Relation;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -30,6 +31,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,6 +87,7 @@ final class PartitionWriter {
   private long writtenBytes;
 
   private volatile long storedOffset;
+  private CompletableFuture<Long> tableOffset;
   private long submittedSequence;
   private @Nullable KafkaPosition submittedPosition;
   private long submittedErrorOffset;
@@ -100,6 +103,7 @@ final class PartitionWriter {
       String topicId,
       int partition,
       Map<String, ProducerPosition> producers,
+      long initialTableOffset,
       AtomicLong errorCount) {
     this.cluster = cluster;
     this.table = table;
@@ -116,6 +120,7 @@ final class PartitionWriter {
     ProducerPosition stored = producers.get(ROW_PRODUCER_PREFIX + streamName);
     position = new ReadPosition(stored, startOffset);
     storedOffset = position.offset;
+    tableOffset = CompletableFuture.completedFuture(initialTableOffset);
     submittedSequence = getSequence(stored);
     submittedPosition = stored == null ? null : stored.kafkaPosition();
     submittedErrorOffset = getSequence(producers.get(formatProducer(ERROR_PRODUCER_PREFIX)));
@@ -145,6 +150,11 @@ final class PartitionWriter {
 
   long getStoredOffset() {
     return storedOffset;
+  }
+
+  /** Returns the table's end offset after the submitted writes of this partition. */
+  CompletableFuture<Long> getTableOffset() {
+    return tableOffset;
   }
 
   long getReadOffset() {
@@ -192,6 +202,24 @@ final class PartitionWriter {
     position.offset = nextOffset;
   }
 
+  /** Adds an upsert of {@code row}, which is stored with the next record. */
+  void addUpsert(List<Value> row) {
+    addChange(MergeRows.STORE, null);
+    addRows(Batch.fromRows(table.getColumnTypes(), List.of(row)), position.offset);
+  }
+
+  KafkaError createError(
+      KafkaError.Kind kind, ConsumerRecord<ByteBuffer, ByteBuffer> record, String message) {
+    return new KafkaError(
+        kind,
+        partition,
+        record.offset(),
+        record.offset() + 1,
+        message,
+        KafkaError.formatValue(record.value() == null ? record.key() : record.value()),
+        cluster.getWallMicros());
+  }
+
   long getChangeCount() {
     return changeCount;
   }
@@ -210,6 +238,7 @@ final class PartitionWriter {
   /** Deletes all rows for the next record. The earlier records must be stored. */
   void truncateTable() {
     position.offset++;
+    position.clearKeyChanges();
     cluster.startWrite(table, new TruncateRows(), createRowWriteId()).join();
 
     storedOffset = position.offset;
@@ -384,10 +413,15 @@ final class PartitionWriter {
     }
     WriteId writeId = createRowWriteId();
     long offset = position.offset;
-    write =
+    tableOffset =
         errorsStored
             .thenCompose(_ -> cluster.startWrite(table, mutation, writeId))
-            .thenRun(() -> storedOffset = offset);
+            .thenApply(
+                result -> {
+                  storedOffset = offset;
+                  return result.endOffset();
+                });
+    write = tableOffset;
     writeNanos = System.nanoTime();
     writtenBytes = bufferedBytes;
     bufferedBytes = 0;

@@ -25,6 +25,9 @@ final class ReadPosition {
   @Nullable ChangePosition truncate;
   boolean isTruncatePending;
   long rewindOffset;
+  KeyChangeHistory creations = new KeyChangeHistory(null);
+  KeyChangeHistory deletions = new KeyChangeHistory(null);
+  boolean isLatestEventRepeated;
 
   /** For some offsets of this session, the {@link #latestChange} of the records below them. */
   private final NavigableMap<Long, Optional<ChangePosition>> samples = new TreeMap<>();
@@ -43,6 +46,9 @@ final class ReadPosition {
       truncate = position.truncate();
       isTruncatePending = position.isTruncatePending();
       rewindOffset = position.rewindOffset();
+      creations = new KeyChangeHistory(position.creations());
+      deletions = new KeyChangeHistory(position.deletions());
+      isLatestEventRepeated = position.isLatestEventRepeated();
     } else if (stored != null && stored.sequence() > 0) {
       // Earlier releases stored only the offset, as the sequence.
       offset = stored.sequence();
@@ -53,6 +59,7 @@ final class ReadPosition {
   }
 
   KafkaPosition createSnapshot() {
+    long sourceMillis = latestChange == null ? 0 : latestChange.timeMillis();
     return new KafkaPosition(
         offset,
         leaderEpoch,
@@ -63,7 +70,16 @@ final class ReadPosition {
         latestChange,
         truncate,
         isTruncatePending,
-        rewindOffset);
+        rewindOffset,
+        creations.createSnapshot(sourceMillis),
+        deletions.createSnapshot(sourceMillis),
+        isLatestEventRepeated);
+  }
+
+  /** After a truncate has deleted their rows, key changes that are read again must apply again. */
+  void clearKeyChanges() {
+    creations = new KeyChangeHistory(null);
+    deletions = new KeyChangeHistory(null);
   }
 
   /** Records that what is read from {@code startOffset} on has {@code epoch}. */

@@ -36,7 +36,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.apache.kafka.clients.admin.Admin;
@@ -67,8 +66,12 @@ final class ReaderSession {
   private static final String UNORDERED_TRUNCATE_MESSAGE =
       "the truncate event is not applied, because its member \"source\" has no log position that orders it with the records of the topic's other partitions";
 
-  /** The log has the deleted row unless an earlier change of the same write has replaced it. */
-  private record Deletion(ByteBuffer event, boolean isFirstChange) {}
+  /**
+   * The deleted row is the first retraction of its key after {@code tableOffset}. That is null if
+   * an earlier change of the same write can have replaced the row.
+   */
+  private record Deletion(
+      ByteBuffer event, ChangePosition position, @Nullable CompletableFuture<Long> tableOffset) {}
 
   private final ClusterGateway cluster;
   private final Relation.Table table;
@@ -84,6 +87,7 @@ final class ReaderSession {
   private final CompactionCheck compactionCheck;
   private final StoredRows storedRows;
   private final KeyChangeSequencer keyChanges;
+  private final RepeatFilter repeats;
 
   /** Each partition's latest Debezium event, if that is a deletion. */
   private final Map<TopicPartition, Deletion> latestDeletions = new HashMap<>();
@@ -119,13 +123,10 @@ final class ReaderSession {
     UnaryOperator<byte[]> jsonConverter = connection.createJsonConverter();
     changeDecoder = new ChangeDecoder(table, decoder, jsonConverter);
     storedRows = new StoredRows(cluster, table);
+    var keyParser = new KeyChangeParser(table, jsonConverter);
+    repeats = new RepeatFilter(keyParser);
     keyChanges =
-        new KeyChangeSequencer(
-            consumer,
-            writers,
-            new KeyChangeParser(table, jsonConverter),
-            storedRows,
-            this::decodeRecords);
+        new KeyChangeSequencer(consumer, writers, keyParser, storedRows, this::decodeRecords);
   }
 
   /**
@@ -197,12 +198,19 @@ final class ReaderSession {
       PartitionWriter.storeTopicErrors(
           cluster, table, List.of(), TopicIdentity.ALIAS_PRODUCER_PREFIX + topicId);
     }
+    long tableOffset = source.isDebezium() ? storedRows.getRange().endOffset() : 0;
     added.forEach(
         partition ->
             writers.put(
                 partition,
                 new PartitionWriter(
-                    cluster, table, storedId, partition.partition(), producers, errorCount)));
+                    cluster,
+                    table,
+                    storedId,
+                    partition.partition(),
+                    producers,
+                    tableOffset,
+                    errorCount)));
     consumer.assign(writers.keySet());
     DebeziumTruncate.rewindPartitions(writers.values(), this::findFirstOffset);
     seekPartitions(added);
@@ -334,17 +342,33 @@ final class ReaderSession {
       position.recordSample();
     }
     changeDecoder.setTextKeys(position.hasTextKeys);
-    Predicate<ChangePosition> isTruncated = position::isTruncated;
+    long expectedOffset = position.offset;
     for (ConsumerRecord<ByteBuffer, ByteBuffer> record : records) {
       position.recordEpoch(record.leaderEpoch().orElse(ReadPosition.NO_EPOCH), record.offset());
+      boolean followsGap = record.offset() > expectedOffset;
+      expectedOffset = record.offset() + 1;
+      if (record.value() == null && repeats.checkTombstone(position, followsGap)) {
+        continue;
+      }
+      if (source.isDebezium()
+          && record.offset() >= records.getLast().offset() - 1
+          && writer.getChangeCount() > 0
+          && keyChanges.isDeletionWithoutHeader(record)) {
+        // Its creation can be in the next poll, which needs the deleted row in the table's log.
+        writer.addRows(decoder.finishBatch(), record.offset());
+        decoder.beginBatch(1);
+        writer.storeRecords();
+      }
       Mutation change;
       try {
         change =
             changeDecoder.appendRecord(
                 record.key(),
                 record.value(),
-                isTruncated,
-                previousRow != null ? previousRow : () -> findDeletedRow(partition, record));
+                event ->
+                    position.isTruncated(event)
+                        || repeats.checkEvent(position, record.value(), event),
+                () -> findOldRow(partition, record, previousRow));
       } catch (TermflowException failure) {
         writer.addError(createMalformed(record, failure.getMessage()));
         continue;
@@ -352,7 +376,17 @@ final class ReaderSession {
       position.hasTextKeys = changeDecoder.hasTextKeys();
       ChangePosition changePosition = changeDecoder.getChangePosition();
       if (changePosition != null && MergeRows.DELETE.equals(change)) {
-        latestDeletions.put(partition, new Deletion(record.value(), writer.getChangeCount() == 0));
+        latestDeletions.merge(
+            partition,
+            new Deletion(
+                record.value(),
+                changePosition,
+                writer.getChangeCount() == 0 ? writer.getTableOffset() : null),
+            (first, second) ->
+                first.position().equals(second.position())
+                        && keyChanges.isSameEvent(first.event(), second.event())
+                    ? first
+                    : second);
       } else if (changePosition != null) {
         latestDeletions.remove(partition);
       }
@@ -379,6 +413,18 @@ final class ReaderSession {
     return true;
   }
 
+  /** Returns the row from which {@code creation} takes its omitted values, or null. */
+  private @Nullable List<Value> findOldRow(
+      TopicPartition partition,
+      ConsumerRecord<ByteBuffer, ByteBuffer> creation,
+      @Nullable Supplier<@Nullable List<Value>> previousRow) {
+    if (!repeats.recordCreation(
+        getWriter(partition).position, creation.value(), keyChanges.getHistoryLimit())) {
+      return null;
+    }
+    return previousRow != null ? previousRow.get() : findDeletedRow(partition, creation);
+  }
+
   /** Returns the old row of a key change without headers, or null. */
   private @Nullable List<Value> findDeletedRow(
       TopicPartition partition, ConsumerRecord<ByteBuffer, ByteBuffer> creation) {
@@ -395,8 +441,8 @@ final class ReaderSession {
             decoder.beginBatch(1);
             List<Value> row =
                 storedRows.findRowAfter(getWriter(partition).getChangesBeforeDeletions(), key);
-            return row == null && deletion.isFirstChange()
-                ? storedRows.findLatestRemovedRow(key)
+            return row == null && deletion.tableOffset() != null
+                ? storedRows.findRemovedRow(key, deletion.tableOffset().join())
                 : row;
           });
     } catch (TermflowException failure) {
@@ -423,14 +469,8 @@ final class ReaderSession {
 
   private KafkaError createMalformed(
       ConsumerRecord<ByteBuffer, ByteBuffer> record, String message) {
-    return new KafkaError(
-        KafkaError.Kind.MALFORMED,
-        record.partition(),
-        record.offset(),
-        record.offset() + 1,
-        message,
-        KafkaError.formatValue(record.value() == null ? record.key() : record.value()),
-        cluster.getWallMicros());
+    return getWriter(new TopicPartition(record.topic(), record.partition()))
+        .createError(KafkaError.Kind.MALFORMED, record, message);
   }
 
   private void handleMissingOffsets(OffsetOutOfRangeException failure) {

@@ -20,6 +20,7 @@ import io.termflow.protocol.message.LogMessage.PartitionData;
 import io.termflow.protocol.message.LogMessage.PartitionRead;
 import io.termflow.protocol.message.LogMessage.ReturnRows;
 import io.termflow.protocol.message.LogMessage.WriteResult;
+import io.termflow.protocol.model.KafkaPosition.DeletedRow;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import java.util.ArrayList;
@@ -29,9 +30,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Looks up current and recently removed rows of a table by their primary key. */
 final class StoredRows {
-  /** How many logged rows count as recent. */
-  private static final long RECENT_ROW_COUNT = 100_000;
-
   private final ClusterGateway cluster;
   private final Relation.Table table;
   private final List<Integer> columns;
@@ -69,23 +67,19 @@ final class StoredRows {
     return cluster.getOffsets(List.of(table), new Cancellation()).getFirst();
   }
 
-  /** Returns the row that {@code key} had at {@code offset}, if it was removed after that. */
-  @Nullable List<Value> findRemovedRow(List<Value> key, long offset) {
-    return scanRetractions(key, offset, getRange().endOffset(), true);
+  /** Returns null if the log no longer has {@code deleted}, as after a compaction or a restore. */
+  @Nullable List<Value> findDeletedRow(List<Value> key, DeletedRow deleted) {
+    List<Value> row = findRemovedRow(key, deleted.tableOffset());
+    return row != null && KeyChangeHistory.hashValues(row) == deleted.rowHash() ? row : null;
   }
 
-  /** Returns the latest row with {@code key} that was recently deleted or replaced. */
-  @Nullable List<Value> findLatestRemovedRow(List<Value> key) {
-    PartitionRange range = getRange();
-    long startOffset = Math.max(range.startOffset(), range.endOffset() - RECENT_ROW_COUNT);
-    return scanRetractions(key, startOffset, range.endOffset(), false);
-  }
-
-  /** Returns null if a compaction has deleted a part of the range. */
-  private @Nullable List<Value> scanRetractions(
-      List<Value> key, long startOffset, long endOffset, boolean returnsFirst) {
+  /**
+   * Returns the first row with {@code key} that was removed after {@code startOffset}. Returns null
+   * if a compaction has deleted that offset.
+   */
+  @Nullable List<Value> findRemovedRow(List<Value> key, long startOffset) {
+    long endOffset = getRange().endOffset();
     var scans = List.of(new ScanSpec(columns, createFilter(key), List.of(), -1, "Z"));
-    List<Value> removedRow = null;
     for (long offset = startOffset; offset < endOffset; ) {
       PartitionData data;
       try {
@@ -103,16 +97,13 @@ final class StoredRows {
       for (Batch batch : data.batches().getFirst()) {
         for (int row = 0; row < batch.rowCount(); row++) {
           if (batch.getWeight(row) < 0) {
-            removedRow = batch.getRow(row);
-            if (returnsFirst) {
-              return removedRow;
-            }
+            return batch.getRow(row);
           }
         }
       }
       offset = data.nextOffset();
     }
-    return removedRow;
+    return null;
   }
 
   private Expression createFilter(List<Value> key) {

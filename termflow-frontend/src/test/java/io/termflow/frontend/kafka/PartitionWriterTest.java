@@ -81,7 +81,7 @@ final class PartitionWriterTest {
                 List.of(),
                 false))) {
       var cluster = new ClusterGateway(environment, (_, _) -> log);
-      var first = new PartitionWriter(cluster, TABLE, "topic", 0, Map.of(), new AtomicLong());
+      var first = new PartitionWriter(cluster, TABLE, "topic", 0, Map.of(), 0, new AtomicLong());
       first.addRows(row, 1);
       first.storeRecords();
       log.isRowGroupAvailable = false;
@@ -95,6 +95,7 @@ final class PartitionWriterTest {
               "topic",
               0,
               PartitionWriter.listProducers(cluster, TABLE),
+              0,
               new AtomicLong());
       assertEquals(1, second.getReadOffset());
       second.storeGap(gap);

@@ -1,5 +1,6 @@
 package io.termflow.protocol.model;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * @param truncate the latest Debezium truncate of a topic with several partitions
  * @param isTruncatePending whether {@code truncate} can still delete later rows of this partition
  * @param rewindOffset no change below it is after the pending {@code truncate}
+ * @param creations the latest Debezium creations that omitted values, by the hash of their key
+ * @param deletions the latest deletions of key changes that were stored before their creation
+ * @param isLatestEventRepeated whether the latest record was skipped as a repeated event
  */
 public record KafkaPosition(
     long offset,
@@ -27,7 +31,19 @@ public record KafkaPosition(
     @Nullable ChangePosition latestChange,
     @Nullable ChangePosition truncate,
     boolean isTruncatePending,
-    long rewindOffset) {
+    long rewindOffset,
+    @Nullable StoredHistory creations,
+    @Nullable StoredHistory deletions,
+    boolean isLatestEventRepeated) {
+
+  /** Every event that {@code entries} no longer has is at or before {@code evictedBound}. */
+  public record StoredHistory(List<HistoryEntry> entries, @Nullable ChangePosition evictedBound) {}
+
+  /** {@code deletedRow} is null for a creation, and for a deletion that found no row. */
+  public record HistoryEntry(long hash, ChangePosition position, @Nullable DeletedRow deletedRow) {}
+
+  /** A row whose retraction is in the table's log at or after {@code tableOffset}. */
+  public record DeletedRow(long tableOffset, long rowHash) {}
 
   /**
    * Where a change is in the log of its source database.
@@ -53,6 +69,15 @@ public record KafkaPosition(
                   || other.timeMillis - latestTimeMillis > MAX_CLOCK_ERROR_MILLIS)
           ? timeMillis > other.timeMillis
           : logOffset > other.logOffset;
+    }
+
+    /** Returns whether neither the offset nor the time exceeds that of {@code other}. */
+    public boolean isAtOrBefore(ChangePosition other) {
+      return logOffset <= other.logOffset && timeMillis <= other.timeMillis;
+    }
+
+    public boolean isStrictlyBefore(ChangePosition other) {
+      return logOffset != other.logOffset && isAtOrBefore(other);
     }
 
     /** Returns a position that is after whatever this one or {@code other} is after. */
