@@ -14,25 +14,16 @@ assumed that no later operator drops one.
 |---|---|
 | `TopNPruning`, `NearestJoins`, `ExtremeJoins` | They do not apply if a later sort key, or another argument of the aggregate, can fail |
 | Branches of an aggregate, grouping sets, `PartitionAggregates` | Each copy first evaluates the operands of all copies (`Failures.dropFailingRows`). Unused calls do not count |
-| `WindowedCalls` | The other calls delay a row that fails in one window (`is_failing`) until it has left that window. Only failing rows are stored |
+| `WindowFailures` | The other calls omit a row while it is in a window whose call fails on it (`is_failing`). They aggregate disjoint parts of their input separately, so each stays append-only or bounded |
 | Partial sums of floats and intervals | An overflow yields a marker value (`SumOverflows`), on which the final sum fails. A group that a join discards no longer fails |
 | `FirstRowsCache` | It is not used once a row of the result table has failed, because an update can hide or reveal a row |
 
-A stored plan with such a rule is replaced. Until then it refuses reads only if the view skips rows, and if an ordinary
-value, not only an overflow, can make it fail.
-
-## What remains
-
-A row that fails in a call with a time window still counts in the other calls if the aggregate reads a join, or if the window
-has both bounds. Above a join, the delay would prevent the eager aggregate that bounds the state. With both bounds, the row must count,
-leave and count again, which makes every other call a sliding one. `skipped_row_counts_outside_bounded_window.py` shows both.
-
-A plan of an earlier release is not replaced for the overflow of a partial sum or of a windowed call, because nearly every view with
-a sum over a join would be.
+A stored plan with such a rule is replaced; for an overflow in a partial sum or a windowed call, only once a row overflows. See
+[WRONG-18](wrong-18-defective-plan-serves-rows.md) for its reads.
 
 ## Tests
 
-The three scripts, `skipped_partial_aggregate.py`, and 17 more views in `failing.txt`. The random comparison now plans each view again without all or
+The three scripts, `skipped_partial_aggregate.py`, `skipped_row_counts_outside_bounded_window.py`, and 27 more views in `failing.txt`. The random comparison now plans each view again without all or
 half of 15 optional rules, and compares the rows that remain; `pipelines.sql` has templates for failing rows and ties. That found
 one more difference: an eager aggregate below an outer join, see [HANG-11](hang-11-needless-errors.md).
 
@@ -40,4 +31,5 @@ one more difference: an eager aggregate below an outer join, see [HANG-11](hang-
 
 An aggregate with several branches or windows evaluates each argument that can fail once more per branch, and `failed_rows` can count the row
 once per branch. The three pruning rules are lost for sort keys with arithmetic. No view in `workloads/` loses a rule or gains a
-check. Times were not measured.
+check. Beside a windowed call that can fail, an upper bound or an outer join adds a level of aggregation and a copy of the joined
+table. If that call reads both inputs of a join, the other calls store each row for its window. Times were not measured.

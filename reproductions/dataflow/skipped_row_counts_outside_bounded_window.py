@@ -1,4 +1,3 @@
-# Expected failure: WRONG-11
 """Exits 1 if, with on_error = 'skip', a row that fails in a call with a time window counts in another call."""
 import sys
 from harness import *

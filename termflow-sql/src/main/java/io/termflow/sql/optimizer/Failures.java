@@ -70,6 +70,11 @@ final class Failures {
     return containsInside(expression, plan, Failures::isPartialFunction);
   }
 
+  /** Like {@link #canFailInRange}, with the definitions of the columns of {@code plan} inlined. */
+  static boolean canFailInside(Expression expression, LogicalPlan plan) {
+    return containsInside(expression, plan, Failures::canFailInRange);
+  }
+
   static boolean hasPartialFunction(Expression expression) {
     return Expressions.containsNode(expression, Failures::isPartialFunction);
   }
@@ -189,8 +194,7 @@ final class Failures {
     BitSet unsafeIds = new BitSet();
     Predicate<Expression> isUnsafe =
         expression ->
-            Columns.readsAny(expression, unsafeIds)
-                || Expressions.containsNode(expression, isUnsafeCall);
+            containsUnguarded(expression, node -> node instanceof Expression.Column column ? unsafeIds.get(column.index()) : isUnsafeCall.test(node));
     List<Assignment> definitions = new ArrayList<>();
     Plans.visitNodes(plan, node -> definitions.addAll(listDefinitions(node)));
     for (Assignment definition : definitions.reversed()) {
@@ -199,6 +203,13 @@ final class Failures {
       }
     }
     return isUnsafe.test(root);
+  }
+
+  /** Ignores the operands of {@link #createIsFailing}, which raise no error. */
+  private static boolean containsUnguarded(Expression expression, Predicate<Expression> isUnsafe) {
+    return !Expressions.isCall(expression, Expressions.IS_FAILING)
+        && (isUnsafe.test(expression)
+            || Expressions.getArguments(expression).stream().anyMatch(argument -> containsUnguarded(argument, isUnsafe)));
   }
 
   /**

@@ -51,9 +51,7 @@ final class WindowedCalls {
                 AggregateNormalizer.listOperands(plainCalls, context),
                 context);
     LogicalPlan plan =
-        new AggregateNormalizer(context)
-            .normalizeAggregate(
-                new Aggregate(delayFailingRows(input, List.of()), aggregate.keys(), plainCalls));
+        new WindowFailures(context, input, List.of(), callsByWindow).normalizeAggregate(aggregate.keys(), plainCalls);
     for (Map.Entry<List<Expression>, List<AggregateFunction>> window : callsByWindow.entrySet()) {
       context.appliedRules().add(WindowedCalls.class);
       List<Assignment> keys =
@@ -62,66 +60,12 @@ final class WindowedCalls {
           new Join(
               JoinKind.LEFT,
               plan,
-              new AggregateNormalizer(context)
-                  .normalizeAggregate(
-                      new Aggregate(
-                          Plans.addFilter(
-                              delayFailingRows(input, window.getKey()), window.getKey()),
-                          keys,
-                          window.getValue())),
+              new WindowFailures(context, input, window.getKey(), callsByWindow).normalizeAggregate(keys, window.getValue()),
               Expressions.joinConjuncts(
                   EquiCondition.createNotDistinct(
                       Assignment.getColumns(aggregate.keys()), Assignment.getColumns(keys))));
     }
     return PartialAggregation.replaceNullCounts(plan, zeroColumns);
-  }
-
-  /**
-   * Withholds each row that fails in a window other than {@code ownWindow} until it has left that
-   * window, so a skipped row counts in no call. Above a join, that would store every row.
-   */
-  private LogicalPlan delayFailingRows(LogicalPlan input, List<Expression> ownWindow) {
-    List<Expression> times = new ArrayList<>();
-    callsByWindow.forEach(
-        (window, calls) -> {
-          if (window.equals(ownWindow) || !Streams.isStream(input)) {
-            return;
-          }
-          List<Expression> operands =
-              AggregateNormalizer.listOperands(calls, context).stream()
-                  .distinct()
-                  .filter(operand -> Failures.failsOnlyAbove(operand, input))
-                  .toList();
-          TemporalBounds bounds =
-              window.stream()
-                  .map(
-                      conjunct ->
-                          Objects.requireNonNull(TemporalBounds.solvePredicate(conjunct, context)))
-                  .reduce(new TemporalBounds(null, null), TemporalBounds::intersectBounds);
-          Expression expiry = bounds.expiry();
-          if (!operands.isEmpty() && expiry != null && bounds.validFrom() == null) {
-            times.add(
-                Expressions.createIf(
-                    Failures.createIsFailing(operands),
-                    expiry,
-                    Expressions.createNull(expiry.type())));
-            if (operands.stream()
-                .anyMatch(operand -> Failures.hasPartialFunctionInside(operand, input))) {
-              context.avoidedDefects().add(PlanDefect.SKIPPED_ROW_COUNTED);
-            }
-          }
-        });
-    if (times.isEmpty()) {
-      return input;
-    }
-    times.add(new Literal(Value.of(-DateTimes.INFINITE_MICROS), DataType.TIMESTAMPTZ));
-    return new LogicalPlan.Filter(
-        input,
-        Expressions.createCall(
-            Expressions.GREATER_OR_EQUAL,
-            DataType.BOOLEAN,
-            new Expression.Now(),
-            new Call(Expressions.GREATEST, times, DataType.TIMESTAMPTZ)));
   }
 
   private void classifyCall(AggregateFunction call) {

@@ -53,6 +53,31 @@ final class FailingRowsTest {
     assertTrue(recoveryCount >= 2, view + " recovered " + recoveryCount + " times");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+"""
+100 / a.x | e a JOIN m b ON b.id = a.g
+100 / a.x | m b LEFT JOIN e a ON b.id = a.g
+a.x * b.x | e a JOIN m b ON b.id = a.g
+a.x * b.x | m b LEFT JOIN e a ON b.id = a.g
+""")
+  void omittingFailingRowsKeepsTheJoinBounded(String operand, String tables) {
+    for (String window : List.of("a.RECENT", "a.RECENT AND a.t <= now()")) {
+      String sql =
+          expandQuery(
+              "SELECT b.g, count(*), max(a.id), sum(%s) FILTER (WHERE %s) FROM %s GROUP BY 1"
+                  .formatted(operand, window, tables));
+      List<String> operators = Planner.findUnboundedState(database.planView(sql), database::getTable);
+      // The outer join for the padded rows stores their groups.
+      assertEquals(
+          operators.stream().filter(operator -> operator.contains("keys=[g, (t = t)]")).count(),
+          operators.stream().filter(operator -> operator.contains("Join")).count(),
+          sql + ": " + operators);
+    }
+  }
+
   @Test
   void reportNamesOnlyRowsThatNoTaskHasRetracted() {
     DataflowPlan plan = database.planView("SELECT id, 100 / x FROM m");
