@@ -1,4 +1,3 @@
-# Expected failure: PROMISE-23
 """Exits 1 if UNION ALL of append-only tables with an OFFSET and no ORDER BY fails for lack of memory.
 
 The control reads the same number of rows from one table.

@@ -1,5 +1,9 @@
 package io.termflow.frontend.query;
 
+import io.termflow.dataflow.operator.FailureSites;
+import java.util.Collections;
+import java.util.ArrayList;
+import java.util.Iterator;
 import io.termflow.core.Checks;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.type.DataType;
@@ -65,6 +69,12 @@ public final class QueryRunner {
 
   /** Returns the result in its final order, in batches without weights. */
   public BatchSource runQuery(QueryPlan query, List<BatchSource> sources) {
+    List<QueryPlan> parts = UnionParts.splitQuery(query);
+    if (!parts.isEmpty()) {
+      return new ResultCollector(
+          new QueryPlan(query.plan(), List.of(), query.offset(), query.limit(), query.visibleColumnCount()),
+          runParts(parts, sources), memory, cancellation);
+    }
     List<Expression> projection = query.getScanProjection();
     BatchSource rows;
     if (query.isScanOnly()) {
@@ -76,6 +86,37 @@ public final class QueryRunner {
     }
     return new ResultCollector(
         query, () -> memory.<@Nullable Batch>runStep(rows::readBatch), memory, cancellation);
+  }
+
+  /** Hides the sources of the other parts from {@code part}. */
+  private static List<BatchSource> selectSources(QueryPlan part, List<BatchSource> sources) {
+    boolean needsProgram = !part.isScanOnly() && part.getScanProjection() == null;
+    List<BatchSource> selected = new ArrayList<>(Collections.nCopies(sources.size(), BatchSource.fromBatches(List.of())));
+    for (PlanNode node : FailureSites.listNodes(part.plan().root())) {
+      if (node instanceof PlanNode.Scan scan) {
+        selected.set(needsProgram ? scan.sourceIndex() : 0, sources.get(scan.sourceIndex()));
+      }
+    }
+    return selected;
+  }
+
+  /** Starts each part when the rows of the previous one have been read. */
+  private BatchSource runParts(List<QueryPlan> parts, List<BatchSource> sources) {
+    Iterator<QueryPlan> remaining = parts.iterator();
+    return new BatchSource() {
+      private BatchSource current = BatchSource.fromBatches(List.of());
+
+      @Override
+      public @Nullable Batch readBatch() {
+        Batch batch = current.readBatch();
+        while (batch == null && remaining.hasNext()) {
+          QueryPlan part = remaining.next();
+          current = cancellation.runComputation(() -> runQuery(part, selectSources(part, sources)));
+          batch = current.readBatch();
+        }
+        return batch;
+      }
+    };
   }
 
   /**
