@@ -13,10 +13,12 @@ An independent tester of the SQL saw `(SELECT x FROM unnest(a) x LIMIT 1)` retur
 and `WITH`. Outer rows are ordered by their unique key, or else by the columns that the query uses, so the elements of one row stay
 together. `VALUES` and `UNION ALL` have positions too. Stored plans are replaced.
 
-Identical rows of a table without a key are numbered by a window, so they yield `a,b,a,b`. Below a `LIMIT`, which would then store every row,
-and for the rows of a join, they still yield `a,a,b,b`: `limit_interleaves_elements_of_identical_rows.sql`.
+Identical rows of a table without a key are numbered by a window, so they yield `a,b,a,b`. Below a `LIMIT` that would store every row,
+and above a join it would block conditions. There the window numbers the copies of each element instead, directly below the operator that needs
+the order. For `LIMIT n`, a top-N first keeps the rows with the first n distinct positions. The order after a further join with several matches
+depends on PostgreSQL's plan, and is not imitated.
 
 ## Tests and cost
 
-`limit_skips_first_array_element.sql`, `aggregate_reorders_unnested_elements.sql` and `PlannerCasesTest`. Such an operator stores the
+`limit_skips_first_array_element.sql`, `aggregate_reorders_unnested_elements.sql`, `limit_interleaves_elements_of_identical_rows.sql` and `PlannerCasesTest`. Such an operator stores the
 position and the outer row's key with each element, and the window stores the outer rows.

@@ -1,5 +1,27 @@
--- Expected failure: WRONG-20
 -- SQL leaves the order open, but PostgreSQL returns the elements of one row before those of an identical one.
-CREATE TABLE routes (stops integer[]);
-INSERT INTO routes VALUES ('{9,8}'), ('{9,8}');
+CREATE TABLE routes (depot integer, stops integer[]);
+CREATE TABLE depots (id integer PRIMARY KEY, name text);
+CREATE MATERIALIZED VIEW first_stops AS SELECT unnest(stops) FROM routes LIMIT 4;
+CREATE MATERIALIZED VIEW tours AS SELECT name, array_agg(stop) FROM routes JOIN depots ON id = depot, unnest(stops) stop GROUP BY name;
+INSERT INTO depots VALUES (1, 'north'), (7, 'east'), (8, 'south'), (9, 'west');
+INSERT INTO routes VALUES (1, '{9,7,8}'), (1, '{9,7,8}');
+FLUSH;
+INSERT INTO routes VALUES (1, '{9,7,8}');
+FLUSH;
+SELECT * FROM first_stops;
+SELECT * FROM tours;
 SELECT unnest(stops) FROM routes LIMIT 2;
+SELECT unnest(stops) FROM routes OFFSET 2 LIMIT 2;
+SELECT unnest(stops) FROM routes OFFSET 7;
+SELECT unnest(stops) FROM routes OFFSET 7 LIMIT 9223372036854775807;
+SELECT unnest(stops) FROM routes OFFSET 7 LIMIT NULL;
+SELECT unnest(stops) FROM routes OFFSET NULL LIMIT 0;
+SELECT depot, unnest(stops) FROM routes ORDER BY depot LIMIT 2;
+SELECT stop, lap FROM routes, unnest(stops) stop, generate_series(stop, stop + 1) lap LIMIT 7;
+SELECT name FROM routes CROSS JOIN unnest(stops) stop LEFT JOIN depots ON id = stop LIMIT 2;
+SELECT id FROM depots UNION ALL SELECT unnest(stops) FROM routes LIMIT 6;
+SELECT unnest(stops) FROM routes UNION ALL SELECT unnest(stops) + 10 FROM routes OFFSET 7 LIMIT 4;
+SELECT stop, row_number() OVER () FROM routes JOIN depots ON id = depot, unnest(stops) stop LIMIT 5;
+SELECT id, (SELECT sum(stop) FROM (SELECT unnest(stops) AS stop FROM routes WHERE depot = id LIMIT 2) s) FROM depots;
+WITH s AS (SELECT unnest(stops) AS stop FROM routes LIMIT 2) SELECT a.stop, b.stop FROM s a, s b;
+SELECT generate_series(1, 20000000) FROM routes OFFSET 1 LIMIT 2;

@@ -1,15 +1,12 @@
 package io.termflow.frontend.query;
 
-import io.termflow.dataflow.operator.FailureSites;
-import java.util.Collections;
-import java.util.ArrayList;
-import java.util.Iterator;
 import io.termflow.core.Checks;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.CompiledExpression;
 import io.termflow.dataflow.expression.ExpressionCompiler;
 import io.termflow.dataflow.expression.SlicedProjection;
+import io.termflow.dataflow.operator.FailureSites;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.PlanNode;
@@ -20,6 +17,9 @@ import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.memory.MemoryPool;
 import io.termflow.sql.optimizer.QueryPlan;
 import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -72,8 +72,11 @@ public final class QueryRunner {
     List<QueryPlan> parts = UnionParts.splitQuery(query);
     if (!parts.isEmpty()) {
       return new ResultCollector(
-          new QueryPlan(query.plan(), List.of(), query.offset(), query.limit(), query.visibleColumnCount()),
-          runParts(parts, sources), memory, cancellation);
+          new QueryPlan(
+              query.plan(), List.of(), query.offset(), query.limit(), query.visibleColumnCount()),
+          runParts(parts, sources),
+          memory,
+          cancellation);
     }
     List<Expression> projection = query.getScanProjection();
     BatchSource rows;
@@ -91,7 +94,8 @@ public final class QueryRunner {
   /** Hides the sources of the other parts from {@code part}. */
   private static List<BatchSource> selectSources(QueryPlan part, List<BatchSource> sources) {
     boolean needsProgram = !part.isScanOnly() && part.getScanProjection() == null;
-    List<BatchSource> selected = new ArrayList<>(Collections.nCopies(sources.size(), BatchSource.fromBatches(List.of())));
+    List<BatchSource> selected =
+        new ArrayList<>(Collections.nCopies(sources.size(), BatchSource.fromBatches(List.of())));
     for (PlanNode node : FailureSites.listNodes(part.plan().root())) {
       if (node instanceof PlanNode.Scan scan) {
         selected.set(needsProgram ? scan.sourceIndex() : 0, sources.get(scan.sourceIndex()));

@@ -1,10 +1,10 @@
 package io.termflow.frontend.query;
 
-import io.termflow.core.type.DataType;
 import io.termflow.core.batch.Value;
+import io.termflow.core.type.DataType;
+import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Literal;
-import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.plan.SortKey;
 import io.termflow.sql.optimizer.QueryPlan;
@@ -12,7 +12,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Splits a UNION ALL that is sorted by the index of its inputs, so that it needs no common sort. */
+/**
+ * Splits a UNION ALL that is sorted by the index of its inputs, so that it needs no common sort.
+ */
 final class UnionParts {
   private UnionParts() {}
 
@@ -28,15 +30,22 @@ final class UnionParts {
     List<QueryPlan> parts = new ArrayList<>();
     long previousIndex = Long.MIN_VALUE;
     for (PlanNode input : splitNode(plan.root())) {
-      if (!(findConstant(input, query.order().getFirst().column()) instanceof Literal(Value.LongValue(long index), DataType type))
+      if (!(findConstant(input, query.order().getFirst().column())
+              instanceof Literal(Value.LongValue(long index), DataType type))
           || !type.equals(DataType.BIGINT)
           || index <= previousIndex) {
         return List.of();
       }
       previousIndex = index;
-      List<SortKey> order = query.order().stream().filter(key -> findConstant(input, key.column()) == null).toList();
+      List<SortKey> order =
+          query.order().stream().filter(key -> findConstant(input, key.column()) == null).toList();
       parts.add(
-          new QueryPlan(new DataflowPlan(plan.sources(), input, null, null, plan.timeZone()), order, 0, -1, query.visibleColumnCount()));
+          new QueryPlan(
+              new DataflowPlan(plan.sources(), input, null, null, plan.timeZone()),
+              order,
+              0,
+              -1,
+              query.visibleColumnCount()));
     }
     return parts.size() > 1 ? parts : List.of();
   }
@@ -46,9 +55,13 @@ final class UnionParts {
       case PlanNode.Union union when union.negatedInputs().isEmpty() ->
           union.inputs().stream().flatMap(input -> splitNode(input).stream()).toList();
       case PlanNode.Project project ->
-          splitNode(project.input()).stream().<PlanNode>map(input -> new PlanNode.Project(input, project.expressions())).toList();
+          splitNode(project.input()).stream()
+              .<PlanNode>map(input -> new PlanNode.Project(input, project.expressions()))
+              .toList();
       case PlanNode.Filter filter ->
-          splitNode(filter.input()).stream().<PlanNode>map(input -> new PlanNode.Filter(input, filter.predicate())).toList();
+          splitNode(filter.input()).stream()
+              .<PlanNode>map(input -> new PlanNode.Filter(input, filter.predicate()))
+              .toList();
       default -> List.of(node);
     };
   }

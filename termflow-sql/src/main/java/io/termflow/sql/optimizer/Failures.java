@@ -194,7 +194,12 @@ final class Failures {
     BitSet unsafeIds = new BitSet();
     Predicate<Expression> isUnsafe =
         expression ->
-            containsUnguarded(expression, node -> node instanceof Expression.Column column ? unsafeIds.get(column.index()) : isUnsafeCall.test(node));
+            containsUnguarded(
+                expression,
+                node ->
+                    node instanceof Expression.Column column
+                        ? unsafeIds.get(column.index())
+                        : isUnsafeCall.test(node));
     List<Assignment> definitions = new ArrayList<>();
     Plans.visitNodes(plan, node -> definitions.addAll(listDefinitions(node)));
     for (Assignment definition : definitions.reversed()) {
@@ -209,7 +214,8 @@ final class Failures {
   private static boolean containsUnguarded(Expression expression, Predicate<Expression> isUnsafe) {
     return !Expressions.isCall(expression, Expressions.IS_FAILING)
         && (isUnsafe.test(expression)
-            || Expressions.getArguments(expression).stream().anyMatch(argument -> containsUnguarded(argument, isUnsafe)));
+            || Expressions.getArguments(expression).stream()
+                .anyMatch(argument -> containsUnguarded(argument, isUnsafe)));
   }
 
   /**

@@ -40,8 +40,37 @@ import org.jspecify.annotations.Nullable;
  * order, but PostgreSQL keeps it and queries rely on it.
  */
 final class OrderInheritance {
-  /** A plan with further columns, on which {@code order} is defined. */
-  private record Ordered(LogicalPlan plan, List<OrderKey> order) {}
+  /**
+   * A plan with further columns, on which {@code order} is defined.
+   *
+   * @param isStrict whether no two rows tie in {@code order} with its {@code copyKeys}
+   */
+  private record Ordered(
+      LogicalPlan plan, List<OrderKey> order, List<CopyKey> copyKeys, boolean isStrict) {
+    Ordered(LogicalPlan plan, List<OrderKey> order) {
+      this(plan, order, List.of(), false);
+    }
+
+    Ordered withPlan(LogicalPlan newPlan) {
+      return withOrder(newPlan, order);
+    }
+
+    Ordered withOrder(LogicalPlan newPlan, List<OrderKey> newOrder) {
+      return new Ordered(newPlan, newOrder, copyKeys, isStrict);
+    }
+  }
+
+  /**
+   * The keys before {@code index} can be equal in identical rows, whose number belongs there.
+   *
+   * @param guardIndex -1, or a key that is NULL in the rows of a union's other inputs
+   */
+  private record CopyKey(int index, int guardIndex) {
+    CopyKey shiftIndexes(int distance, int defaultGuardIndex) {
+      return new CopyKey(
+          index + distance, guardIndex < 0 ? defaultGuardIndex : guardIndex + distance);
+    }
+  }
 
   /** Every input of a union gets a column for each key of every other input. */
   private static final int MAX_UNION_KEY_COUNT = 64;
@@ -118,9 +147,9 @@ final class OrderInheritance {
     hasNewSource = node instanceof DistinctOn;
     hasArraySource = false;
     keepsAllRows = node instanceof Sort sort ? !selectsRows(sort) : !(node instanceof DistinctOn);
-    Ordered input =
+    Ordered found =
         needsOrder ? findOrder(Plans.getInputs(node).getFirst(), dependsOnPositions(node)) : null;
-    if (input == null) {
+    if (found == null) {
       return node;
     }
     if (node instanceof Sort sort
@@ -131,6 +160,7 @@ final class OrderInheritance {
               ? PlanDefect.IGNORED_ELEMENT_ORDER
               : PlanDefect.IGNORED_INPUT_ORDER);
     }
+    Ordered input = numberCopies(found, node);
     LogicalPlan ordered =
         switch (node) {
           case Sort sort ->
@@ -167,6 +197,94 @@ final class OrderInheritance {
           default -> node;
         };
     return new Project(ordered, Assignment.createIdentities(node.getColumns()));
+  }
+
+  /**
+   * Numbers the rows that tie in the order of {@code input}. They are the same element of identical
+   * rows, so the n-th ones of all elements stand for the n-th of those rows.
+   */
+  private Ordered numberCopies(Ordered input, LogicalPlan consumer) {
+    if (input.copyKeys().isEmpty()
+        || consumer instanceof DistinctOn
+        || (consumer instanceof Sort sort
+            && sort.offset() == null
+            && Expressions.createBigint(1).equals(sort.limit()))) {
+      return input;
+    }
+    List<OrderKey> keys = new ArrayList<>(consumer instanceof Sort sort ? sort.order() : List.of());
+    keys.addAll(input.order());
+    if (!input.isStrict()) {
+      keys.addAll(
+          createOrder(
+              input.plan().getColumns().stream()
+                  .filter(column -> isUsed(column) && Failures.isSafeInside(column, input.plan()))
+                  .toList()));
+    }
+    List<Expression> partitionKeys = Lists.mapList(keys, OrderKey::expression);
+    if (consumer instanceof Aggregate aggregate) {
+      // A condition on a group key passes only a window that has this key.
+      aggregate.keys().stream()
+          .map(Assignment::expression)
+          .filter(Column.class::isInstance)
+          .forEach(partitionKeys::add);
+    }
+    WindowFunction number = createRanking("row_number");
+    List<OrderKey> order = new ArrayList<>(input.order());
+    for (CopyKey key : input.copyKeys().reversed()) {
+      Expression value =
+          key.guardIndex() < 0
+              ? number.column()
+              : Expressions.createIf(
+                  Expressions.createIsNull(input.order().get(key.guardIndex()).expression()),
+                  Expressions.createNull(DataType.BIGINT),
+                  number.column());
+      order.add(key.index(), new OrderKey(value, false, false));
+    }
+    LogicalPlan rows =
+        consumer instanceof Sort sort ? pruneRows(input.plan(), keys, sort) : input.plan();
+    return new Ordered(
+        new Window(
+            rows,
+            partitionKeys.stream().distinct().toList(),
+            List.of(keys.getLast()),
+            List.of(number)),
+        order);
+  }
+
+  /**
+   * The first n rows of {@code sort} have at most n values of {@code keys}; this omits the others.
+   */
+  private LogicalPlan pruneRows(LogicalPlan plan, List<OrderKey> keys, Sort sort) {
+    Expression rowCount = sort.limit();
+    if (rowCount == null) {
+      return plan;
+    }
+    Expression unlimited = Expressions.createBigint(Long.MAX_VALUE);
+    if (sort.offset() != null) {
+      Expression offset =
+          Expressions.createCall(
+              Expressions.COALESCE, DataType.BIGINT, sort.offset(), Expressions.createBigint(0));
+      rowCount =
+          Failures.replaceFailure(
+              Expressions.createCall("+", DataType.BIGINT, rowCount, offset), unlimited);
+    }
+    WindowFunction rank = createRanking("dense_rank");
+    return new Filter(
+        new Window(plan, List.of(), keys, List.of(rank)),
+        Expressions.createCall(
+            "<=",
+            DataType.BOOLEAN,
+            rank.column(),
+            Expressions.createCall(Expressions.COALESCE, DataType.BIGINT, rowCount, unlimited)));
+  }
+
+  private WindowFunction createRanking(String name) {
+    return new WindowFunction(
+        allocator.createColumn(DataType.BIGINT),
+        name,
+        List.of(),
+        null,
+        WindowFunction.Frame.DEFAULT);
   }
 
   /** Returns false if the query uses only the number of rows of {@code node}, as EXISTS does. */
@@ -219,7 +337,7 @@ final class OrderInheritance {
             Column position =
                 Objects.requireNonNullElseGet(
                     function.ordinality(), () -> allocator.createColumn(DataType.BIGINT));
-            yield new Ordered(
+            yield input.withOrder(
                 new TableFunction(
                     input.plan(),
                     function.name(),
@@ -243,9 +361,10 @@ final class OrderInheritance {
             Ordered left = findOrder(join.left(), true);
             yield left == null
                 ? null
-                : new Ordered(
+                : keepLeftOrder(
+                    left,
                     new Join(join.kind(), left.plan(), join.right(), join.condition()),
-                    left.order());
+                    join.condition());
           }
           case Values values when values.rows().size() > 1 -> {
             Column position = allocator.createColumn(DataType.BIGINT);
@@ -259,7 +378,9 @@ final class OrderInheritance {
                                 row, List.of(Expressions.createBigint(rows.size())))));
             yield new Ordered(
                 new Values(rows, Lists.concatenate(values.columns(), List.of(position))),
-                createOrder(List.of(position)));
+                createOrder(List.of(position)),
+                List.of(),
+                true);
           }
           case SetOperation union when isUnionAll(union) -> orderUnion(union);
           default -> null;
@@ -275,20 +396,37 @@ final class OrderInheritance {
       LogicalPlan left, LogicalPlan right, BinaryOperator<LogicalPlan> createJoin) {
     Ordered inner = findOrder(right, true);
     Ordered outer = inner == null ? findOrder(left, true) : separateRows(left);
-    return outer == null
-        ? null
-        : new Ordered(
-            createJoin.apply(outer.plan(), inner == null ? right : inner.plan()),
-            Lists.concatenate(outer.order(), inner == null ? List.of() : inner.order()));
+    if (outer == null) {
+      return null;
+    }
+    if (inner == null) {
+      return keepLeftOrder(outer, createJoin.apply(outer.plan(), right), Expressions.TRUE);
+    }
+    return new Ordered(
+        createJoin.apply(outer.plan(), inner.plan()),
+        Lists.concatenate(outer.order(), inner.order()),
+        inner.isStrict() || outer.copyKeys().isEmpty()
+            ? Lists.concatenate(
+                outer.copyKeys(),
+                Lists.mapList(inner.copyKeys(), key -> key.shiftIndexes(outer.order().size(), -1)))
+            : List.of(),
+        inner.isStrict());
+  }
+
+  /** Several matches of one left row tie, although they come from no identical rows. */
+  private static Ordered keepLeftOrder(Ordered left, LogicalPlan join, Expression condition) {
+    return PlanProperties.hasAtMostOneMatch(Plans.getInputs(join).getLast(), condition)
+        ? left.withPlan(join)
+        : new Ordered(join, left.order());
   }
 
   /**
-   * Returns an order of {@code plan}. It numbers identical rows, whose elements would otherwise
-   * interleave.
+   * Returns an order of {@code plan}. Identical rows, whose elements would otherwise interleave,
+   * are numbered here or by {@link #numberCopies}.
    */
   private Ordered separateRows(LogicalPlan plan) {
     if (isSingleRow(plan)) {
-      return new Ordered(plan, List.of());
+      return new Ordered(plan, List.of(), List.of(), true);
     }
     Ordered known = Objects.requireNonNullElse(findOrder(plan, true), new Ordered(plan, List.of()));
     List<BitSet> keys = PlanProperties.getUniqueKeys(plan);
@@ -297,22 +435,24 @@ final class OrderInheritance {
             .filter(column -> keys.isEmpty() ? isUsed(column) : keys.getFirst().get(column.index()))
             .toList();
     List<OrderKey> order = Lists.concatenate(known.order(), createOrder(columns));
+    if (known.isStrict() || !keys.isEmpty()) {
+      return new Ordered(known.plan(), order, known.copyKeys(), true);
+    }
     if (!keepsAllRows
-        || !keys.isEmpty()
         || !readsOneTable(plan)
         || !columns.stream().allMatch(column -> Failures.isSafeInside(column, plan))) {
-      return new Ordered(known.plan(), order);
+      return new Ordered(
+          known.plan(),
+          order,
+          Lists.concatenate(known.copyKeys(), List.of(new CopyKey(order.size(), -1))),
+          true);
     }
-    Column copyNumber = allocator.createColumn(DataType.BIGINT);
+    WindowFunction number = createRanking("row_number");
     return new Ordered(
-        new Window(
-            known.plan(),
-            List.copyOf(columns),
-            List.of(),
-            List.of(
-                new WindowFunction(
-                    copyNumber, "row_number", List.of(), null, WindowFunction.Frame.DEFAULT))),
-        Lists.concatenate(order, createOrder(List.of(copyNumber))));
+        new Window(known.plan(), List.copyOf(columns), List.of(), List.of(number)),
+        Lists.concatenate(order, createOrder(List.of(number.column()))),
+        List.of(),
+        true);
   }
 
   /**
@@ -343,9 +483,13 @@ final class OrderInheritance {
             .limit(MAX_UNION_KEY_COUNT)
             .toList();
     List<LogicalPlan> extended = new ArrayList<>();
+    List<CopyKey> copyKeys = new ArrayList<>();
     int start = 0;
     for (Ordered input : inputs) {
       int end = start + input.order().size();
+      for (CopyKey key : end <= keys.size() ? input.copyKeys() : List.<CopyKey>of()) {
+        copyKeys.add(key.shiftIndexes(1 + start, end));
+      }
       List<Expression> values = new ArrayList<>(List.of(Expressions.createBigint(extended.size())));
       for (int index = 0; index < keys.size(); index++) {
         Expression key = keys.get(index).expression();
@@ -370,7 +514,9 @@ final class OrderInheritance {
         plan,
         Lists.concatenate(
             createOrder(List.of(added.next())),
-            Lists.mapList(keys, key -> key.withExpression(added.next()))));
+            Lists.mapList(keys, key -> key.withExpression(added.next()))),
+        copyKeys,
+        start == keys.size() && inputs.stream().allMatch(Ordered::isStrict));
   }
 
   /** Replaces the inputs of nested unions by {@code inputs}, which have further columns. */
@@ -409,6 +555,15 @@ final class OrderInheritance {
     if (plan instanceof Sort sort && (!sort.order().isEmpty() || selectsRows(sort))) {
       return sort.order().isEmpty() ? null : new Ordered(sort, sort.order());
     }
+    if (usesPositions
+        && plan instanceof Window window
+        && window.partitionKeys().isEmpty()
+        && window.order().isEmpty()
+        && !window.tieBreakers().isEmpty()
+        && window.input() instanceof Window numbers
+        && !numbers.partitionKeys().isEmpty()) {
+      return new Ordered(window, window.tieBreakers());
+    }
     Ordered input =
         plan instanceof Sort
                 || plan instanceof Project
@@ -421,15 +576,12 @@ final class OrderInheritance {
             : null;
     hasNewSource |= input != null && plan instanceof Window;
     if (input != null && plan instanceof Apply apply) {
-      return new Ordered(
+      return input.withPlan(
           new Apply(
-              apply.kind(), input.plan(), apply.right(), apply.condition(), apply.markColumn()),
-          input.order());
+              apply.kind(), input.plan(), apply.right(), apply.condition(), apply.markColumn()));
     }
     if (input == null || !(plan instanceof Project project)) {
-      return input == null
-          ? null
-          : new Ordered(Plans.mapInputs(plan, _ -> input.plan()), input.order());
+      return input == null ? null : input.withPlan(Plans.mapInputs(plan, _ -> input.plan()));
     }
     List<Assignment> assignments = new ArrayList<>(project.assignments());
     List<OrderKey> order =
@@ -441,7 +593,7 @@ final class OrderInheritance {
                       allocator.createColumn(key.expression().type()), key.expression()));
               return key.withExpression(assignments.getLast().column());
             });
-    return new Ordered(new Project(input.plan(), assignments), order);
+    return input.withOrder(new Project(input.plan(), assignments), order);
   }
 
   private static boolean isSingleRow(LogicalPlan plan) {

@@ -59,7 +59,10 @@ final class Streams {
   }
 
   static boolean usesNow(LogicalPlan plan) {
-    return Plans.getExpressions(plan).stream().flatMap(expression -> Expressions.splitConjuncts(expression).stream()).anyMatch(conjunct -> Expressions.containsNow(conjunct) && !WindowFailures.isDelay(conjunct))
+    return Plans.getExpressions(plan).stream()
+            .flatMap(expression -> Expressions.splitConjuncts(expression).stream())
+            .anyMatch(
+                conjunct -> Expressions.containsNow(conjunct) && !WindowFailures.isDelay(conjunct))
         || Plans.getInputs(plan).stream().anyMatch(Streams::usesNow);
   }
 }

@@ -2,14 +2,14 @@ package io.termflow.sql.optimizer;
 
 import static java.util.Objects.requireNonNull;
 
-import io.termflow.core.type.DataType;
-import io.termflow.dataflow.value.DateTimes;
 import io.termflow.core.batch.Value;
+import io.termflow.core.type.DataType;
+import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Call;
 import io.termflow.dataflow.plan.Expression.Column;
 import io.termflow.dataflow.plan.Expression.Literal;
-import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.value.DateTimes;
 import io.termflow.sql.logical.AggregateFunction;
 import io.termflow.sql.logical.Assignment;
 import io.termflow.sql.logical.LogicalPlan;
@@ -26,8 +26,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Plans one aggregate of {@link WindowedCalls}. It omits each row while that is inside the window of
- * another call that fails on it, so a skipped row counts in no call.
+ * Plans one aggregate of {@link WindowedCalls}. It omits each row while that is inside the window
+ * of another call that fails on it, so a skipped row counts in no call.
  */
 final class WindowFailures {
   private static final Expression MIN_TIME =
@@ -36,7 +36,8 @@ final class WindowFailures {
       new Literal(Value.of(DateTimes.INFINITE_MICROS), DataType.TIMESTAMPTZ);
 
   /** A window of other calls, with those of their {@code operands} that can fail. */
-  private record FallibleWindow(Expression predicate, TemporalBounds bounds, List<Expression> operands) {
+  private record FallibleWindow(
+      Expression predicate, TemporalBounds bounds, List<Expression> operands) {
     Expression createIsFailing() {
       return Failures.createIsFailing(operands);
     }
@@ -61,14 +62,17 @@ final class WindowFailures {
   /** Returns whether {@code conjunct} only delays rows for this class, and expires none. */
   static boolean isDelay(Expression conjunct) {
     return Expressions.isCall(conjunct, Expressions.GREATER_OR_EQUAL)
-        && Expressions.getArguments(Expressions.getArguments(conjunct).getLast()).contains(MIN_TIME);
+        && Expressions.getArguments(Expressions.getArguments(conjunct).getLast())
+            .contains(MIN_TIME);
   }
 
   private void addWindow(List<Expression> window, List<AggregateFunction> calls) {
     List<Expression> operands =
         AggregateNormalizer.listOperands(calls, context).stream()
             .distinct()
-            .filter(operand -> !Expressions.containsNow(operand) && Failures.canFailInside(operand, input))
+            .filter(
+                operand ->
+                    !Expressions.containsNow(operand) && Failures.canFailInside(operand, input))
             .toList();
     if (window.equals(ownWindow) || operands.isEmpty()) {
       return;
@@ -89,7 +93,8 @@ final class WindowFailures {
             windows.isEmpty() ? List.of(List.<Expression>of()) : listPartConditions(),
             conjuncts -> Plans.addFilter(input, Lists.concatenate(conjuncts, ownWindow)));
     LogicalPlan rows = parts.size() == 1 ? parts.getFirst() : createUnion(parts);
-    LogicalPlan plan = new AggregateNormalizer(context).normalizeAggregate(new Aggregate(rows, keys, calls));
+    LogicalPlan plan =
+        new AggregateNormalizer(context).normalizeAggregate(new Aggregate(rows, keys, calls));
     return parts.size() == 1
         ? plan
         : Plans.rewriteNodes(
@@ -104,23 +109,28 @@ final class WindowFailures {
 
   /**
    * Returns the conjuncts of disjoint parts of the rows that count. Rows that have left all windows
-   * form an append-only part, and only failing rows are joined with the clock. If a failure is known
-   * only above a join, all rows are delayed, so that the join stores none for longer than a window.
+   * form an append-only part, and only failing rows are joined with the clock. If a failure is
+   * known only above a join, all rows are delayed, so that the join stores none for longer than a
+   * window.
    */
   private List<List<Expression>> listPartConditions() {
     boolean delaysAllRows = !windows.stream().allMatch(this::failsInStream);
     List<Expression> times = new ArrayList<>();
     for (FallibleWindow window : windows) {
       Expression expiry = Objects.requireNonNullElse(window.bounds().expiry(), MAX_TIME);
-      times.add(delaysAllRows ? expiry
-          : Expressions.createIf(window.createIsFailing(), expiry, Expressions.createNull(expiry.type())));
+      times.add(
+          delaysAllRows
+              ? expiry
+              : Expressions.createIf(
+                  window.createIsFailing(), expiry, Expressions.createNull(expiry.type())));
     }
     times.add(MIN_TIME);
     Expression endTime = new Call(Expressions.GREATEST, times, DataType.TIMESTAMPTZ);
     Expression isDelayed = compareNow("<", endTime);
     List<List<Expression>> parts = new ArrayList<>();
     parts.add(List.of(compareNow(Expressions.GREATER_OR_EQUAL, endTime)));
-    Expression isFailing = Expressions.joinDisjuncts(Lists.mapList(windows, FallibleWindow::createIsFailing));
+    Expression isFailing =
+        Expressions.joinDisjuncts(Lists.mapList(windows, FallibleWindow::createIsFailing));
     if (delaysAllRows) {
       parts.add(List.of(isDelayed, Expressions.createNot(isFailing)));
     }
@@ -133,7 +143,8 @@ final class WindowFailures {
                   windows,
                   window ->
                       Expressions.createIf(
-                          Expressions.joinConjuncts(List.of(window.createIsFailing(), window.predicate())),
+                          Expressions.joinConjuncts(
+                              List.of(window.createIsFailing(), window.predicate())),
                           Expressions.FALSE,
                           Expressions.TRUE))));
     }
@@ -153,7 +164,9 @@ final class WindowFailures {
 
   private boolean failsInStream(FallibleWindow window) {
     return window.operands().stream().allMatch(operand -> Failures.failsOnlyAbove(operand, input))
-        && listPath(Expressions.joinConjuncts(List.of(window.createIsFailing(), window.predicate())), input)
+        && listPath(
+                Expressions.joinConjuncts(List.of(window.createIsFailing(), window.predicate())),
+                input)
             .stream()
             .anyMatch(Streams::isStream);
   }
@@ -161,7 +174,8 @@ final class WindowFailures {
   /** Returns a column that an outer join pads, and whose NULL is outside all windows, or null. */
   private @Nullable Column findPaddedTime() {
     return input.getColumns().stream()
-        .filter(column -> windows.stream().allMatch(window -> rejectsNull(window.predicate(), column)))
+        .filter(
+            column -> windows.stream().allMatch(window -> rejectsNull(window.predicate(), column)))
         .filter(this::isPadded)
         .findFirst()
         .orElse(null);
@@ -169,14 +183,17 @@ final class WindowFailures {
 
   private static boolean rejectsNull(Expression predicate, Column column) {
     return Expressions.splitConjuncts(predicate).stream()
-        .anyMatch(conjunct -> Columns.propagatesNulls(conjunct, Expressions.collectColumns(column)));
+        .anyMatch(
+            conjunct -> Columns.propagatesNulls(conjunct, Expressions.collectColumns(column)));
   }
 
   private boolean isPadded(Column column) {
     List<LogicalPlan> path = listPath(column, input);
     for (int index = 1; index < path.size(); index++) {
       if (path.get(index - 1) instanceof Join join
-          && (path.get(index).equals(join.left()) ? join.kind().isRightPreserved() : join.kind().isLeftPreserved())) {
+          && (path.get(index).equals(join.left())
+              ? join.kind().isRightPreserved()
+              : join.kind().isLeftPreserved())) {
         return true;
       }
     }
@@ -186,9 +203,12 @@ final class WindowFailures {
   /** Returns {@code plan} and the nodes below it that can compute {@code expression}. */
   private static List<LogicalPlan> listPath(Expression expression, LogicalPlan plan) {
     Expression inlined =
-        plan instanceof Project project ? Columns.createInliner(project.assignments()).apply(expression) : expression;
+        plan instanceof Project project
+            ? Columns.createInliner(project.assignments()).apply(expression)
+            : expression;
     if ((plan instanceof Project || plan instanceof Join || isFilterOrFence(plan))
-        && (inlined.equals(expression) || Columns.countNodes(expression) <= Columns.MAX_INLINED_NODE_COUNT)) {
+        && (inlined.equals(expression)
+            || Columns.countNodes(expression) <= Columns.MAX_INLINED_NODE_COUNT)) {
       for (LogicalPlan source : Plans.getInputs(plan)) {
         if (Columns.readsOnly(inlined, Columns.getOutputIds(source))) {
           return Lists.concatenate(List.of(plan), listPath(inlined, source));
@@ -208,7 +228,8 @@ final class WindowFailures {
 
   /** Above {@code union}, an extreme would store every value, and a join every row. */
   private LogicalPlan aggregateEachPart(Aggregate aggregate, LogicalPlan union) {
-    List<Assignment> keys = Lists.mapList(Assignment.getExpressions(aggregate.keys()), context::createAssignment);
+    List<Assignment> keys =
+        Lists.mapList(Assignment.getExpressions(aggregate.keys()), context::createAssignment);
     PartialAggregation levels = PartialAggregation.split(aggregate.functions(), context);
     List<LogicalPlan> groups =
         Lists.mapList(
@@ -226,6 +247,7 @@ final class WindowFailures {
   }
 
   private static LogicalPlan createUnion(List<LogicalPlan> inputs) {
-    return new Union(inputs, Lists.mapList(inputs, LogicalPlan::getColumns), inputs.getFirst().getColumns());
+    return new Union(
+        inputs, Lists.mapList(inputs, LogicalPlan::getColumns), inputs.getFirst().getColumns());
   }
 }

@@ -8,7 +8,6 @@ import io.termflow.dataflow.plan.Expression.Call;
 import io.termflow.dataflow.plan.Expression.Column;
 import io.termflow.dataflow.plan.Expression.Literal;
 import io.termflow.dataflow.plan.JoinKind;
-import io.termflow.dataflow.value.DateTimes;
 import io.termflow.sql.logical.AggregateFunction;
 import io.termflow.sql.logical.AggregateSignatures;
 import io.termflow.sql.logical.Assignment;
@@ -51,7 +50,8 @@ final class WindowedCalls {
                 AggregateNormalizer.listOperands(plainCalls, context),
                 context);
     LogicalPlan plan =
-        new WindowFailures(context, input, List.of(), callsByWindow).normalizeAggregate(aggregate.keys(), plainCalls);
+        new WindowFailures(context, input, List.of(), callsByWindow)
+            .normalizeAggregate(aggregate.keys(), plainCalls);
     for (Map.Entry<List<Expression>, List<AggregateFunction>> window : callsByWindow.entrySet()) {
       context.appliedRules().add(WindowedCalls.class);
       List<Assignment> keys =
@@ -60,7 +60,8 @@ final class WindowedCalls {
           new Join(
               JoinKind.LEFT,
               plan,
-              new WindowFailures(context, input, window.getKey(), callsByWindow).normalizeAggregate(keys, window.getValue()),
+              new WindowFailures(context, input, window.getKey(), callsByWindow)
+                  .normalizeAggregate(keys, window.getValue()),
               Expressions.joinConjuncts(
                   EquiCondition.createNotDistinct(
                       Assignment.getColumns(aggregate.keys()), Assignment.getColumns(keys))));

@@ -69,7 +69,8 @@ a.x * b.x | m b LEFT JOIN e a ON b.id = a.g
           expandQuery(
               "SELECT b.g, count(*), max(a.id), sum(%s) FILTER (WHERE %s) FROM %s GROUP BY 1"
                   .formatted(operand, window, tables));
-      List<String> operators = Planner.findUnboundedState(database.planView(sql), database::getTable);
+      List<String> operators =
+          Planner.findUnboundedState(database.planView(sql), database::getTable);
       // The outer join for the padded rows stores their groups.
       assertEquals(
           operators.stream().filter(operator -> operator.contains("keys=[g, (t = t)]")).count(),
