@@ -1,12 +1,12 @@
 package io.termflow.log;
 
+import io.termflow.protocol.runtime.RequestBatcher;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.model.EntryPosition;
 import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.EventLoop;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Delays an acknowledgement until every member has synced its entry, or the coordinator has
@@ -17,14 +17,17 @@ final class AcknowledgementGate {
   /** How long the slowest member is awaited before the coordinator is asked too. */
   private static final long MEMBER_TIMEOUT_MILLIS = 10;
 
+  /** Each recorded position is an entry of the coordinators, which costs milliseconds of CPU. */
+  private static final long RECORD_INTERVAL_MILLIS = 15;
+
   private final EventLoop loop;
   private final ConsensusGroup group;
   private final Function<EntryPosition, CompletableFuture<?>> memberWaiter;
   private final Function<EntryPosition, CompletableFuture<?>> positionRecorder;
+  private final RequestBatcher<Object> batcher;
   private EntryPosition releasedPosition = EntryPosition.NONE;
   private EntryPosition roundPosition = EntryPosition.NONE;
   private CompletableFuture<?> round = CompletableFuture.completedFuture(Message.DONE);
-  private @Nullable CompletableFuture<?> nextRound;
   private boolean isMemberLagging;
 
   /** For a single server, {@code memberWaiter} never completes. */
@@ -37,6 +40,7 @@ final class AcknowledgementGate {
     this.group = group;
     this.memberWaiter = memberWaiter;
     this.positionRecorder = positionRecorder;
+    batcher = new RequestBatcher<>(loop, () -> isMemberLagging ? RECORD_INTERVAL_MILLIS : 0, this::startRound);
   }
 
   boolean isReleased(EntryPosition position) {
@@ -48,21 +52,8 @@ final class AcknowledgementGate {
     EntryPosition applied = group.getAppliedPosition();
     if (isReleased(applied)) {
       return CompletableFuture.completedFuture(Message.DONE);
-    } else if (round.isDone()) {
-      return startRound();
-    } else if (!applied.isAfter(roundPosition)) {
-      return round;
-    } else if (nextRound == null) {
-      nextRound =
-          round
-              .handle((_, _) -> Message.DONE)
-              .thenCompose(
-                  _ -> {
-                    nextRound = null;
-                    return awaitAppliedEntries();
-                  });
     }
-    return nextRound;
+    return round.isDone() || applied.isAfter(roundPosition) ? batcher.submitCall() : round;
   }
 
   private CompletableFuture<?> startRound() {

@@ -1,5 +1,6 @@
 package io.termflow.protocol.read;
 
+import io.termflow.protocol.runtime.RequestBatcher;
 import io.termflow.protocol.client.CoordinatorClient;
 import io.termflow.protocol.message.CatalogMessage.Epochs;
 import io.termflow.protocol.message.CatalogMessage.GetEpochs;
@@ -28,26 +29,26 @@ import org.jspecify.annotations.Nullable;
 public final class EpochClient {
   private static final long TIMEOUT_MILLIS = 30_000;
 
+  /** Each request costs a round of probes among the coordinators. */
+  private static final long BATCH_INTERVAL_MILLIS = 4;
+
   private final EventLoop loop;
   private final CoordinatorClient coordinator;
   private final Map<String, WorkerEndpoint> liveWorkers = new HashMap<>();
   private final Map<Long, CommittedEpoch> latestEpochs = new HashMap<>();
   private final Set<Long> queuedViewIds = new LinkedHashSet<>();
-  private List<CompletableFuture<Epochs>> queuedCalls = new ArrayList<>();
-  private boolean isRequestInFlight;
+  private final RequestBatcher<Epochs> batcher;
 
   public EpochClient(EventLoop loop, CoordinatorClient coordinator) {
     this.loop = loop;
     this.coordinator = coordinator;
+    batcher = new RequestBatcher<>(loop, () -> BATCH_INTERVAL_MILLIS, this::requestEpochs);
   }
 
   /** The response can include other views than {@code viewIds}. */
   public CompletableFuture<Epochs> getEpochs(List<Long> viewIds) {
-    CompletableFuture<Epochs> call = new CompletableFuture<>();
     queuedViewIds.addAll(viewIds);
-    queuedCalls.add(call);
-    sendQueuedCalls();
-    return call;
+    return batcher.submitCall();
   }
 
   /** Returns the live workers that may have chunks of {@code checkpoint}. */
@@ -91,47 +92,27 @@ public final class EpochClient {
     return nodeIds;
   }
 
-  private void sendQueuedCalls() {
-    if (isRequestInFlight || queuedCalls.isEmpty()) {
-      return;
-    }
-    isRequestInFlight = true;
-    List<CompletableFuture<Epochs>> calls = queuedCalls;
+  private CompletableFuture<Epochs> requestEpochs() {
     List<Long> viewIds = List.copyOf(queuedViewIds);
-    queuedCalls = new ArrayList<>();
     queuedViewIds.clear();
-    loop.observe(
-        coordinator.call(new GetEpochs(viewIds), TIMEOUT_MILLIS),
-        epochs -> {
-          recordResponse(viewIds, epochs);
-          finishRequest();
-          calls.forEach(call -> call.complete(epochs));
-        },
-        failure -> {
-          finishRequest();
-          calls.forEach(call -> call.completeExceptionally(failure));
-        });
-  }
-
-  private void finishRequest() {
-    isRequestInFlight = false;
-    sendQueuedCalls();
+    return coordinator
+        .call(new GetEpochs(viewIds), TIMEOUT_MILLIS)
+        .thenApply(
+            epochs -> {
+              recordResponse(viewIds, epochs);
+              return epochs;
+            });
   }
 
   private void recordResponse(List<Long> viewIds, Epochs epochs) {
     viewIds.forEach(latestEpochs::remove);
-    recordEpochs(epochs.views(), epochs.workers());
-  }
-
-  /** {@code workers} are those of the views' owners and holders that are alive. */
-  void recordEpochs(List<ViewEpoch> views, List<WorkerEndpoint> workers) {
-    for (ViewEpoch view : views) {
+    for (ViewEpoch view : epochs.views()) {
       if (view.committed() != null) {
         latestEpochs.put(view.viewId(), view.committed());
         getWorkerIds(view.committed()).forEach(liveWorkers::remove);
       }
     }
-    addWorkers(workers);
+    addWorkers(epochs.workers());
   }
 
   void addWorkers(List<WorkerEndpoint> workers) {

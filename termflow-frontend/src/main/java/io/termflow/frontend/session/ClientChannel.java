@@ -23,6 +23,9 @@ public interface ClientChannel {
   /** Returns how often bytes were received from the client. */
   long getReceiveCount();
 
+  /** Returns whether the next message has arrived, and is a Parse or Bind. */
+  boolean hasPipelinedStatement();
+
   /** Sends all buffered messages now. */
   void flush();
 }

@@ -409,9 +409,11 @@ public final class Session implements AutoCloseable {
       if (hasPendingWrite
           || utility instanceof UtilityStatement.RoleStatement
           || utility instanceof UtilityStatement.Flush) {
+        binder.invalidateRoleCheck();
         services.catalogCache().getCurrent(cancellation);
-      } else {
-        services.catalogCache().refreshIfReachable();
+      } else if (!(utility instanceof UtilityStatement.Begin && client.hasPipelinedStatement())) {
+        // Drivers send BEGIN with the block's first statement, whose check then fails the block.
+        binder.refreshRoles();
       }
       authorizeStatement(utility, hasPendingWrite);
       if (hasPendingWrite && transaction != null && transaction.deferredNode != null) {

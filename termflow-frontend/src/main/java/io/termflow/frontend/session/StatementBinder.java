@@ -25,6 +25,9 @@ final class StatementBinder {
   /** The channel's receive count before the last check of the catalog version, or -1. */
   private long checkedReceiveCount = -1;
 
+  /** Like {@link #checkedReceiveCount}, but only a statement on roles invalidates it. */
+  private long roleCheckReceiveCount = -1;
+
   StatementBinder(Session session, CatalogCache catalogCache) {
     this.session = session;
     this.catalogCache = catalogCache;
@@ -33,6 +36,21 @@ final class StatementBinder {
   /** Call it before a statement that can change the catalog, or wait for a change of it. */
   void invalidateCatalogCheck() {
     checkedReceiveCount = -1;
+  }
+
+  void invalidateRoleCheck() {
+    roleCheckReceiveCount = -1;
+  }
+
+  /**
+   * Updates the cached roles for a statement that affects only its session, unless that statement
+   * had arrived before the last check of the catalog version.
+   */
+  void refreshRoles() {
+    if (roleCheckReceiveCount != session.client.getReceiveCount()) {
+      catalogCache.refreshIfReachable();
+      roleCheckReceiveCount = session.client.getReceiveCount();
+    }
   }
 
   Execution createExecution(
@@ -59,6 +77,7 @@ final class StatementBinder {
         return execution;
       } else if (execution.loadEpochs() <= plan.catalog().getVersion()) {
         checkedReceiveCount = receiveCount;
+        roleCheckReceiveCount = session.client.getReceiveCount();
         return execution;
       }
     } catch (TermflowException failure) {

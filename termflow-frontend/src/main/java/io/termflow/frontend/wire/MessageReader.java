@@ -85,6 +85,11 @@ final class MessageReader {
     return end - position > remainingBytes;
   }
 
+  boolean isParseOrBindBuffered() {
+    return hasBufferedMessage()
+        && (buffer[position + remainingBytes] == 'P' || buffer[position + remainingBytes] == 'B');
+  }
+
   /** Reads the whole body. An oversized one is refused, and skipped by the next read. */
   MessageBody readBody() {
     if (remainingBytes > Limits.MAX_MESSAGE_BYTES) {

@@ -54,6 +54,11 @@ final class WireChannel implements ClientChannel {
   }
 
   @Override
+  public boolean hasPipelinedStatement() {
+    return reader.isParseOrBindBuffered();
+  }
+
+  @Override
   public void flush() {
     writer.flush();
   }
