@@ -159,6 +159,7 @@ final class LeaderWarmUp {
                   epoch.checkpoints().get(taskIndex),
                   0,
                   0,
+                  0,
                   false,
                   FailureReport.EMPTY));
         }

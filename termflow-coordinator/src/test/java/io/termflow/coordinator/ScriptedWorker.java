@@ -211,6 +211,7 @@ final class ScriptedWorker implements NodeSession.Listener {
               listOffsets(task.deploy),
               checkpoint,
               script.busyMicrosByView.getOrDefault(id.viewId(), script.busyMicros),
+              script.rowCount,
               100,
               script.hasBacklog.test(id),
               FailureReport.EMPTY);

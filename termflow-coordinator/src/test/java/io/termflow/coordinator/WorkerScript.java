@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -35,6 +36,8 @@ class WorkerScript {
 
   long stateBytes = 1000;
   long busyMicros = 1000;
+  long rowCount;
+  Consumer<Barrier> barrierListener = _ -> {};
   long acknowledgementDelayMillis;
   final Map<Long, Long> busyMicrosByView = new HashMap<>();
   Predicate<TaskId> hasBacklog = _ -> false;
@@ -68,6 +71,7 @@ class WorkerScript {
   }
 
   void checkBarrier(Barrier barrier) {
+    barrierListener.accept(barrier);
     EpochKey key = new EpochKey(barrier.task().viewId(), barrier.task().term(), barrier.epoch());
     assertEquals(
         epochTimes.computeIfAbsent(key, _ -> barrier.timeMicros()),

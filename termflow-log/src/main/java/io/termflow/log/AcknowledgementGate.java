@@ -1,10 +1,10 @@
 package io.termflow.log;
 
-import io.termflow.protocol.runtime.RequestBatcher;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.model.EntryPosition;
 import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.protocol.runtime.RequestBatcher;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -40,7 +40,9 @@ final class AcknowledgementGate {
     this.group = group;
     this.memberWaiter = memberWaiter;
     this.positionRecorder = positionRecorder;
-    batcher = new RequestBatcher<>(loop, () -> isMemberLagging ? RECORD_INTERVAL_MILLIS : 0, this::startRound);
+    batcher =
+        new RequestBatcher<>(
+            loop, () -> isMemberLagging ? RECORD_INTERVAL_MILLIS : 0, this::startRound);
   }
 
   boolean isReleased(EntryPosition position) {

@@ -1,6 +1,5 @@
 package io.termflow.protocol.read;
 
-import io.termflow.protocol.runtime.RequestBatcher;
 import io.termflow.protocol.client.CoordinatorClient;
 import io.termflow.protocol.message.CatalogMessage.Epochs;
 import io.termflow.protocol.message.CatalogMessage.GetEpochs;
@@ -10,7 +9,7 @@ import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.WorkerEndpoint;
 import io.termflow.protocol.runtime.EventLoop;
-import java.util.ArrayList;
+import io.termflow.protocol.runtime.RequestBatcher;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -17,6 +17,12 @@ final class LoadMeter {
 
   private static final int MAX_ISOLATED_SLOW_VIEW_COUNT = 16;
 
+  /** An epoch may always read as many rows as keep the busiest task busy for this long. */
+  private static final long MIN_EPOCH_BUSY_MICROS = 250_000;
+
+  /** The cost of a few rows is extrapolated to at most this many times as many. */
+  private static final int MAX_EXTRAPOLATION_FACTOR = 100;
+
   private final double[] busyFractions;
   private double recentMaxBusyFraction;
   private final long startMillis;
@@ -25,6 +31,7 @@ final class LoadMeter {
   private long latencyMillis;
   private boolean hasBacklog;
   private long peakLatencyMillis;
+  private long minRowLimit;
 
   LoadMeter(int taskCount, long nowMillis, long lastEpochMillis, long freshMicros) {
     this.freshMicros = freshMicros;
@@ -46,6 +53,7 @@ final class LoadMeter {
   LoadMeter startTerm(int taskCount, long nowMillis) {
     LoadMeter next = new LoadMeter(taskCount, nowMillis, lastEpochMillis, freshMicros);
     Arrays.setAll(next.busyFractions, taskIndex -> getBusyFraction(taskIndex, taskCount));
+    next.minRowLimit = minRowLimit;
     return next;
   }
 
@@ -62,6 +70,14 @@ final class LoadMeter {
     lastEpochMillis = nowMillis;
     long maxBusyMicros =
         epoch.acknowledgements().stream().mapToLong(Acknowledge::busyMicros).max().orElse(0);
+    long rowCount =
+        epoch.acknowledgements().stream().mapToLong(Acknowledge::rowCount).max().orElse(0);
+    if (rowCount > 0) {
+      minRowLimit =
+          Math.min(
+              rowCount * MAX_EXTRAPOLATION_FACTOR,
+              rowCount * MIN_EPOCH_BUSY_MICROS / Math.max(1, maxBusyMicros));
+    }
     recentMaxBusyFraction +=
         (1 - Math.exp(-elapsedMillis / RECENT_SMOOTHING_MILLIS))
             * (maxBusyMicros / 1000.0 / elapsedMillis - recentMaxBusyFraction);
@@ -82,6 +98,14 @@ final class LoadMeter {
     return taskCount == busyFractions.length
         ? busyFractions[taskIndex]
         : getTotalBusyFraction() / taskCount;
+  }
+
+  /**
+   * Returns a row count that costs the view little processing time. A task sees only the time until
+   * a commit, which on saturated workers is mostly waiting, and it starts each term without that.
+   */
+  long getMinRowLimit() {
+    return minRowLimit;
   }
 
   double getMaxBusyFraction() {

@@ -290,7 +290,11 @@ final class TermDriver {
     long eventMicros = context.loop().getWallMicros();
     switch (action) {
       case TermAction.SendBarrier(Barrier barrier) ->
-          sendToTask(barrier.task().taskIndex(), barrier.withPartitionCounts(getPartitionCounts()));
+          sendToTask(
+              barrier.task().taskIndex(),
+              barrier
+                  .withPartitionCounts(getPartitionCounts())
+                  .withMinRowLimit(meter.getMinRowLimit()));
       case TermAction.DeployTask(int taskIndex) -> deployTask(taskIndex);
       case TermAction.EndTerm end -> endHandler.accept(end);
       case TermAction.ProposePin(Change.PinEpochs pin) -> proposePin(pin);

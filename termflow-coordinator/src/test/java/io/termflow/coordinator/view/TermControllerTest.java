@@ -67,6 +67,7 @@ class TermControllerTest {
             CHECKPOINT,
             0,
             0,
+            0,
             false,
             FailureReport.EMPTY));
   }

@@ -120,9 +120,26 @@ public sealed interface TaskMessage extends Message {
   /**
    * Starts an epoch: the task reads {@code input}, and then emits the barrier. Epochs are
    * consecutive, and at most two are uncommitted.
+   *
+   * @param minRowLimit the task's row limit for this epoch is at least this
    */
-  record Barrier(TaskId task, long epoch, long timeMicros, long committedEpoch, EpochInput input)
+  record Barrier(
+      TaskId task,
+      long epoch,
+      long timeMicros,
+      long committedEpoch,
+      EpochInput input,
+      long minRowLimit)
       implements TaskMessage {
+    public Barrier(
+        TaskId task, long epoch, long timeMicros, long committedEpoch, EpochInput input) {
+      this(task, epoch, timeMicros, committedEpoch, input, 0);
+    }
+
+    public Barrier withMinRowLimit(long rowCount) {
+      return new Barrier(task, epoch, timeMicros, committedEpoch, input, rowCount);
+    }
+
     public Barrier withPartitionCounts(Map<Long, Integer> counts) {
       return counts.isEmpty()
           ? this
@@ -136,7 +153,8 @@ public sealed interface TaskMessage extends Message {
                   input.requiredOffsets(),
                   input.views(),
                   input.workers(),
-                  counts));
+                  counts),
+              minRowLimit);
     }
   }
 
@@ -146,6 +164,7 @@ public sealed interface TaskMessage extends Message {
    *
    * @param offsets of the partitions that this task reads
    * @param busyMicros processing time that the task spent on the epoch
+   * @param rowCount the rows that the task fetched from the log, up to its row limit
    * @param deltaBytes size of the chunks that the epoch added
    * @param hasBacklog whether the task ended the epoch before the end of its input
    */
@@ -156,6 +175,7 @@ public sealed interface TaskMessage extends Message {
       List<PartitionRange> offsets,
       Checkpoint checkpoint,
       long busyMicros,
+      long rowCount,
       long deltaBytes,
       boolean hasBacklog,
       FailureReport failures)

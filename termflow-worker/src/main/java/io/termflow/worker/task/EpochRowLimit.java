@@ -9,7 +9,7 @@ import java.util.Queue;
  * cost that does not depend on the input, because smaller epochs would only repeat that cost.
  */
 final class EpochRowLimit {
-  static final long FIRST_ROW_COUNT = 1024;
+  private static final long FIRST_ROW_COUNT = 8192;
   private static final long MAX_ROW_COUNT = 1L << 40;
   private static final long MIN_SLOW_MILLIS = 5000;
   private static final int FIXED_COST_FACTOR = 4;
@@ -23,6 +23,12 @@ final class EpochRowLimit {
   private long commitMillis = Long.MIN_VALUE;
   private boolean isProbeDue;
   private boolean isProbeRunning;
+
+  /** Raises the limit to at least {@code minRowCount}, and returns it. */
+  long raiseLimit(long minRowCount) {
+    maxRowCount = Math.clamp(minRowCount, maxRowCount, MAX_ROW_COUNT);
+    return maxRowCount;
+  }
 
   /** Returns the number of rows after which the epoch should end. */
   long beginEpoch(long nowMillis) {

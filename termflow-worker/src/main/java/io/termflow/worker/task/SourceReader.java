@@ -185,9 +185,9 @@ final class SourceReader {
   }
 
   /** Starts the fetch of the first epoch, whose barrier has arrived, while the task restores. */
-  void prefetchEpoch(EpochInput input) {
+  void prefetchEpoch(EpochInput input, long rowLimit) {
     if (!isPrefetched && memory.canFetchAhead()) {
-      beginEpoch(input, EpochRowLimit.FIRST_ROW_COUNT);
+      beginEpoch(input, rowLimit);
       isPrefetched = true;
     }
   }
@@ -270,6 +270,10 @@ final class SourceReader {
 
   long getFetchedRowCount() {
     return fetchedRowCount;
+  }
+
+  long getRowCountWithinLimit() {
+    return Math.min(fetchedRowCount, maxRowCount);
   }
 
   boolean hasFedEpoch() {

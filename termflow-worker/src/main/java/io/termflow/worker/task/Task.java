@@ -237,7 +237,7 @@ final class Task implements Scheduler.Job {
       openBarriers.add(barrier);
       waitingBarriers.add(barrier);
       if (!isStopped && !restorer.isFinished()) {
-        sources.prefetchEpoch(barrier.input());
+        sources.prefetchEpoch(barrier.input(), rowLimit.raiseLimit(barrier.minRowLimit()));
       }
       services.scheduler().wakeJob(this);
     }
@@ -412,6 +412,7 @@ final class Task implements Scheduler.Job {
     }
     runningBarrier = barrier;
     evaluator.attachProgram(state.getProgram());
+    rowLimit.raiseLimit(barrier.minRowLimit());
     sources.beginEpoch(barrier.input(), rowLimit.beginEpoch(services.loop().getMonotonicMillis()));
     viewSources.beginEpoch(barrier);
     channels.beginEpoch(barrier.epoch());
@@ -429,6 +430,7 @@ final class Task implements Scheduler.Job {
     List<PartitionRange> offsets = sources.getOffsets();
     viewSources.collectOffsets(offsets);
     rowLimit.finishEpoch(barrier.epoch(), sources.getFetchedRowCount());
+    long rowCount = sources.getRowCountWithinLimit();
     boolean hasBacklog = sources.hasBacklog();
     FailureReport failures = program.getFailureReport();
     long deltaBytes = partialDeltaBytes + delta.countBytes();
@@ -447,6 +449,7 @@ final class Task implements Scheduler.Job {
                   offsets,
                   checkpoint,
                   epochBusyMicros,
+                  rowCount,
                   deltaBytes,
                   hasBacklog,
                   failures);
