@@ -12,12 +12,15 @@ The check that refuses such a node needs a leader.
 [refused when it registers](wrong-27-directory-of-previous-cluster.md). A log server's report replaces its previous one, and a
 recovering coordinator logs it with the server's id.
 
-**Remaining.** A leftover log server that is ahead still prevents the election, until it starts with an empty
-directory, or stops and the coordinators restart. Coordinators cannot tell it from one that proves the loss of
-their own entries. No script covers these remedies.
-`reproductions/log/leftover_log_server_blocks_new_coordinators.py` is the expected failure.
+A leftover log server looks like one that proves the loss of the coordinators' entries. Coordinators that are all empty
+now wait only while most connected log servers and workers have seen an entry (`WitnessReports`): then they are the ones with the wrong
+directories. A coordinator that has its peers' statuses follows their leader despite any report.
+
+The leftover server also blocked its own new log group, even after it was emptied, because the other members still required its
+last entry. A peer's newer status now lowers that bound.
 
 **Cost.** An entry that only a worker or frontend has seen no longer delays an election. If the coordinators
 have lost it, that node stops instead.
 
-**Test.** `reproductions/log/leftover_node_blocks_new_coordinators.py`.
+**Tests.** `VoteGuardTest`, and in `reproductions/log/`: `leftover_node_blocks_new_coordinators.py`,
+`leftover_log_server_blocks_new_coordinators.py` and `leftover_log_member_enters_new_group.py`.

@@ -15,11 +15,11 @@ coordinators' position, and `RegistrationCheck` now refuses a position that `Lea
 simulation, and `HostFailureTest.silentHostLosesItsViewsSoonerThanOneWorker` took 655 ms against its limit of
 650 ms. That limit depends on the seed: without the entry, 5 of 24 seeds exceed it, and with it 13.
 
-**Remaining.** A directory without an id is accepted: one that last ran with replicated coordinators of an
-earlier release. So is one whose position precedes the 256 leaderships that the coordinators keep.
-`reproductions/operations/second_release_worker_joins_new_cluster.py` is the expected failure of the first case, in which the
-restored view serves the old worker's rows. The second case has no script, because it takes 256 elections.
+**Directories without an id.** Replicated coordinators of earlier releases had no ids, and the coordinators keep only the last 256.
+Such a directory must have registered before: `NodeTable` knows each node's storage id, and the last 4,096 replaced ones.
+`NODE_IDENTITY` 2 tells a new directory from one of an earlier release. No test runs 256 elections.
 
-**Cost.** At most one more change per leader. No format changes.
+**Cost.** At most one more change per leader. A directory of an earlier release that never registered, or that was replaced
+before the upgrade, may have to be emptied.
 
-**Test.** `reproductions/operations/worker_of_previous_cluster_serves_old_state.py`.
+**Tests.** In `reproductions/operations/`: `worker_of_previous_cluster_serves_old_state.py` and `second_release_worker_joins_new_cluster.py`.

@@ -12,7 +12,4 @@ while that is ahead of the new coordinators. The script thus passed in some runs
 **Fix.** That of [WRONG-27](wrong-27-directory-of-previous-cluster.md), with its limits and cost. Old log
 servers either prevent the election, or are refused when they register.
 
-**Remaining.** A log directory that last ran with replicated coordinators of an earlier release is accepted, and the restore
-duplicates its rows. `reproductions/operations/second_release_log_duplicates_restored_rows.py` is the expected failure.
-
-**Test.** `reproductions/operations/restore_over_old_log_duplicates_rows.py`.
+**Tests.** In `reproductions/operations/`: `restore_over_old_log_duplicates_rows.py` and `second_release_log_duplicates_restored_rows.py`.

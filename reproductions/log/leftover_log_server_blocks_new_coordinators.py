@@ -1,4 +1,3 @@
-# Expected failure: HANG-20
 """Exits 1 if a log server of a previous cluster keeps three new coordinators leaderless, even after it has stopped."""
 from operator_support import *
 

@@ -1,4 +1,3 @@
-# Expected failure: WRONG-28
 """Exits 1 if a restore succeeds on top of the log of an earlier release's cluster. Needs TERMFLOW_SECOND_RELEASE."""
 from operator_support import *
 

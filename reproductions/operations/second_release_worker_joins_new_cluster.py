@@ -1,4 +1,3 @@
-# Expected failure: WRONG-27
 """Exits 1 if a restored cluster accepts a worker directory of an earlier release's cluster. Needs TERMFLOW_SECOND_RELEASE."""
 from operator_support import *
 

@@ -1,5 +1,6 @@
 package io.termflow.consensus;
 
+import java.util.function.BooleanSupplier;
 import io.termflow.protocol.model.EntryPosition;
 import java.util.HashMap;
 import java.util.Map;
@@ -21,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * and no local check can exclude that. Nodes outside the group know the latest such entry. Once
  * they have answered, a member whose storage shows no sign of replacement stops waiting for its
  * peers after {@link #RECOVERY_TIMEOUT_MILLIS} without a leader. Until it has applied the witnessed
- * entry, it votes only for logs that reach it.
+ * entry, it votes only for logs that reach it. A witness can belong to a previous cluster, so it does not
+ * keep a member that has its peers' bounds from following their leader, nor always an empty group from electing one.
  *
  * <p>Leases: after granting a lease to a leader, the member refuses all votes for a while, or until
  * it learns of that leader's {@link Resignation}. That only prevents needless elections; reads use
@@ -44,7 +46,8 @@ final class VoteGuard {
   private final Supplier<MemberSet> latestMembers;
   private final boolean isStorageIntact;
   private final Supplier<@Nullable EntryPosition> witnessedPosition;
-  private final boolean isWitnessRequired;
+  private final BooleanSupplier canStartEmpty;
+ private final boolean isWitnessRequired;
   private final LongSupplier clock;
   private final Map<Integer, MemberStatus> peerStatuses = new HashMap<>();
   private final long initialVoteDelayEndMillis;
@@ -72,8 +75,8 @@ final class VoteGuard {
       Supplier<MemberSet> latestMembers,
       boolean isStorageIntact,
       Supplier<@Nullable EntryPosition> witnessedPosition,
-      boolean isWitnessRequired,
-      LongSupplier clock) {
+      BooleanSupplier canStartEmpty, boolean isWitnessRequired, LongSupplier clock) {
+ this.canStartEmpty = canStartEmpty;
     this.witnessedPosition = witnessedPosition;
     this.isWitnessRequired = isWitnessRequired;
     this.selfIndex = selfIndex;
@@ -106,17 +109,20 @@ final class VoteGuard {
     return !isRecovered && !hasBounds;
   }
 
-  synchronized void addPeerStatus(int peerIndex, MemberStatus status) {
-    if (!needsPeerStatus()) {
+  /** A peer whose directory was emptied lowers the required entry, as a restart of this member would. */
+  synchronized void addPeerStatus(int peerIndex, MemberStatus status) { if (isRecovered) {
       return;
     }
     peerStatuses.put(peerIndex, status);
     MemberSet members = latestMembers.get();
     if (coversQuorums(members.current().keySet()) && coversQuorums(members.previous().keySet())) {
-      hasBounds = true;
-      for (MemberStatus peer : peerStatuses.values()) {
-        minTerm = Math.max(minTerm, peer.term());
-        minEntry = minEntry.selectLater(peer.lastEntry());
+      LogPosition latestEntry = peerStatuses.values().stream().map(MemberStatus::lastEntry).reduce(LogPosition.EMPTY, LogPosition::selectLater);
+      if (!hasBounds) {
+        hasBounds = true;
+        minTerm = peerStatuses.values().stream().mapToLong(MemberStatus::term).max().orElseThrow();
+        minEntry = latestEntry;
+      } else if (minEntry.isAtLeast(latestEntry)) {
+        minEntry = latestEntry;
       }
     }
   }
@@ -136,16 +142,17 @@ final class VoteGuard {
   /** Returns true once, when the member has recovered. */
   synchronized boolean finishRecovery(LogPosition appliedEntry) {
     LogPosition witnessed = findWitnessedEntry();
-    if (isRecovered) {
-      hasWitnessedEntry |= witnessed == null || appliedEntry.isAtLeast(witnessed);
-      return false;
-    }
+    
     boolean hasCaughtUp =
         hasBounds
             && appliedEntry.isAtLeast(minEntry)
             && appliedEntry.term() >= Math.max(minTerm, 1);
-    isRecovered =
-        hasCaughtUp
+    if (isRecovered) {
+      hasWitnessedEntry |= witnessed == null || appliedEntry.isAtLeast(witnessed)
+          || (hasCaughtUp && !isWitnessRequired && appliedEntry.term() == highestLeaderTerm);
+      return false;
+    }
+    isRecovered = hasCaughtUp
             || (isStorageIntact
                 && witnessed != null
                 && clock.getAsLong() - lastLeaderContactMillis >= RECOVERY_TIMEOUT_MILLIS);
@@ -159,6 +166,9 @@ final class VoteGuard {
   }
 
   private boolean reachesWitnessedEntry(LogPosition lastEntry) {
+    if (hasBounds && minEntry.equals(LogPosition.EMPTY) && canStartEmpty.getAsBoolean()) {
+      return true;
+    }
     LogPosition witnessed = findWitnessedEntry();
     return witnessed == null ? isRecovered || !isWitnessRequired : lastEntry.isAtLeast(witnessed);
   }
@@ -195,7 +205,7 @@ final class VoteGuard {
     LogPosition witnessed = findWitnessedEntry();
     if (needsPeerStatus()
         || leaderTerm < minTerm
-        || (witnessed != null && leaderTerm < witnessed.term())
+        || (witnessed != null && leaderTerm < witnessed.term() && (isWitnessRequired || !hasBounds))
         || leaderTerm <= resignation.term()
         || (leaderTerm <= ignoredTerm && clock.getAsLong() < ignoringEndMillis)) {
       return false;

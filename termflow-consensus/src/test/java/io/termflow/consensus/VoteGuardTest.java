@@ -13,6 +13,8 @@ class VoteGuardTest {
   private static final LogPosition OLDER_ENTRY = new LogPosition(3, 95);
 
   private long nowMillis;
+ private boolean canStartEmpty;
+ private boolean isWitnessRequired = true;
   private EntryPosition witnessedPosition = EntryPosition.NONE;
 
   private VoteGuard createGuard(int memberCount, boolean isStorageIntact) {
@@ -21,8 +23,7 @@ class VoteGuardTest {
             0,
             () -> createMembers(memberCount),
             isStorageIntact,
-            () -> witnessedPosition,
-            true,
+            () -> witnessedPosition, () -> canStartEmpty, isWitnessRequired,
             () -> nowMillis);
     nowMillis += VoteGuard.VOTE_DELAY_MILLIS;
     return guard;
@@ -82,6 +83,46 @@ class VoteGuardTest {
     witnessedPosition = new EntryPosition(4, 91);
     assertFalse(guard.admitVote(6, LATEST_ENTRY, false));
     assertTrue(guard.admitVote(6, new LogPosition(4, 91), false));
+  }
+
+  @Test
+  void onlyAnEmptyGroupCanOverrideTheWitnesses() {
+    witnessedPosition = new EntryPosition(9, 500);
+    VoteGuard emptyGuard = createGuard(3, false);
+    VoteGuard olderGuard = createGuard(3, false);
+    reportEmptyPeer(emptyGuard, 1);
+    reportEmptyPeer(emptyGuard, 2);
+    reportPeers(olderGuard);
+    assertFalse(emptyGuard.admitVote(1, LogPosition.EMPTY, false));
+    canStartEmpty = true;
+    assertTrue(emptyGuard.admitVote(1, LogPosition.EMPTY, false));
+    assertFalse(olderGuard.admitVote(6, LATEST_ENTRY, false));
+  }
+
+  @Test
+  void coordinatorFollowsItsLeaderDespiteAWitnessOfAnotherCluster() {
+    isWitnessRequired = false;
+    witnessedPosition = new EntryPosition(9, 500);
+    VoteGuard guard = createGuard(3, false);
+    reportPeers(guard);
+    assertTrue(guard.admitLeader(5));
+    LogPosition appliedEntry = new LogPosition(5, 91);
+    assertTrue(guard.finishRecovery(appliedEntry));
+    assertFalse(guard.finishRecovery(appliedEntry));
+    assertTrue(guard.admitVote(6, appliedEntry, false));
+  }
+
+  @Test
+  void emptiedPeerNoLongerBoundsTheCandidates() {
+    VoteGuard guard = createGuard(3, false);
+    reportPeers(guard);
+    reportEmptyPeer(guard, 2);
+    assertFalse(guard.admitVote(6, LogPosition.EMPTY, false));
+    assertTrue(guard.admitVote(6, OLDER_ENTRY, false));
+  }
+
+  private static void reportEmptyPeer(VoteGuard guard, int peerIndex) {
+    guard.addPeerStatus(peerIndex, new MemberStatus(0, LogPosition.EMPTY, false, false, false, false, null));
   }
 
   @Test

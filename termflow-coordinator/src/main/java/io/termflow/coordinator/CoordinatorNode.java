@@ -1,5 +1,6 @@
 package io.termflow.coordinator;
 
+import io.termflow.protocol.message.MembershipMessage.WitnessReport;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.coordinator.state.Change;
@@ -22,10 +23,10 @@ import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeEnvironment;
 import java.util.ArrayList;
-import java.util.HashMap;
+
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
+
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +63,7 @@ public final class CoordinatorNode {
   private final EventLoop loop;
   private final ClusterClock clock;
   private final RemoteLogClient log;
+ private final WitnessReports reports = new WitnessReports();
 
   /** The connections that the current leader has served. */
   private final Set<Connection> leaderConnections = new LinkedHashSet<>();
@@ -73,16 +75,6 @@ public final class CoordinatorNode {
   private volatile @Nullable ConsensusGroup group;
   private @Nullable Leader leader;
   private @Nullable LeaderStatus announcedStatus;
-
-  /**
-   * The entry that each log server last reported in its search for the leader, by node id. Only log
-   * servers store every acknowledged position. Any other node that is ahead of the coordinators is
-   * refused when it registers.
-   */
-  private final Map<String, EntryPosition> reportedEntries = new HashMap<>();
-
-  /** The latest of {@link #reportedEntries}, or null without a report. */
-  private volatile @Nullable EntryPosition witnessedEntry;
 
   private CoordinatorNode(NodeEnvironment environment) {
     this.environment = environment;
@@ -186,18 +178,14 @@ public final class CoordinatorNode {
     }
   }
 
-  /** A report replaces the server's previous one, because its directory may have been emptied. */
-  private void recordReport(String logServerId, EntryPosition entry) {
-    EntryPosition previous = reportedEntries.put(logServerId, entry);
-    witnessedEntry =
-        reportedEntries.values().stream().reduce(EntryPosition.NONE, EntryPosition::selectLater);
+  private void recordReport(Connection connection, WitnessReport report) {
     ConsensusGroup member = group;
-    if (!entry.equals(previous) && (member == null || member.isRecovering())) {
+    if (reports.addReport(connection, report) && (member == null || member.isRecovering())) {
       LOGGER.info(
           "log server {} has seen entry {} of the coordinators, in term {}",
-          logServerId,
-          entry.index(),
-          entry.term());
+          report.nodeId(),
+          report.entry().index(),
+          report.entry().term());
     }
   }
 
@@ -227,8 +215,9 @@ public final class CoordinatorNode {
 
     @Override
     public @Nullable EntryPosition getWitnessedPosition() {
-      return witnessedEntry;
-    }
+      return reports.getLatestEntry(); }
+
+ @Override public boolean canStartEmpty() { return reports.canStartEmpty(); }
 
     @Override
     public void handleLeadership(long term) {
@@ -264,8 +253,8 @@ public final class CoordinatorNode {
     public CompletableFuture<? extends Message> handleRequest(
         Connection connection, Request<?> request) {
       if (request instanceof GetLeader probe) {
-        if (probe.logServerId() != null) {
-          recordReport(probe.logServerId(), probe.observedEntry());
+        if (probe.report() != null) {
+          recordReport(connection, probe.report());
         }
         subscribers.add(connection);
         return CompletableFuture.completedFuture(describeStatus());
@@ -310,6 +299,7 @@ public final class CoordinatorNode {
     @Override
     public void handleClose(Connection connection) {
       subscribers.remove(connection);
+ reports.handleClose(connection);
       if (leaderConnections.remove(connection) && leader != null) {
         leader.handleClose(connection);
       }

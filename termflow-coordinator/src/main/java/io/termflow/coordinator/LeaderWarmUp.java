@@ -108,7 +108,7 @@ final class LeaderWarmUp {
                     List.of(),
                     false,
                     false,
-                    CoordinatorPosition.NONE,
+                    CoordinatorPosition.NONE, false,
                     clock.getLocalClock().readTime()),
                 DURATION_MILLIS)
             .thenCompose(

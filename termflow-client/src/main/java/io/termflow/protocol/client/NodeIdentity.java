@@ -18,6 +18,11 @@ public final class NodeIdentity {
 
   private NodeIdentity() {}
 
+  /** Returns whether the identity has version 1. Call it after {@link #loadNodeInfo}. */
+  static boolean isLegacyDirectory(Disk disk) {
+    return new String(disk.readFile(PATH), StandardCharsets.UTF_8).startsWith("1\n");
+  }
+
   /**
    * Describes this process. Creates the identity file in an empty directory, and refuses the
    * directory of another cluster or node. Blocks on the disk.

@@ -1,5 +1,6 @@
 package io.termflow.protocol.client;
 
+import io.termflow.protocol.message.MembershipMessage.WitnessReport;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.SqlState;
@@ -81,6 +82,7 @@ public final class NodeSession {
   private final LeaderFinder finder;
   private final HeartbeatSender heartbeats;
   private final PositionWitness witness;
+ private final boolean hasLegacyDirectory;
   private @Nullable Connection connection;
   private long leaderTerm;
   private boolean isRegistered;
@@ -98,6 +100,7 @@ public final class NodeSession {
     this.nodeInfo = nodeInfo;
     this.listener = listener;
     witness = new PositionWitness(environment, loop);
+ hasLegacyDirectory = NodeIdentity.isLegacyDirectory(environment.getDisk());
     finder =
         new LeaderFinder(
             loop,
@@ -153,8 +156,7 @@ public final class NodeSession {
   }
 
   private GetLeader createProbe() {
-    return nodeInfo.role() == Role.LOG
-        ? new GetLeader(witness.getPosition().toEntryPosition(), nodeInfo.nodeId())
+    return nodeInfo.role() == Role.LOG || nodeInfo.role() == Role.WORKER ? new GetLeader(new WitnessReport(nodeInfo.nodeId(), nodeInfo.role(), witness.getPosition().toEntryPosition()))
         : new GetLeader();
   }
 
@@ -189,8 +191,7 @@ public final class NodeSession {
             environment.getConfig().logServers(),
             environment.getConfig().isJoining(),
             listener.isRecovering(),
-            witness.getPosition(),
-            clock.getLocalClock().readTime());
+            witness.getPosition(), hasLegacyDirectory, clock.getLocalClock().readTime());
     loop.schedule(SUSPICION_MILLIS, this::searchIfUnregistered);
     loop.observe(
         target.call(request, REGISTRATION_TIMEOUT_MILLIS),

@@ -65,7 +65,8 @@ final class RegistrationCheck {
               + " of another history of the coordinators"
               + "; restore their current directories, or start this node with an empty one");
     }
-    NodeRecord record = state.getNodes().findNode(node.nodeId());
+    checkStorageId();
+ NodeRecord record = state.getNodes().findNode(node.nodeId());
     NodeInfo previous =
         record == null || state.getNodes().isReplaced(record) ? null : record.info();
     if (previous != null && previous.role() != node.role()) {
@@ -89,6 +90,20 @@ final class RegistrationCheck {
       } else if (!hasKnownStorage) {
         checkSharedAddresses();
       }
+    }
+  }
+
+  /** A used directory whose position proves nothing must have registered with this cluster. */
+  private void checkStorageId() {
+    if ((node.role() == Role.LOG || node.role() == Role.WORKER)
+        && (request.hasLegacyDirectory() || request.observedPosition().leadershipId() != 0)
+        && !state.getLeaders().canVerifyPosition(request.observedPosition())
+        && !state.getNodes().isKnownStorage(node)) {
+      throw new TermflowException(
+          SqlState.DATA_CORRUPTED,
+          "node " + node.nodeId() + " has the data directory " + node.dataDirectory()
+              + " of another history of the coordinators"
+              + "; restore their current directories, or start this node with an empty one");
     }
   }
 

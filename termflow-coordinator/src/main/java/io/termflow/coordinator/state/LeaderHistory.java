@@ -44,10 +44,13 @@ public final class LeaderHistory {
     return new CoordinatorPosition(leadershipId, lastIndex, 0);
   }
 
+  /** Returns false if {@code position} has no leadership id, or precedes the retained ones. */
+  public boolean canVerifyPosition(CoordinatorPosition position) {
+    return position.leadershipId() != 0 && position.index() > truncatedIndex;
+  }
+
   public boolean containsPosition(CoordinatorPosition position) {
-    return position.leadershipId() == 0
-        || position.index() <= truncatedIndex
-        || Stream.concat(endPositions.stream(), Stream.of(getPosition()))
+    return !canVerifyPosition(position) || Stream.concat(endPositions.stream(), Stream.of(getPosition()))
             .anyMatch(
                 end ->
                     end.leadershipId() == position.leadershipId()

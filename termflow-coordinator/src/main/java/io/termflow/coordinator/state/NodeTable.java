@@ -1,5 +1,6 @@
 package io.termflow.coordinator.state;
 
+import java.util.LinkedHashSet;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.SqlState;
@@ -26,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The replicated nodes and their incarnations. A method that throws has changed nothing. */
 public final class NodeTable {
+ private static final int MAX_FORMER_STORAGE_COUNT = 4096;
+
   /** Without {@code logLayout}, the two lists describe the log. */
   record Image(
       List<NodeRecord> nodes,
@@ -33,7 +36,7 @@ public final class NodeTable {
       long logStorageId,
       long logEntryCount,
       @Added List<EarlierGroupCount> earlierGroupCounts,
-      @Added LogLayout.@Nullable Image logLayout) {}
+      @Added LogLayout.@Nullable Image logLayout, @Added List<Long> formerStorageIds) {}
 
   /** The log had {@code groupCount} groups until after table {@code lastTableId} was created. */
   record EarlierGroupCount(long lastTableId, int groupCount) {}
@@ -41,7 +44,8 @@ public final class NodeTable {
   private final Map<String, NodeRecord> nodes = new LinkedHashMap<>();
   private final LogLayout logLayout = new LogLayout();
   private final List<EarlierGroupCount> earlierGroupCounts = new ArrayList<>();
-  private long logStorageId;
+  private final LinkedHashSet<Long> formerStorageIds = new LinkedHashSet<>();
+ private long logStorageId;
   private long logEntryCount;
 
   /** In the order of their first registration. */
@@ -83,6 +87,13 @@ public final class NodeTable {
   public boolean hasKeptStorage(String nodeId, long index) {
     NodeRecord node = nodes.get(nodeId);
     return node != null && node.storageIndex() <= index;
+  }
+
+  /** Returns whether the data directory of {@code node} has registered before. */
+  public boolean isKnownStorage(NodeInfo node) {
+    NodeRecord previous = nodes.get(node.nodeId());
+    return (previous != null && previous.info().storageId() == node.storageId())
+        || formerStorageIds.contains(node.storageId());
   }
 
   /** Returns whether all holders of a chunk have lost their disks since {@code holderIndex}. */
@@ -150,8 +161,13 @@ public final class NodeTable {
         registerLogServer(change, catalog);
       }
     }
-    if (previous == null) {
-      nodes.put(info.nodeId(), new NodeRecord(info, 1, true, false, index));
+    if (previous != null && previous.info().storageId() != info.storageId()) {
+      formerStorageIds.addLast(previous.info().storageId());
+      if (formerStorageIds.size() > MAX_FORMER_STORAGE_COUNT) {
+        formerStorageIds.removeFirst();
+      }
+    }
+    if (previous == null) { nodes.put(info.nodeId(), new NodeRecord(info, 1, true, false, index));
     } else if (!previous.isAlive() || previous.info().processNonce() != info.processNonce()) {
       long storageIndex =
           previous.info().storageId() == info.storageId() ? previous.storageIndex() : index;
@@ -303,7 +319,7 @@ public final class NodeTable {
         logStorageId,
         logEntryCount,
         List.copyOf(earlierGroupCounts),
-        logLayout.createImage());
+        logLayout.createImage(), List.copyOf(formerStorageIds));
   }
 
   void loadImage(Image image, RelationCatalog catalog) {
@@ -323,7 +339,8 @@ public final class NodeTable {
         logLayout.assignPartitions(table, IntStream.range(0, groupCount).boxed().toList());
       }
     }
-    logStorageId = image.logStorageId();
+    formerStorageIds.addAll(image.formerStorageIds());
+ logStorageId = image.logStorageId();
     logEntryCount = image.logEntryCount();
   }
 }

@@ -10,7 +10,8 @@ import io.termflow.core.TermflowException;
  */
 public enum DiskFormat {
   CLUSTER_LAYOUT(2, 3),
-  NODE_IDENTITY(1, 1),
+  /** Version 2 marks a directory that saves a leadership id of its first cluster. */
+  NODE_IDENTITY(1, 2),
   COORDINATOR_POSITION(2, 3),
   RAFT_STORAGE(1, 1),
   RAFT_MEMBERS(1, 1),

@@ -28,15 +28,17 @@ public sealed interface MembershipMessage extends Message {
    * If the coordinator becomes the leader later, or the coordinators change, it sends a {@link
    * LeaderStatus} on the same connection.
    *
-   * @param observedEntry the latest entry of the coordinators that the sender has seen
-   * @param logServerId the sender's node id, or null if it is not a log server
+   * @param report null unless the sender is a log server or worker
    */
-  record GetLeader(EntryPosition observedEntry, @Nullable String logServerId)
+  record GetLeader(@Nullable WitnessReport report)
       implements MembershipMessage, Request<LeaderStatus> {
     public GetLeader() {
-      this(EntryPosition.NONE, null);
+      this(null);
     }
   }
+
+  /** The latest {@code entry} of the coordinators that a node has seen. */
+  record WitnessReport(String nodeId, Role role, EntryPosition entry) {}
 
   record LeaderStatus(boolean isLeader, long leaderTerm, List<Address> coordinators)
       implements MembershipMessage {}
@@ -67,6 +69,7 @@ public sealed interface MembershipMessage extends Message {
    * @param logServers from a log server: the addresses of all log servers
    * @param isRecovering as in {@link Heartbeat}
    * @param observedPosition the latest one that the node has received with a heartbeat
+   * @param hasLegacyDirectory whether its directory can have a cluster's data without a leadership id
    */
   record Register(
       NodeInfo node,
@@ -75,7 +78,7 @@ public sealed interface MembershipMessage extends Message {
       List<Address> logServers,
       boolean isJoining,
       boolean isRecovering,
-      CoordinatorPosition observedPosition,
+      CoordinatorPosition observedPosition, boolean hasLegacyDirectory,
       ClockReading clock)
       implements MembershipMessage, Request<Registered> {}
 
