@@ -14,8 +14,8 @@ The records move with a partition to another log group, which no test checks. Re
 **Cost.** A new log command and snapshot field. After a change of leader, rows from the first 5 minutes of a cluster's
 run can stay that much longer.
 
-**Open.** If most hosts' clocks are late at a write, and are corrected while the log has no leader, the correction
-looks like an outage: `clock_corrected_during_outage_loses_rows.py`.
+**A correction during an outage** of the log looks like a longer outage. A leader therefore records the confirmed time every minute, and the next
+one records the gap until its election as a lag. Rows stay longer by the outage and up to a minute, and never beyond one retention after the election.
 
-**Test.** `ClockFaultTest.rowsThatWereWrittenWithALateClockStayForTheRetention`. The tester's script takes 6 minutes:
-`reproductions/operations/late_clock_after_outage_loses_rows.py`.
+**Tests.** In `ClockFaultTest`, `rowsThatWereWrittenWithALateClockStayForTheRetention` and `correctionOfAllClocksDuringAnOutageRemovesNoRows`.
+In `reproductions/operations/`: `late_clock_after_outage_loses_rows.py` (6 minutes) and `clock_corrected_during_outage_loses_rows.py` (11 minutes).

@@ -1,4 +1,3 @@
-# Expected failure: LOSS-14
 """Exits 1 if the only coordinator accepts a copy that has a table whose drop it acknowledged while the log server was down."""
 from log_support import *
 

@@ -119,7 +119,8 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener, Pe
             layout.selfIndex(),
             members::getLatestMembers,
             marker.verifyStorage(),
-            target::getWitnessedPosition, target::canStartEmpty,
+            target::getWitnessedPosition,
+            target::canStartEmpty,
             environment.getConfig().role() == Role.LOG,
             loop::getMonotonicMillis);
     this.failureHandler = failureHandler;

@@ -1,10 +1,10 @@
 package io.termflow.consensus;
 
-import java.util.function.BooleanSupplier;
 import io.termflow.protocol.model.EntryPosition;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +22,9 @@ import org.jspecify.annotations.Nullable;
  * and no local check can exclude that. Nodes outside the group know the latest such entry. Once
  * they have answered, a member whose storage shows no sign of replacement stops waiting for its
  * peers after {@link #RECOVERY_TIMEOUT_MILLIS} without a leader. Until it has applied the witnessed
- * entry, it votes only for logs that reach it. A witness can belong to a previous cluster, so it does not
- * keep a member that has its peers' bounds from following their leader, nor always an empty group from electing one.
+ * entry, it votes only for logs that reach it. A witness can belong to a previous cluster, so it
+ * does not keep a member that has its peers' bounds from following their leader, nor always an
+ * empty group from electing one.
  *
  * <p>Leases: after granting a lease to a leader, the member refuses all votes for a while, or until
  * it learns of that leader's {@link Resignation}. That only prevents needless elections; reads use
@@ -47,7 +48,7 @@ final class VoteGuard {
   private final boolean isStorageIntact;
   private final Supplier<@Nullable EntryPosition> witnessedPosition;
   private final BooleanSupplier canStartEmpty;
- private final boolean isWitnessRequired;
+  private final boolean isWitnessRequired;
   private final LongSupplier clock;
   private final Map<Integer, MemberStatus> peerStatuses = new HashMap<>();
   private final long initialVoteDelayEndMillis;
@@ -75,8 +76,10 @@ final class VoteGuard {
       Supplier<MemberSet> latestMembers,
       boolean isStorageIntact,
       Supplier<@Nullable EntryPosition> witnessedPosition,
-      BooleanSupplier canStartEmpty, boolean isWitnessRequired, LongSupplier clock) {
- this.canStartEmpty = canStartEmpty;
+      BooleanSupplier canStartEmpty,
+      boolean isWitnessRequired,
+      LongSupplier clock) {
+    this.canStartEmpty = canStartEmpty;
     this.witnessedPosition = witnessedPosition;
     this.isWitnessRequired = isWitnessRequired;
     this.selfIndex = selfIndex;
@@ -109,14 +112,21 @@ final class VoteGuard {
     return !isRecovered && !hasBounds;
   }
 
-  /** A peer whose directory was emptied lowers the required entry, as a restart of this member would. */
-  synchronized void addPeerStatus(int peerIndex, MemberStatus status) { if (isRecovered) {
+  /**
+   * A peer whose directory was emptied lowers the required entry, as a restart of this member
+   * would.
+   */
+  synchronized void addPeerStatus(int peerIndex, MemberStatus status) {
+    if (isRecovered) {
       return;
     }
     peerStatuses.put(peerIndex, status);
     MemberSet members = latestMembers.get();
     if (coversQuorums(members.current().keySet()) && coversQuorums(members.previous().keySet())) {
-      LogPosition latestEntry = peerStatuses.values().stream().map(MemberStatus::lastEntry).reduce(LogPosition.EMPTY, LogPosition::selectLater);
+      LogPosition latestEntry =
+          peerStatuses.values().stream()
+              .map(MemberStatus::lastEntry)
+              .reduce(LogPosition.EMPTY, LogPosition::selectLater);
       if (!hasBounds) {
         hasBounds = true;
         minTerm = peerStatuses.values().stream().mapToLong(MemberStatus::term).max().orElseThrow();
@@ -142,17 +152,20 @@ final class VoteGuard {
   /** Returns true once, when the member has recovered. */
   synchronized boolean finishRecovery(LogPosition appliedEntry) {
     LogPosition witnessed = findWitnessedEntry();
-    
+
     boolean hasCaughtUp =
         hasBounds
             && appliedEntry.isAtLeast(minEntry)
             && appliedEntry.term() >= Math.max(minTerm, 1);
     if (isRecovered) {
-      hasWitnessedEntry |= witnessed == null || appliedEntry.isAtLeast(witnessed)
-          || (hasCaughtUp && !isWitnessRequired && appliedEntry.term() == highestLeaderTerm);
+      hasWitnessedEntry |=
+          witnessed == null
+              || appliedEntry.isAtLeast(witnessed)
+              || (hasCaughtUp && !isWitnessRequired && appliedEntry.term() == highestLeaderTerm);
       return false;
     }
-    isRecovered = hasCaughtUp
+    isRecovered =
+        hasCaughtUp
             || (isStorageIntact
                 && witnessed != null
                 && clock.getAsLong() - lastLeaderContactMillis >= RECOVERY_TIMEOUT_MILLIS);

@@ -13,8 +13,8 @@ class VoteGuardTest {
   private static final LogPosition OLDER_ENTRY = new LogPosition(3, 95);
 
   private long nowMillis;
- private boolean canStartEmpty;
- private boolean isWitnessRequired = true;
+  private boolean canStartEmpty;
+  private boolean isWitnessRequired = true;
   private EntryPosition witnessedPosition = EntryPosition.NONE;
 
   private VoteGuard createGuard(int memberCount, boolean isStorageIntact) {
@@ -23,7 +23,9 @@ class VoteGuardTest {
             0,
             () -> createMembers(memberCount),
             isStorageIntact,
-            () -> witnessedPosition, () -> canStartEmpty, isWitnessRequired,
+            () -> witnessedPosition,
+            () -> canStartEmpty,
+            isWitnessRequired,
             () -> nowMillis);
     nowMillis += VoteGuard.VOTE_DELAY_MILLIS;
     return guard;
@@ -122,7 +124,8 @@ class VoteGuardTest {
   }
 
   private static void reportEmptyPeer(VoteGuard guard, int peerIndex) {
-    guard.addPeerStatus(peerIndex, new MemberStatus(0, LogPosition.EMPTY, false, false, false, false, null));
+    guard.addPeerStatus(
+        peerIndex, new MemberStatus(0, LogPosition.EMPTY, false, false, false, false, null));
   }
 
   @Test

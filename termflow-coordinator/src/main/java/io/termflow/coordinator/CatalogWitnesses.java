@@ -10,6 +10,7 @@ import io.termflow.protocol.message.MembershipMessage.SaveCoordinatorPosition;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Message.Done;
 import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.Role;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.EventLoop;
@@ -23,6 +24,9 @@ import java.util.concurrent.atomic.AtomicInteger;
  * directory then cannot hide the change.
  */
 final class CatalogWitnesses {
+  /** The witnesses of a single coordinator while no log server answers, in order of preference. */
+  static final List<Role> SUBSTITUTE_ROLES = List.of(Role.WORKER, Role.FRONTEND);
+
   private static final long SAVE_TIMEOUT_MILLIS = 2000;
   private static final long RETRY_DELAY_MILLIS = 50;
   private static final long RECORD_TIMEOUT_MILLIS = 5000;
@@ -81,7 +85,7 @@ final class CatalogWitnesses {
 
   /** Precedes the proposal, so that a change that cannot be acknowledged is not applied either. */
   CompletableFuture<Done> awaitWitness(boolean isRequired) {
-    return isRequired && membership.listLogConnections().isEmpty()
+    return isRequired && membership.listConnections(Role.LOG).isEmpty()
         ? recordPosition(true)
         : CompletableFuture.completedFuture(Message.DONE);
   }
@@ -89,7 +93,16 @@ final class CatalogWitnesses {
   /** Without a witness, it fails with a retryable error only if {@code isRequired}. */
   CompletableFuture<Done> recordPosition(boolean isRequired) {
     if (!isRequired) {
-      return saveOnLogServers().thenApply(_ -> Message.DONE);
+      CompletableFuture<Boolean> result = savePosition(Role.LOG);
+      if (group.getMembers().size() == 1) {
+        for (Role role : SUBSTITUTE_ROLES) {
+          result =
+              result.thenCompose(
+                  isSaved ->
+                      isSaved ? CompletableFuture.completedFuture(true) : savePosition(role));
+        }
+      }
+      return result.thenApply(_ -> Message.DONE);
     }
     long index = state.getLeaders().getLastIndex();
     requiredIndex = index;
@@ -102,7 +115,7 @@ final class CatalogWitnesses {
   }
 
   private CompletableFuture<Done> recordPositionUntil(long deadlineMillis) {
-    return saveOnLogServers()
+    return savePosition(Role.LOG)
         .thenCompose(isSaved -> isSaved ? CompletableFuture.completedFuture(true) : awaitMembers())
         .thenCompose(
             isRecorded -> {
@@ -128,12 +141,12 @@ final class CatalogWitnesses {
   }
 
   /**
-   * Completes when a majority of the responsive log servers has synced the current position, or all
-   * have answered or timed out. The result is whether any has synced it.
+   * Completes when a majority of the responsive nodes with {@code role} has synced the current
+   * position, or all have answered or timed out. The result is whether any has synced it.
    */
-  private CompletableFuture<Boolean> saveOnLogServers() {
+  private CompletableFuture<Boolean> savePosition(Role role) {
     var request = new SaveCoordinatorPosition(state.getLeaders().getPosition(term));
-    List<Connection> connections = membership.listLogConnections();
+    List<Connection> connections = membership.listConnections(role);
     CompletableFuture<Boolean> result = new CompletableFuture<>();
     AtomicInteger savedCount = new AtomicInteger();
     Runnable saveListener =

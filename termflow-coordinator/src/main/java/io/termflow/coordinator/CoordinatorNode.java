@@ -1,6 +1,5 @@
 package io.termflow.coordinator;
 
-import io.termflow.protocol.message.MembershipMessage.WitnessReport;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.coordinator.state.Change;
@@ -13,6 +12,7 @@ import io.termflow.protocol.client.NodeSession;
 import io.termflow.protocol.message.MembershipMessage.GetLeader;
 import io.termflow.protocol.message.MembershipMessage.Heartbeat;
 import io.termflow.protocol.message.MembershipMessage.LeaderStatus;
+import io.termflow.protocol.message.MembershipMessage.WitnessReport;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Request;
 import io.termflow.protocol.model.Address;
@@ -23,10 +23,8 @@ import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeEnvironment;
 import java.util.ArrayList;
-
 import java.util.LinkedHashSet;
 import java.util.List;
-
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -63,7 +61,7 @@ public final class CoordinatorNode {
   private final EventLoop loop;
   private final ClusterClock clock;
   private final RemoteLogClient log;
- private final WitnessReports reports = new WitnessReports();
+  private final WitnessReports reports = new WitnessReports();
 
   /** The connections that the current leader has served. */
   private final Set<Connection> leaderConnections = new LinkedHashSet<>();
@@ -215,9 +213,13 @@ public final class CoordinatorNode {
 
     @Override
     public @Nullable EntryPosition getWitnessedPosition() {
-      return reports.getLatestEntry(); }
+      return reports.getLatestEntry();
+    }
 
- @Override public boolean canStartEmpty() { return reports.canStartEmpty(); }
+    @Override
+    public boolean canStartEmpty() {
+      return reports.canStartEmpty();
+    }
 
     @Override
     public void handleLeadership(long term) {
@@ -299,7 +301,7 @@ public final class CoordinatorNode {
     @Override
     public void handleClose(Connection connection) {
       subscribers.remove(connection);
- reports.handleClose(connection);
+      reports.handleClose(connection);
       if (leaderConnections.remove(connection) && leader != null) {
         leader.handleClose(connection);
       }

@@ -108,7 +108,8 @@ final class LeaderWarmUp {
                     List.of(),
                     false,
                     false,
-                    CoordinatorPosition.NONE, false,
+                    CoordinatorPosition.NONE,
+                    false,
                     clock.getLocalClock().readTime()),
                 DURATION_MILLIS)
             .thenCompose(

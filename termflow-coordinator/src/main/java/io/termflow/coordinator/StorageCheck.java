@@ -17,6 +17,8 @@ import io.termflow.protocol.message.Message.Done;
 import io.termflow.protocol.message.Request;
 import io.termflow.protocol.model.Role;
 import io.termflow.protocol.runtime.NodeEnvironment;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -26,7 +28,9 @@ import java.util.concurrent.CompletableFuture;
  * and ids.
  */
 final class StorageCheck {
-  /** How long a restarted coordinator serves nothing while no log server has confirmed its log. */
+  /**
+   * How long a restarted coordinator serves nothing while its witnesses have not confirmed its log.
+   */
   private static final long WITNESS_TIMEOUT_MILLIS = 5000;
 
   private final NodeEnvironment environment;
@@ -35,6 +39,12 @@ final class StorageCheck {
   private final Proposer proposer;
   private final Membership membership;
   private final ActiveClock clock;
+
+  /**
+   * The nodes that can have witnessed a change during an outage of the log, and have not reported.
+   */
+  private final Set<String> awaitedSubstituteIds = new HashSet<>();
+
   private boolean isAwaitingWitness;
   private long announcedIndex;
 
@@ -52,6 +62,13 @@ final class StorageCheck {
     this.proposer = proposer;
     this.clock = clock;
     isAwaitingWitness = isSingle() && !state.getNodes().getLogLayout().listServers().isEmpty();
+    if (isAwaitingWitness) {
+      state.getNodes().getNodes().stream()
+          .filter(
+              node ->
+                  node.isAlive() && CatalogWitnesses.SUBSTITUTE_ROLES.contains(node.info().role()))
+          .forEach(node -> awaitedSubstituteIds.add(node.getNodeId()));
+    }
   }
 
   private boolean isSingle() {
@@ -87,8 +104,14 @@ final class StorageCheck {
         throw createWaitError();
       }
       isAwaitingWitness &= registration.node().role() != Role.LOG;
+      awaitedSubstituteIds.remove(registration.node().nodeId());
+      if (registration.node().role() == Role.LOG && registration.incarnation() > 0) {
+        // This server kept running, so no other node had to replace it.
+        awaitedSubstituteIds.clear();
+      }
     }
-    if (isAwaitingWitness && clock.getMillis() < WITNESS_TIMEOUT_MILLIS) {
+    if ((isAwaitingWitness || !awaitedSubstituteIds.isEmpty())
+        && clock.getMillis() < WITNESS_TIMEOUT_MILLIS) {
       throw createWaitError();
     }
   }
@@ -121,6 +144,6 @@ final class StorageCheck {
   private static TermflowException createWaitError() {
     return new TermflowException(
         SqlState.CANNOT_CONNECT_NOW,
-        "the coordinator has restarted, and no log server has confirmed its log yet");
+        "the coordinator has restarted, and the other nodes have not confirmed its log yet");
   }
 }

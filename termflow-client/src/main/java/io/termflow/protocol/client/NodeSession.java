@@ -1,6 +1,5 @@
 package io.termflow.protocol.client;
 
-import io.termflow.protocol.message.MembershipMessage.WitnessReport;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.SqlState;
@@ -15,6 +14,7 @@ import io.termflow.protocol.message.MembershipMessage.ProbePeers;
 import io.termflow.protocol.message.MembershipMessage.ProcessReport;
 import io.termflow.protocol.message.MembershipMessage.Register;
 import io.termflow.protocol.message.MembershipMessage.SaveCoordinatorPosition;
+import io.termflow.protocol.message.MembershipMessage.WitnessReport;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Request;
 import io.termflow.protocol.message.TaskMessage.RunningTask;
@@ -82,7 +82,7 @@ public final class NodeSession {
   private final LeaderFinder finder;
   private final HeartbeatSender heartbeats;
   private final PositionWitness witness;
- private final boolean hasLegacyDirectory;
+  private final boolean hasLegacyDirectory;
   private @Nullable Connection connection;
   private long leaderTerm;
   private boolean isRegistered;
@@ -100,7 +100,7 @@ public final class NodeSession {
     this.nodeInfo = nodeInfo;
     this.listener = listener;
     witness = new PositionWitness(environment, loop);
- hasLegacyDirectory = NodeIdentity.isLegacyDirectory(environment.getDisk());
+    hasLegacyDirectory = NodeIdentity.isLegacyDirectory(environment.getDisk());
     finder =
         new LeaderFinder(
             loop,
@@ -156,7 +156,10 @@ public final class NodeSession {
   }
 
   private GetLeader createProbe() {
-    return nodeInfo.role() == Role.LOG || nodeInfo.role() == Role.WORKER ? new GetLeader(new WitnessReport(nodeInfo.nodeId(), nodeInfo.role(), witness.getPosition().toEntryPosition()))
+    return nodeInfo.role() == Role.LOG || nodeInfo.role() == Role.WORKER
+        ? new GetLeader(
+            new WitnessReport(
+                nodeInfo.nodeId(), nodeInfo.role(), witness.getPosition().toEntryPosition()))
         : new GetLeader();
   }
 
@@ -191,7 +194,9 @@ public final class NodeSession {
             environment.getConfig().logServers(),
             environment.getConfig().isJoining(),
             listener.isRecovering(),
-            witness.getPosition(), hasLegacyDirectory, clock.getLocalClock().readTime());
+            witness.getPosition(),
+            hasLegacyDirectory,
+            clock.getLocalClock().readTime());
     loop.schedule(SUSPICION_MILLIS, this::searchIfUnregistered);
     loop.observe(
         target.call(request, REGISTRATION_TIMEOUT_MILLIS),

@@ -16,7 +16,8 @@ import java.util.concurrent.atomic.AtomicReference;
  * The latest position of the coordinators that this node has seen, which lets a coordinator detect
  * the loss of its own entries. For a restart of all nodes, a node with data saves the first
  * position of each leadership, and a log server also that of each catalog change, and the latest
- * one every few seconds.
+ * one every few seconds. Workers or frontends save those of the catalog changes without a log
+ * server.
  */
 final class PositionWitness {
   private static final String PATH = "coordinator-position";
@@ -38,7 +39,7 @@ final class PositionWitness {
     this.loop = loop;
     disk = environment.getDisk();
     isDurable = config.role() == Role.LOG || config.role() == Role.WORKER;
-    if (isDurable && disk.exists(PATH)) {
+    if (disk.exists(PATH)) {
       savedPosition =
           DiskFormat.COORDINATOR_POSITION.decodeRecord(
               CoordinatorPosition.class,

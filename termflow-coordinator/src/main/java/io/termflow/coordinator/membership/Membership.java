@@ -187,12 +187,16 @@ public final class Membership {
     logSessions.forEach(session -> session.connection().send(message));
   }
 
-  /** Returns the sessions of the log servers that are not late. */
-  public List<Connection> listLogConnections() {
-    return logSessions.stream()
-        .filter(session -> !isLate(session.member().nodeId()))
-        .map(Session::connection)
-        .toList();
+  /** Returns the sessions of the nodes with {@code role} that are not late. */
+  public List<Connection> listConnections(Role role) {
+    return (role == Role.LOG ? logSessions : sessions.values())
+        .stream()
+            .filter(
+                session ->
+                    state.getNodes().getNode(session.member().nodeId()).info().role() == role)
+            .filter(session -> !isLate(session.member().nodeId()))
+            .map(Session::connection)
+            .toList();
   }
 
   public CompletableFuture<Registered> registerNode(Connection connection, Register request) {

@@ -66,7 +66,7 @@ final class RegistrationCheck {
               + "; restore their current directories, or start this node with an empty one");
     }
     checkStorageId();
- NodeRecord record = state.getNodes().findNode(node.nodeId());
+    NodeRecord record = state.getNodes().findNode(node.nodeId());
     NodeInfo previous =
         record == null || state.getNodes().isReplaced(record) ? null : record.info();
     if (previous != null && previous.role() != node.role()) {
@@ -101,7 +101,10 @@ final class RegistrationCheck {
         && !state.getNodes().isKnownStorage(node)) {
       throw new TermflowException(
           SqlState.DATA_CORRUPTED,
-          "node " + node.nodeId() + " has the data directory " + node.dataDirectory()
+          "node "
+              + node.nodeId()
+              + " has the data directory "
+              + node.dataDirectory()
               + " of another history of the coordinators"
               + "; restore their current directories, or start this node with an empty one");
     }

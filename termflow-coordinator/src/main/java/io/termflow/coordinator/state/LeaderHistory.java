@@ -50,7 +50,8 @@ public final class LeaderHistory {
   }
 
   public boolean containsPosition(CoordinatorPosition position) {
-    return !canVerifyPosition(position) || Stream.concat(endPositions.stream(), Stream.of(getPosition()))
+    return !canVerifyPosition(position)
+        || Stream.concat(endPositions.stream(), Stream.of(getPosition()))
             .anyMatch(
                 end ->
                     end.leadershipId() == position.leadershipId()

@@ -1,6 +1,5 @@
 package io.termflow.coordinator.state;
 
-import java.util.LinkedHashSet;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.SqlState;
@@ -19,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The replicated nodes and their incarnations. A method that throws has changed nothing. */
 public final class NodeTable {
- private static final int MAX_FORMER_STORAGE_COUNT = 4096;
+  private static final int MAX_FORMER_STORAGE_COUNT = 4096;
 
   /** Without {@code logLayout}, the two lists describe the log. */
   record Image(
@@ -36,7 +36,8 @@ public final class NodeTable {
       long logStorageId,
       long logEntryCount,
       @Added List<EarlierGroupCount> earlierGroupCounts,
-      @Added LogLayout.@Nullable Image logLayout, @Added List<Long> formerStorageIds) {}
+      @Added LogLayout.@Nullable Image logLayout,
+      @Added List<Long> formerStorageIds) {}
 
   /** The log had {@code groupCount} groups until after table {@code lastTableId} was created. */
   record EarlierGroupCount(long lastTableId, int groupCount) {}
@@ -45,7 +46,7 @@ public final class NodeTable {
   private final LogLayout logLayout = new LogLayout();
   private final List<EarlierGroupCount> earlierGroupCounts = new ArrayList<>();
   private final LinkedHashSet<Long> formerStorageIds = new LinkedHashSet<>();
- private long logStorageId;
+  private long logStorageId;
   private long logEntryCount;
 
   /** In the order of their first registration. */
@@ -167,7 +168,8 @@ public final class NodeTable {
         formerStorageIds.removeFirst();
       }
     }
-    if (previous == null) { nodes.put(info.nodeId(), new NodeRecord(info, 1, true, false, index));
+    if (previous == null) {
+      nodes.put(info.nodeId(), new NodeRecord(info, 1, true, false, index));
     } else if (!previous.isAlive() || previous.info().processNonce() != info.processNonce()) {
       long storageIndex =
           previous.info().storageId() == info.storageId() ? previous.storageIndex() : index;
@@ -319,7 +321,8 @@ public final class NodeTable {
         logStorageId,
         logEntryCount,
         List.copyOf(earlierGroupCounts),
-        logLayout.createImage(), List.copyOf(formerStorageIds));
+        logLayout.createImage(),
+        List.copyOf(formerStorageIds));
   }
 
   void loadImage(Image image, RelationCatalog catalog) {
@@ -340,7 +343,7 @@ public final class NodeTable {
       }
     }
     formerStorageIds.addAll(image.formerStorageIds());
- logStorageId = image.logStorageId();
+    logStorageId = image.logStorageId();
     logEntryCount = image.logEntryCount();
   }
 }

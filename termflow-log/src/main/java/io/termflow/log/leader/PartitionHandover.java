@@ -105,8 +105,7 @@ public final class PartitionHandover {
           appender.submitCommand(
               new LogCommand.FenceTable(handover.bounds().id().tableId(), handover.writeFence()));
     }
-    retentionClock.recordAdoption();
-    for (LogCommand lag : handover.clockLags()) {
+    for (LogCommand lag : retentionClock.recordAdoption(handover.clockLags())) {
       var _ = appender.submitCommand(lag);
     }
     return appender.submitCommand(new LogCommand.AdoptGeneration(handover.bounds()));

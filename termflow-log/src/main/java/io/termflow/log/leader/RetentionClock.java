@@ -22,7 +22,10 @@ final class RetentionClock {
 
   private static final long RESOLUTION_MICROS = 100_000;
 
+  private static final long CONFIRMATION_INTERVAL_MICROS = 60_000_000;
+
   private final EventLoop loop;
+  private final long electionMillis;
 
   /** Rows without a {@link Stamp} are older than this. */
   private long termStartMillis;
@@ -42,7 +45,8 @@ final class RetentionClock {
   RetentionClock(EventLoop loop, ClockLags lags) {
     this.lags = lags;
     this.loop = loop;
-    termStartMillis = loop.getMonotonicMillis();
+    electionMillis = loop.getMonotonicMillis();
+    termStartMillis = electionMillis;
   }
 
   /**
@@ -67,9 +71,19 @@ final class RetentionClock {
         new RecordClockLag(unconfirmedMicros, RecordClockLag.UNKNOWN, RecordClockLag.UNKNOWN));
   }
 
-  /** The rows of a partition from another group have no stamps here. */
-  void recordAdoption() {
+  /**
+   * The rows of a partition from another group have no stamps here. Returns those of {@code
+   * sourceLags} that this group must record.
+   */
+  List<RecordClockLag> recordAdoption(List<RecordClockLag> sourceLags) {
     termStartMillis = loop.getMonotonicMillis();
+    // Under an unconfirmed time, the source has yet to record its last outage.
+    return sourceLags.stream()
+        .filter(
+            lag ->
+                !ClockLags.isConfirmation(lag)
+                    || (!isTimeConfirmed && lag.endMicros() < lags.getConfirmedMicros()))
+        .toList();
   }
 
   /** Returns the commands that bound the lag of earlier stamps, once the time is confirmed. */
@@ -91,7 +105,26 @@ final class RetentionClock {
       commands.add(new RecordClockLag(firstMicros, nowMicros, nowMicros - firstMicros));
     }
     unconfirmedMicros = Long.MAX_VALUE;
+    commands.addAll(planConfirmation(nowMicros));
     return commands;
+  }
+
+  /**
+   * No monotonic clock has measured the time between the last confirmation and this term. It may
+   * have been a correction of late clocks, so it does not count towards the age of rows.
+   */
+  private List<LogCommand> planConfirmation(long nowMicros) {
+    long confirmedMicros = lags.getConfirmedMicros();
+    long electionMicros = nowMicros - (loop.getMonotonicMillis() - electionMillis) * 1000;
+    if (electionMicros - confirmedMicros > 2 * SteadyClock.TOLERANCE_MICROS) {
+      return List.of(
+          new RecordClockLag(
+              -confirmedMicros - 1, electionMicros, electionMicros - confirmedMicros),
+          ClockLags.createConfirmation(nowMicros));
+    }
+    return Math.abs(nowMicros - confirmedMicros) >= CONFIRMATION_INTERVAL_MICROS
+        ? List.of(ClockLags.createConfirmation(nowMicros))
+        : List.of();
   }
 
   /**

@@ -12,14 +12,34 @@ public final class ClockLags {
   /** Each leader can add a record. Beyond this count, the one with the smallest lag is removed. */
   private static final int MAX_RECORD_COUNT = 256;
 
+  /**
+   * The key of the record without a lag, whose end is the last time that a leader has confirmed.
+   */
+  private static final long CONFIRMATION_KEY = Long.MIN_VALUE / 2;
+
   private final NavigableMap<Long, RecordClockLag> lagsByFirstMicros = new TreeMap<>();
+
+  public static RecordClockLag createConfirmation(long timeMicros) {
+    return new RecordClockLag(CONFIRMATION_KEY, timeMicros, 0);
+  }
+
+  public static boolean isConfirmation(RecordClockLag lag) {
+    return lag.firstMicros() == CONFIRMATION_KEY;
+  }
+
+  /** Returns the time of the last confirmation, or {@link Long#MAX_VALUE} without one. */
+  public long getConfirmedMicros() {
+    RecordClockLag confirmation = lagsByFirstMicros.get(CONFIRMATION_KEY);
+    return confirmation == null ? Long.MAX_VALUE : confirmation.endMicros();
+  }
 
   void addLag(RecordClockLag lag) {
     lagsByFirstMicros.put(lag.firstMicros(), lag);
     if (lagsByFirstMicros.size() > MAX_RECORD_COUNT) {
       lagsByFirstMicros.remove(
           Collections.min(
-                  lagsByFirstMicros.values(), Comparator.comparingLong(RecordClockLag::lagMicros))
+                  lagsByFirstMicros.tailMap(CONFIRMATION_KEY, false).values(),
+                  Comparator.comparingLong(RecordClockLag::lagMicros))
               .firstMicros());
     }
   }

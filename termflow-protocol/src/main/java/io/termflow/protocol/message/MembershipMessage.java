@@ -69,7 +69,8 @@ public sealed interface MembershipMessage extends Message {
    * @param logServers from a log server: the addresses of all log servers
    * @param isRecovering as in {@link Heartbeat}
    * @param observedPosition the latest one that the node has received with a heartbeat
-   * @param hasLegacyDirectory whether its directory can have a cluster's data without a leadership id
+   * @param hasLegacyDirectory whether its directory can have a cluster's data without a leadership
+   *     id
    */
   record Register(
       NodeInfo node,
@@ -78,7 +79,8 @@ public sealed interface MembershipMessage extends Message {
       List<Address> logServers,
       boolean isJoining,
       boolean isRecovering,
-      CoordinatorPosition observedPosition, boolean hasLegacyDirectory,
+      CoordinatorPosition observedPosition,
+      boolean hasLegacyDirectory,
       ClockReading clock)
       implements MembershipMessage, Request<Registered> {}
 

@@ -41,7 +41,8 @@ public interface ConsensusGroup {
      * have answered. A restarted member votes for no log that lacks it. Called on any thread.
      */
     default @Nullable EntryPosition getWitnessedPosition() {
-      return EntryPosition.NONE; }
+      return EntryPosition.NONE;
+    }
 
     /**
      * Returns whether members that are all empty may begin a new history, because the witnessed

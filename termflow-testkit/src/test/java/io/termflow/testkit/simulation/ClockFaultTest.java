@@ -205,6 +205,28 @@ class ClockFaultTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void correctionOfAllClocksDuringAnOutageRemovesNoRows(boolean restartsAgain) {
+    startCluster(10, 1, 1);
+    client.stop();
+    cluster.runFor(330_000);
+    long oldRowCount = listRanges().stream().mapToLong(PartitionRange::endOffset).sum();
+    client.writeEvents("later_producer", 1, 10, false);
+    stopClusterForMillis(1000);
+    machines.forEach(machine -> machine.setClockOffsetMicros(DAY_MICROS));
+    machines.forEach(this::startNode);
+    cluster.runFor(20_000);
+    if (restartsAgain) {
+      cluster.getMachine("log-0").killProcess();
+      machines.forEach(this::startNode);
+    }
+    cluster.runFor(RETENTION_MILLIS - 50_000);
+    assertTrue(countRemovedRows() <= oldRowCount);
+    cluster.runFor(80_000);
+    assertTrue(countRemovedRows() > oldRowCount);
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6})
   void timeSurvivesRandomRestartsAndSuspensionsWithOneWrongClock(int seed) {
     startCluster(seed, seed % 2 == 0 ? 1 : 3, 3);

@@ -146,6 +146,28 @@ final class OlderDiskTest {
   }
 
   @Test
+  void copyFromAnOutageOfTheLogIsRefusedBeforeTheLogServerFollowsIt() {
+    startCluster(1);
+    cluster.getMachine("log-0").killProcess();
+    cluster.runFor(1000);
+    Runnable olderLog = cluster.copyCoordinatorLog();
+    cluster.await(client.changeCatalog(new SetRetention(1, 1000)), 1000);
+    machines.forEach(SimulatedMachine::losePower);
+    Runnable currentLog = cluster.copyCoordinatorLog();
+    olderLog.run();
+    SimulatedMachine coordinator = cluster.getMachine("coordinator-0");
+    CoordinatorNode.start(coordinator.startProcess(), cluster.getConsensus());
+    LogNode.start(cluster.getMachine("log-0").startProcess(), cluster.getConsensus());
+    cluster.runFor(3000);
+    assertNodeIsRefused(coordinator, "node worker-0 has seen");
+
+    currentLog.run();
+    startStoppedNodes();
+    writeAndCreateView();
+    assertTrue(machines.stream().allMatch(SimulatedMachine::isRunning));
+  }
+
+  @Test
   void logCopyFromBeforeTheLastStartIsRefusedAfterAnImmediatePowerLoss() {
     startCluster(1);
     writeAndCreateView();
