@@ -166,8 +166,8 @@ final class SessionCatalog implements Catalog {
   }
 
   private Expression findOid(Value name) {
-    String[] parts = name.getString().replace("\"", "").split("\\.", 2);
-    Relation relation = findRelation(parts.length == 2 ? parts[0] : null, parts[parts.length - 1]);
+    QualifiedName parsed = QualifiedName.parseConstant(name.getString());
+    Relation relation = findRelation(parsed.getQualifier(), parsed.getName());
     if (relation == null) {
       throw new TermflowException(
           SqlState.UNDEFINED_TABLE, "relation \"" + name.getString() + "\" does not exist");

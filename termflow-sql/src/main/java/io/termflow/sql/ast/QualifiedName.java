@@ -5,6 +5,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A name of one or more parts, each already folded to lower case unless it was quoted. */
 public record QualifiedName(List<String> parts) {
+  /** Parses the text of a regclass constant. */
+  public static QualifiedName parseConstant(String text) {
+    return new QualifiedName(List.of(text.replace("\"", "").split("\\.", 2)));
+  }
+
   public static QualifiedName of(String... parts) {
     return new QualifiedName(List.of(parts));
   }

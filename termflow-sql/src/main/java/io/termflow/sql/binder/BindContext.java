@@ -1,5 +1,6 @@
 package io.termflow.sql.binder;
 
+import java.util.HashSet;
 import static io.termflow.sql.binder.Errors.createError;
 import static io.termflow.sql.binder.Errors.createSyntaxError;
 import static io.termflow.sql.binder.Errors.quoteName;
@@ -56,6 +57,9 @@ final class BindContext {
    * their nodes.
    */
   private final Map<Long, QueryNode> viewQueries;
+
+  /** The relations that regclass constants name. */
+  private final Map<Long, Relation> constantRelations = new LinkedHashMap<>();
 
   private @Nullable String sessionFunction;
   private long expandedLength;
@@ -182,8 +186,7 @@ final class BindContext {
 
   /** Returns the user relations that the statement names, also through plain views. */
   List<Long> getDependencyIds() {
-    return Stream.concat(relations.keySet().stream(), viewQueries.keySet().stream())
-        .filter(id -> id > 0)
+    return Stream.concat(relations.keySet().stream(), viewQueries.keySet().stream()).filter(id -> id > 0)
         .sorted()
         .toList();
   }
@@ -254,6 +257,31 @@ final class BindContext {
               + "; create it again");
     }
     return relation;
+  }
+
+  /** Returns the current name of the relation that a regclass constant means. */
+  String bindRelationConstant(String text) {
+    QualifiedName name = QualifiedName.parseConstant(text);
+    if (findInputBinding(name) instanceof InputBinding binding) {
+      return catalog.listRelations().stream()
+          .filter(relation -> relation.id() == binding.relationId())
+          .map(relation -> Catalog.USER_SCHEMA + "." + relation.name())
+          .findFirst()
+          .orElse(text);
+    }
+    if (storedNames == null && findRelation(name) instanceof Relation relation && relation.id() > 0) {
+      constantRelations.put(relation.id(), relation);
+    }
+    return text;
+  }
+
+  /** Returns the bindings of the regclass constants. A dependency gets one when it is altered. */
+  List<InputBinding> listConstantBindings() {
+    List<Long> dependencyIds = getDependencyIds();
+    return constantRelations.values().stream()
+        .filter(relation -> !dependencyIds.contains(relation.id()))
+        .map(InputBinding::fromRelation)
+        .toList();
   }
 
   @Nullable Expression findSessionFunction(String name, List<Expression> arguments) {

@@ -1,5 +1,6 @@
 package io.termflow.sql.binder;
 
+import io.termflow.core.batch.Value;
 import static io.termflow.sql.binder.Errors.createSyntaxError;
 
 import io.termflow.core.TermflowException;
@@ -188,8 +189,12 @@ final class ExpressionBinder {
       if (cast.operand() instanceof ParameterReference(int number)) {
         context.getParameters().markInlined(number);
       }
-      Expression result =
-          context.findSessionFunction(cast.type().name(), List.of(bindExpression(cast.operand())));
+      Expression operand = bindExpression(cast.operand());
+      if (cast.type().name().equals("regclass") && cast.operand() instanceof StringConstant
+          && operand instanceof Expression.Literal(Value.BytesValue name, _)) {
+        operand = Expressions.createText(context.bindRelationConstant(name.getString()));
+      }
+      Expression result = context.findSessionFunction(cast.type().name(), List.of(operand));
       if (result != null) {
         return result;
       }
