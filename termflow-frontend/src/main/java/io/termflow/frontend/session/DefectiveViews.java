@@ -74,11 +74,13 @@ public final class DefectiveViews {
   }
 
   /** A view reports its failing rows with the first commit of each term and leader. */
-  void recordErrors(ClusterProgress progress) {
+  void recordErrors(CatalogVersion catalog, ClusterProgress progress) {
     for (int index = 0; index < progress.views().size(); index++) {
       long viewId = progress.status().views().get(index).viewId();
       ViewProgress view = progress.views().get(index);
-      if (view.commitMicros() > 0 && defectsByViewId.containsKey(viewId)) {
+      if (view.commitMicros() > 0
+          && catalog.findRelation(viewId) instanceof Relation.View relation
+          && !listDefects(catalog, relation).isEmpty()) {
         errorsByViewId.put(viewId, classifyErrors(view.failedRows()));
       }
     }
