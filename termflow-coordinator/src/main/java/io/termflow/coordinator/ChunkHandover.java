@@ -47,6 +47,7 @@ final class ChunkHandover {
   private final Membership membership;
   private final WorkerEndpoint source;
   private final Set<Long> finishedViewIds = new HashSet<>();
+  private int failureCount;
   private boolean isRunning;
   private boolean isFinished;
 
@@ -78,6 +79,7 @@ final class ChunkHandover {
   private void handleFailure(TermflowException failure) {
     LOGGER.info(
         "repeating the copy of the chunks of worker {}: {}", source.nodeId(), failure.getMessage());
+    failureCount++;
     isRunning = false;
   }
 
@@ -127,35 +129,31 @@ final class ChunkHandover {
             });
   }
 
-  /** The holders of the same task already have most of its chain. */
+  /**
+   * Returns workers of distinct failure domains. The holders of the same task are preferred,
+   * because they have most of its chain. A replaced view has no holders any more, but transactions
+   * still read its pinned epochs.
+   */
   private List<String> listTargetIds(long viewId, int writerIndex) {
-    if (state.getCatalog().isReplaced(viewId)) {
-      return requireTargets(listTargetsOfReplacedView(viewId));
+    List<String> holderIds = List.of();
+    if (!state.getCatalog().isReplaced(viewId)) {
+      ViewRecord view = state.findView(viewId);
+      CommittedEpoch latest = view == null ? null : view.committed();
+      if (latest == null) {
+        return List.of();
+      }
+      int taskIndex = writerIndex % latest.checkpoints().size();
+      List<Checkpoint.ChunkRange> ranges = latest.checkpoints().get(taskIndex).ranges();
+      holderIds = ranges.isEmpty() ? latest.owners() : ranges.getLast().holders();
     }
-    ViewRecord view = state.findView(viewId);
-    CommittedEpoch latest = view == null ? null : view.committed();
-    if (latest == null) {
-      return List.of();
-    }
-    int taskIndex = writerIndex % latest.checkpoints().size();
-    List<Checkpoint.ChunkRange> ranges = latest.checkpoints().get(taskIndex).ranges();
-    return (ranges.isEmpty() ? latest.owners() : ranges.getLast().holders())
-        .stream()
-            .map(state.getNodes()::getNode)
-            .filter(worker -> worker.isAlive() && !worker.isDraining())
+    // The key changes with each failure, so that a retry can avoid the worker that failed.
+    return requireTargets(
+        new HolderSelector(state.getNodes().listWorkers(), membership::isQuarantined, _ -> false)
+            .selectHolders(
+                viewId + failureCount, holderIds.stream().map(state.getNodes()::getNode).toList())
+            .stream()
             .map(NodeRecord::getNodeId)
-            .limit(Checkpoint.COPY_COUNT)
-            .collect(
-                Collectors.collectingAndThen(Collectors.toList(), ChunkHandover::requireTargets));
-  }
-
-  /** A replaced view has no holders any more, but transactions still read its pinned epochs. */
-  private List<String> listTargetsOfReplacedView(long viewId) {
-    HolderSelector selector =
-        new HolderSelector(state.getNodes().listWorkers(), _ -> false, _ -> false);
-    return selector.listAdditionalHolders(viewId, List.of()).stream()
-        .map(NodeRecord::getNodeId)
-        .toList();
+            .toList());
   }
 
   private static List<String> requireTargets(List<String> targetIds) {

@@ -168,6 +168,24 @@ public final class HolderSelector {
             .orElse(null);
   }
 
+  /**
+   * Returns live workers of distinct domains for all copies, from {@code preferred} if possible.
+   */
+  public List<NodeRecord> selectHolders(long key, List<NodeRecord> preferred) {
+    Set<String> domains = new HashSet<>();
+    List<NodeRecord> holders = new ArrayList<>();
+    for (NodeRecord worker : preferred) {
+      if (holders.size() < Checkpoint.COPY_COUNT
+          && worker.isAlive()
+          && !worker.isDraining()
+          && domains.add(getDomain(worker))) {
+        holders.add(worker);
+      }
+    }
+    holders.addAll(listAdditionalHolders(key, holders));
+    return holders;
+  }
+
   /** Returns the workers for all further copies of what the live {@code holders} have. */
   public List<NodeRecord> listAdditionalHolders(long key, List<NodeRecord> holders) {
     List<NodeRecord> allHolders = new ArrayList<>(holders);
