@@ -9,9 +9,11 @@ An independent tester of the guards found it.
 **Fix.** Each start of a node or a local cluster removes the group's and others' permissions from its directory,
 which also covers the files of earlier versions. `bin/termflow` runs nodes with umask 077.
 
-**Not covered.** A directory with the sticky bit or another owner keeps its mode, because others depend on it or
-the node may not change it. New files in it are private, and existing ones keep their modes.
+A directory with the sticky bit or another owner keeps its mode, because others depend on it or the node may not
+change it. The files of an earlier release stayed readable there. Termflow's entries in such a directory are now
+restricted instead. They are selected by name, so other programs' files keep their modes.
 
 **Cost.** Other users' tools can no longer read the directory.
 
-**Tests.** `reproductions/guards/verifiers_readable_by_all_users.py`, `SystemEnvironmentTest`.
+**Tests.** `reproductions/guards/verifiers_readable_by_all_users.py`, `shared_directory_exposes_old_files.py` beside it,
+`SystemEnvironmentTest`.

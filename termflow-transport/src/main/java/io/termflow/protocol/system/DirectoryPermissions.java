@@ -1,5 +1,6 @@
 package io.termflow.protocol.system;
 
+import java.nio.file.DirectoryStream;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -14,25 +15,45 @@ public final class DirectoryPermissions {
   private static final int STICKY_BIT = 01000;
   private static final int GROUP_AND_OTHER_BITS = 077;
 
+  /** The entries that a node or a local cluster of any release creates in its directory. */
+  private static final String ENTRY_GLOB =
+      "{checkpoints,coordinator-position*,identity,journal,kafka,layout,lock,logs,nodes,pages,"
+          + "partitions,pids,raft,raft-*,reserve,rows,runtime,spill}";
+
   private DirectoryPermissions() {}
 
   /**
    * Removes the permissions of the group and of other users. A shared directory, such as /tmp or a
-   * volume that another user owns, keeps its mode; the launcher's umask protects new files in it.
+   * volume that another user owns, keeps its mode. Termflow's entries in it are restricted instead,
+   * and the launcher's umask protects new ones.
    */
   public static void restrictToOwner(Path directory) throws IOException {
-    int mode = (int) Files.getAttribute(directory, MODE_ATTRIBUTE);
-    if ((mode & GROUP_AND_OTHER_BITS) == 0) {
+    if (tryRestrictMode(directory)) {
       return;
+    }
+    try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory, ENTRY_GLOB)) {
+      for (Path entry : entries) {
+        if (!Files.isSymbolicLink(entry) && !tryRestrictMode(entry)) {
+          LOGGER.warn("{} has the sticky bit or another owner, and stays open to others", entry);
+        }
+      }
+    }
+  }
+
+  /** Returns whether only the owner has permissions on {@code path} afterwards. */
+  private static boolean tryRestrictMode(Path path) throws IOException {
+    int mode = (int) Files.getAttribute(path, MODE_ATTRIBUTE);
+    if ((mode & GROUP_AND_OTHER_BITS) == 0) {
+      return true;
     }
     if ((mode & STICKY_BIT) != 0) {
-      LOGGER.warn("directory {} has the sticky bit, and stays open to other users", directory);
-      return;
+      return false;
     }
     try {
-      Files.setAttribute(directory, MODE_ATTRIBUTE, mode & ~GROUP_AND_OTHER_BITS);
-    } catch (FileSystemException failure) {
-      LOGGER.warn("cannot restrict a directory to its owner: {}", failure.getMessage());
+      Files.setAttribute(path, MODE_ATTRIBUTE, mode & ~GROUP_AND_OTHER_BITS);
+      return true;
+    } catch (FileSystemException _) {
+      return false;
     }
   }
 }
