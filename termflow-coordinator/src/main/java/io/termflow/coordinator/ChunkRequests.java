@@ -48,12 +48,12 @@ final class ChunkRequests {
     for (long viewId : viewIds) {
       ViewRecord view = state.findView(viewId);
       if (view != null) {
-        List<CommittedEpoch> epochs = retained.listEpochs(viewId);
+        List<CommittedEpoch> epochs = retained.listPinnedEpochs(viewId);
         epochs.addAll(registry.listRetainedEpochs(viewId));
         if (view.committed() != null) {
           epochs.add(view.committed());
         }
-        views.add(new ViewChunks(viewId, view.term(), ChunkLocations.mergeSpans(epochs)));
+        views.add(new ViewChunks(viewId, view.term(), retained.getHistory(viewId).listSpans(epochs)));
       } else if (viewId > state.getCatalog().getLastRelationId()) {
         // The view was not dropped: this coordinator has lost entries, and has not been stopped
         // yet.

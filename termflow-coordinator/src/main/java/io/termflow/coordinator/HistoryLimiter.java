@@ -2,64 +2,68 @@ package io.termflow.coordinator;
 
 import io.termflow.coordinator.state.Change;
 import io.termflow.coordinator.state.ClusterState;
+import io.termflow.coordinator.state.EpochHistory;
 import io.termflow.coordinator.state.Proposer;
 import io.termflow.coordinator.state.ViewRecord;
-import io.termflow.core.budget.HeapSizes;
-import io.termflow.protocol.model.CommittedEpoch;
+import io.termflow.protocol.model.Role;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 
-/** Shortens the largest histories for subscribers while all exceed their share of the memory. */
+/**
+ * Shortens the largest histories for subscribers if, even compressed, they would exhaust the memory
+ * of a coordinator.
+ */
 final class HistoryLimiter {
   private static final int MEMORY_DIVISOR = 8;
-  private static final int SAMPLE_EPOCH_COUNT = 8;
 
-  private record History(long viewId, int epochCount, long epochBytes) {
-    long getByteCount() {
-      return epochCount * epochBytes;
-    }
-  }
+  private record History(long viewId, EpochHistory epochs, long byteCount) {}
 
   private final ClusterState state;
   private final Proposer proposer;
-  private final long limitBytes;
+  private final long ownMemoryBytes;
 
-  HistoryLimiter(ClusterState state, Proposer proposer, long memoryBytes) {
+  HistoryLimiter(ClusterState state, Proposer proposer, long ownMemoryBytes) {
     this.state = state;
     this.proposer = proposer;
-    limitBytes = memoryBytes / MEMORY_DIVISOR;
+    this.ownMemoryBytes = ownMemoryBytes;
   }
 
   void trimHistories() {
     List<History> histories = measureHistories();
-    histories.sort(Comparator.comparingLong(History::getByteCount));
-    long remainingBytes = limitBytes;
+    histories.sort(Comparator.comparingLong(History::byteCount));
+    long remainingBytes = getMinMemoryBytes() / MEMORY_DIVISOR;
     for (int index = 0; index < histories.size(); index++) {
       History history = histories.get(index);
-      long shareBytes = remainingBytes / (histories.size() - index);
-      remainingBytes -= Math.min(shareBytes, history.getByteCount());
+      long shareBytes = Math.min(history.byteCount(), remainingBytes / (histories.size() - index));
+      remainingBytes -= shareBytes;
+      int epochCount = history.epochs().getEpochCount();
       long keptCount =
-          Math.max(ChangeRequests.MAX_SEPARATE_EPOCH_COUNT, shareBytes / history.epochBytes());
-      List<Long> epochs =
-          state
-              .getRetainedEpochs()
-              .listUnusedEpochs(history.viewId(), Math.max(0, history.epochCount() - keptCount));
+          Math.max(
+              ChangeRequests.MAX_SEPARATE_EPOCH_COUNT,
+              epochCount * shareBytes / history.byteCount());
+      List<Long> epochs = history.epochs().listUnusedEpochs(Math.max(0, epochCount - keptCount));
       if (!epochs.isEmpty()) {
         proposer.proposeChange(new Change.RemoveFromHistory(history.viewId(), epochs), _ -> {});
       }
     }
   }
 
+  /** Every live coordinator holds the histories. */
+  private long getMinMemoryBytes() {
+    return state.getNodes().getNodes().stream()
+        .filter(node -> node.info().role() == Role.COORDINATOR && node.isAlive())
+        .mapToLong(node -> node.info().memoryBytes())
+        .reduce(ownMemoryBytes, Math::min);
+  }
+
   private List<History> measureHistories() {
     List<History> histories = new ArrayList<>();
     for (ViewRecord view : state.getViews()) {
-      List<CommittedEpoch> epochs = state.getRetainedEpochs().listHistory(view.viewId());
-      if (epochs.size() >= SAMPLE_EPOCH_COUNT) {
-        long sampleBytes =
-            HeapSizes.estimateBytes(
-                epochs.subList(epochs.size() - SAMPLE_EPOCH_COUNT, epochs.size()));
-        histories.add(new History(view.viewId(), epochs.size(), sampleBytes / SAMPLE_EPOCH_COUNT));
+      EpochHistory epochs = state.getRetainedEpochs().getHistory(view.viewId());
+      long byteCount = epochs.estimateCompressedBytes();
+      if (byteCount > 0) {
+        histories.add(new History(view.viewId(), epochs, byteCount));
       }
     }
     return histories;

@@ -29,23 +29,31 @@ public final class ChunkLocations {
       state.getNodes().listWorkers().forEach(worker -> nodeIds.add(worker.getNodeId()));
       return nodeIds;
     }
-    List<CommittedEpoch> epochs = state.getRetainedEpochs().listEpochs(viewId);
+    List<CommittedEpoch> epochs = state.getRetainedEpochs().listPinnedEpochs(viewId);
     if (view.committed() != null) {
       epochs.addFirst(view.committed());
     }
+    nodeIds.addAll(listNamedHolders(epochs));
+    nodeIds.addAll(state.getRetainedEpochs().getHistory(viewId).listHolderIds());
+    nodeIds.addAll(state.getRetainedEpochs().listHandoverTargets(viewId) );
+    return nodeIds;
+  }
+
+  /** Returns a new set of the owners and holders that {@code epochs} name. */
+  static Set<String> listNamedHolders(List<CommittedEpoch> epochs) {
+    Set<String> nodeIds = new LinkedHashSet<>();
     for (CommittedEpoch epoch : epochs) {
       nodeIds.addAll(epoch.owners());
       for (Checkpoint checkpoint : epoch.checkpoints()) {
         checkpoint.ranges().forEach(range -> nodeIds.addAll(range.holders()));
       }
     }
-    nodeIds.addAll(state.getRetainedEpochs().listHandoverTargets(viewId));
     return nodeIds;
   }
 
-  /** Returns the chunks of {@code epochs} as disjoint spans, ascending for each writer. */
-  public static List<ChunkSpan> mergeSpans(List<CommittedEpoch> epochs) {
-    List<ChunkSpan> spans = new ArrayList<>();
+  /** Returns the chunks of both arguments as disjoint spans, ascending for each writer. */
+  static List<ChunkSpan> mergeSpans(List<CommittedEpoch> epochs, List<ChunkSpan> otherSpans) {
+    List<ChunkSpan> spans = new ArrayList<>(otherSpans);
     for (CommittedEpoch epoch : epochs) {
       for (int taskIndex = 0; taskIndex < epoch.checkpoints().size(); taskIndex++) {
         for (Checkpoint.ChunkRange range : epoch.checkpoints().get(taskIndex).ranges()) {

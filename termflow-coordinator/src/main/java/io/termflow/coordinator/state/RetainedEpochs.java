@@ -5,7 +5,6 @@ import io.termflow.dataflow.failure.FailedRow;
 import io.termflow.protocol.model.CommittedEpoch;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -55,12 +54,13 @@ public final class RetainedEpochs {
       List<PastEpoch> history,
       @Added Map<Long, RowFailure> failures,
       @Added Map<Long, Handover> handovers,
-      @Added Map<Long, Long> lostEpochs) {}
+      @Added Map<Long, Long> lostEpochs,
+      @Added Map<Long, List<EpochBlock>> historyBlocks) {}
 
   /** By dependent view and epoch: the committed epoch and the open ones. */
   private final Map<Long, NavigableMap<Long, Pin>> pins = new TreeMap<>();
 
-  private final Map<Long, NavigableMap<Long, PastEpoch>> histories = new TreeMap<>();
+  private final Map<Long, EpochHistory> histories = new TreeMap<>();
   private final Map<Long, RowFailure> failures = new TreeMap<>();
   private final Map<Long, Handover> handovers = new TreeMap<>();
   private final Map<Long, Long> lostEpochs = new TreeMap<>();
@@ -88,8 +88,8 @@ public final class RetainedEpochs {
 
   /** Returns the first served epoch after {@code epoch}; those with failing rows are omitted. */
   public long getNextEpoch(ViewRecord view, long epoch) {
-    return Objects.requireNonNullElse(
-        getHistory(view.viewId()).higherKey(epoch), getServedEpoch(view));
+    CommittedEpoch next = getHistory(view.viewId()).findFirstEpoch(epoch + 1);
+    return next == null ? getServedEpoch(view) : next.epoch();
   }
 
   /**
@@ -119,40 +119,16 @@ public final class RetainedEpochs {
 
   /** Returns the view's latest epoch or one of its history, or null. */
   public @Nullable CommittedEpoch findEpoch(ViewRecord view, long epoch) {
-    PastEpoch past = getHistory(view.viewId()).get(epoch);
-    if (past != null) {
-      return past.epoch();
+    CommittedEpoch past = getHistory(view.viewId()).findFirstEpoch(epoch);
+    if (past != null && past.epoch() == epoch) {
+      return past;
     }
     PinnedEpoch served = findServedEpoch(view);
     return served != null && served.epoch().epoch() == epoch ? served.epoch() : null;
   }
 
   public long getOldestEpoch(ViewRecord view) {
-    NavigableMap<Long, PastEpoch> history = getHistory(view.viewId());
-    return history.isEmpty() ? getServedEpoch(view) : history.firstKey();
-  }
-
-  /** Returns the pinned epochs and the history of the view; an epoch may repeat. */
-  public List<CommittedEpoch> listEpochs(long viewId) {
-    List<CommittedEpoch> epochs = listPinnedEpochs(viewId);
-    epochs.addAll(listHistory(viewId));
-    return epochs;
-  }
-
-  /** Returns the superseded epochs that are retained for the view's subscribers. */
-  public List<CommittedEpoch> listHistory(long viewId) {
-    return getHistory(viewId).values().stream().map(PastEpoch::epoch).toList();
-  }
-
-  /**
-   * Returns those of the {@code oldestCount} epochs of the history that no subscriber has renewed.
-   */
-  public List<Long> listUnusedEpochs(long viewId, long oldestCount) {
-    return getHistory(viewId).values().stream()
-        .limit(oldestCount)
-        .filter(past -> !past.isRenewed())
-        .map(past -> past.epoch().epoch())
-        .toList();
+    return getNextEpoch(view, 0);
   }
 
   /** Returns the epochs of the view that dependent views have pinned. */
@@ -193,8 +169,9 @@ public final class RetainedEpochs {
     }
   }
 
-  private NavigableMap<Long, PastEpoch> getHistory(long viewId) {
-    return histories.getOrDefault(viewId, Collections.emptyNavigableMap());
+  /** Returns the superseded epochs that are retained for the view's subscribers. */
+  public EpochHistory getHistory(long viewId) {
+    return Objects.requireNonNullElseGet(histories.get(viewId), EpochHistory::new);
   }
 
   /** Pins the latest epochs of {@code inputs}, if {@code epoch} is the next one without a pin. */
@@ -259,15 +236,12 @@ public final class RetainedEpochs {
   }
 
   boolean removeFromHistory(long viewId, List<Long> epochs) {
-    NavigableMap<Long, PastEpoch> history = histories.get(viewId);
-    if (history != null) {
-      epochs.forEach(history::remove);
-    }
-    return history != null;
+    getHistory(viewId).updateEpochs(epochs, _ -> null);
+    return hasHistory(viewId);
   }
 
   void startHistory(long viewId) {
-    histories.putIfAbsent(viewId, new TreeMap<>());
+    histories.putIfAbsent(viewId, new EpochHistory());
   }
 
   /** {@code previous} is the view's record before the commit of an epoch at {@code timeMicros}. */
@@ -296,51 +270,17 @@ public final class RetainedEpochs {
   void supersedeServedEpoch(ViewRecord view, long wallMicros) {
     PinnedEpoch served = findServedEpoch(view);
     failures.remove(view.viewId());
-    NavigableMap<Long, PastEpoch> history = histories.get(view.viewId());
+    EpochHistory history = histories.get(view.viewId());
     if (history != null && served != null) {
-      addToHistory(history, new PastEpoch(view.viewId(), served.epoch(), wallMicros, false));
-      for (Iterator<PastEpoch> epochs = history.values().iterator(); epochs.hasNext(); ) {
-        PastEpoch past = epochs.next();
-        if (wallMicros - past.supersededMicros() > HISTORY_SECONDS * 1_000_000
-            || (history.size() > MAX_HISTORY_COUNT && !past.isRenewed())) {
-          epochs.remove();
-        } else if (!past.isRenewed()) {
-          break;
-        }
-      }
+      history.appendEpoch(new PastEpoch(view.viewId(), served.epoch(), wallMicros, false));
     }
-  }
-
-  /** Omits the offsets, and shares what is unchanged since the previous epoch. */
-  private static void addToHistory(NavigableMap<Long, PastEpoch> history, PastEpoch past) {
-    CommittedEpoch epoch = past.epoch();
-    CommittedEpoch previous = history.isEmpty() ? epoch : history.lastEntry().getValue().epoch();
-    history.put(
-        epoch.epoch(),
-        new PastEpoch(
-            past.viewId(),
-            new CommittedEpoch(
-                epoch.term(),
-                epoch.epoch(),
-                epoch.timeMicros(),
-                List.of(),
-                (epoch.checkpoints().equals(previous.checkpoints()) ? previous : epoch)
-                    .checkpoints(),
-                (epoch.owners().equals(previous.owners()) ? previous : epoch).owners()),
-            past.supersededMicros(),
-            past.isRenewed()));
   }
 
   /** Restarts the retention of those {@code epochs} that are in the view's history. */
   boolean renewEpochs(long viewId, List<Long> epochs, long wallMicros) {
-    NavigableMap<Long, PastEpoch> history = histories.get(viewId);
-    if (history != null) {
-      epochs.forEach(
-          epoch ->
-              history.computeIfPresent(
-                  epoch, (_, past) -> new PastEpoch(viewId, past.epoch(), wallMicros, true)));
-    }
-    return history != null;
+    getHistory(viewId)
+        .updateEpochs(epochs, past -> new PastEpoch(viewId, past.epoch(), wallMicros, true));
+    return hasHistory(viewId);
   }
 
   void removeView(long viewId) {
@@ -352,13 +292,16 @@ public final class RetainedEpochs {
   }
 
   Image createImage() {
+    Map<Long, List<EpochBlock>> blocks = new TreeMap<>();
+    histories.forEach((viewId, history) -> blocks.put(viewId, List.copyOf(history.getBlocks())));
     return new Image(
         pins.values().stream().flatMap(viewPins -> viewPins.values().stream()).toList(),
         List.copyOf(histories.keySet()),
-        histories.values().stream().flatMap(history -> history.values().stream()).toList(),
+        histories.values().stream().flatMap(history -> history.getUncompressedEpochs().stream()).toList(),
         new TreeMap<>(failures),
         handovers,
-        lostEpochs);
+        lostEpochs,
+        blocks);
   }
 
   void loadImage(Image image) {
@@ -369,6 +312,7 @@ public final class RetainedEpochs {
     handovers.putAll(image.handovers());
     lostEpochs.putAll(image.lostEpochs());
     image.subscribedViewIds().forEach(this::startHistory);
-    image.history().forEach(past -> addToHistory(getHistory(past.viewId()), past));
+    image.history().forEach(past -> getHistory(past.viewId()).putEpoch(past));
+    image.historyBlocks().forEach((viewId, blocks) -> blocks.forEach(getHistory(viewId)::putBlock));
   }
 }

@@ -1,5 +1,6 @@
 package io.termflow.coordinator.view;
 
+import io.termflow.coordinator.state.EpochHistory;
 import io.termflow.coordinator.context.LeaderContext;
 import io.termflow.coordinator.state.Change;
 import io.termflow.coordinator.state.ChunkLocations;
@@ -47,9 +48,9 @@ final class HistoryRepair {
   }
 
   private void checkHistory(ViewRecord view) {
-    List<CommittedEpoch> history = context.state().getRetainedEpochs().listHistory(view.viewId());
+    EpochHistory history = context.state().getRetainedEpochs().getHistory(view.viewId()).createCopy();
     CommittedEpoch latest = view.committed();
-    if (history.isEmpty() || latest == null) {
+    if (history.getEpochCount() == 0 || latest == null) {
       return;
     }
     Set<String> nodeIds = ChunkLocations.listPossibleHolders(context.state(), view.viewId());
@@ -59,7 +60,7 @@ final class HistoryRepair {
             ChunkInventory.collectInventory(context, view.viewId(), nodeIds),
             inventory -> {
               boolean isComplete = true;
-              for (ChunkSpan span : ChunkLocations.mergeSpans(history)) {
+              for (ChunkSpan span : history.listSpans(List.of())) {
                 TaskId writer = new TaskId(view.viewId(), span.term(), span.taskIndex());
                 for (Checkpoint.ChunkRange part : inventory.splitSpan(span)) {
                   isComplete &= !part.holders().isEmpty();
@@ -121,9 +122,9 @@ final class HistoryRepair {
   }
 
   private void removeLostEpochs(
-      long viewId, List<CommittedEpoch> history, ChunkInventory inventory) {
+      long viewId, EpochHistory history, ChunkInventory inventory) {
     List<Long> lostEpochs =
-        history.stream()
+        history.streamEpochs()
             .filter(
                 epoch ->
                     IntStream.range(0, epoch.checkpoints().size())
