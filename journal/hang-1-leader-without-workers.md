@@ -11,12 +11,17 @@ declared all workers dead. Two coordinators that were cut off from all other nod
 probe all nodes, and the leader hands over only if the follower reaches strictly more. That rules out a cycle of
 elections. A probe needs only an accepted connection, which the kernel grants however busy the process is.
 
+A firewall that dropped only the connections that workers open to the leader passed those probes, and stopped all views.
+A node that stays late now also probes the coordinators. It has no session, so `ProbeRelay` asks it on the connection on
+which it looks for the leader. Before a handover, all nodes are asked. Asking at the first probe already was rejected: it adds
+traffic to a host that loses packets, and `HostFailureTest` then exceeded its limit.
+
 While all workers are late, `Membership` closes their sessions but keeps their incarnations, and `GracePeriod` awaits
 them as after an election. Closing the sessions also avoids TCP's backoff after a long partition.
 
 **Cost.** Up to 8 late or dead nodes are probed at a time. If all workers fall silent and only some return, the views
 of the others reset 8 s after the first return. The views of a few workers that lose only the leader still move before
-the handover. A firewall that refuses only the connections that nodes open to the leader is not detected.
+the handover. A one-way firewall is detected a second later than a partition.
 
-**Tests.** `PartialPartitionTest`, and `views_stall_when_leader_cannot_reach_workers.py` and
-`isolated_coordinators_reset_all_views.py` in `reproductions/history`.
+**Tests.** `PartialPartitionTest`, and `views_stall_when_leader_cannot_reach_workers.py`,
+`firewall_blocks_connections_to_leader.py` and `isolated_coordinators_reset_all_views.py` in `reproductions/history`.

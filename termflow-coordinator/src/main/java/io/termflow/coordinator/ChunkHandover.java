@@ -30,7 +30,6 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 
 /**
@@ -149,11 +148,12 @@ final class ChunkHandover {
     // The key changes with each failure, so that a retry can avoid the worker that failed.
     return requireTargets(
         new HolderSelector(state.getNodes().listWorkers(), membership::isQuarantined, _ -> false)
-            .selectHolders(
-                viewId + failureCount, holderIds.stream().map(state.getNodes()::getNode).toList())
-            .stream()
-            .map(NodeRecord::getNodeId)
-            .toList());
+                .selectHolders(
+                    viewId + failureCount,
+                    holderIds.stream().map(state.getNodes()::getNode).toList())
+                .stream()
+                .map(NodeRecord::getNodeId)
+                .toList());
   }
 
   private static List<String> requireTargets(List<String> targetIds) {

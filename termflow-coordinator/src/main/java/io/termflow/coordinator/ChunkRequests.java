@@ -53,7 +53,8 @@ final class ChunkRequests {
         if (view.committed() != null) {
           epochs.add(view.committed());
         }
-        views.add(new ViewChunks(viewId, view.term(), retained.getHistory(viewId).listSpans(epochs)));
+        views.add(
+            new ViewChunks(viewId, view.term(), retained.getHistory(viewId).listSpans(epochs)));
       } else if (viewId > state.getCatalog().getLastRelationId()) {
         // The view was not dropped: this coordinator has lost entries, and has not been stopped
         // yet.

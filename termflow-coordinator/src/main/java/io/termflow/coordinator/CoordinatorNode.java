@@ -2,6 +2,7 @@ package io.termflow.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
+import io.termflow.coordinator.membership.ProbeRelay;
 import io.termflow.coordinator.state.Change;
 import io.termflow.coordinator.state.ClusterState;
 import io.termflow.coordinator.state.LogEntry;
@@ -12,6 +13,7 @@ import io.termflow.protocol.client.NodeSession;
 import io.termflow.protocol.message.MembershipMessage.GetLeader;
 import io.termflow.protocol.message.MembershipMessage.Heartbeat;
 import io.termflow.protocol.message.MembershipMessage.LeaderStatus;
+import io.termflow.protocol.message.MembershipMessage.RelayProbe;
 import io.termflow.protocol.message.MembershipMessage.WitnessReport;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Request;
@@ -69,6 +71,7 @@ public final class CoordinatorNode {
   /** The connections that have asked for the leader. */
   private final Set<Connection> subscribers = new LinkedHashSet<>();
 
+  private final ProbeRelay probeRelay = new ProbeRelay();
   private ClusterState state = new ClusterState();
   private volatile @Nullable ConsensusGroup group;
   private @Nullable Leader leader;
@@ -106,6 +109,13 @@ public final class CoordinatorNode {
           public boolean isRecovering() {
             ConsensusGroup member = node.group;
             return member == null || member.isRecovering();
+          }
+
+          @Override
+          public CompletableFuture<? extends Message> handleRequest(Request<?> request) {
+            return request instanceof RelayProbe relay
+                ? node.probeRelay.relayProbe(relay)
+                : NodeSession.Listener.super.handleRequest(request);
           }
         });
     node.loop.execute(
@@ -258,6 +268,9 @@ public final class CoordinatorNode {
         if (probe.report() != null) {
           recordReport(connection, probe.report());
         }
+        if (probe.nodeId() != null) {
+          probeRelay.addConnection(probe.nodeId(), connection);
+        }
         subscribers.add(connection);
         return CompletableFuture.completedFuture(describeStatus());
       } else if (leader == null) {
@@ -302,6 +315,7 @@ public final class CoordinatorNode {
     public void handleClose(Connection connection) {
       subscribers.remove(connection);
       reports.handleClose(connection);
+      probeRelay.removeConnection(connection);
       if (leaderConnections.remove(connection) && leader != null) {
         leader.handleClose(connection);
       }

@@ -159,8 +159,9 @@ public final class NodeSession {
     return nodeInfo.role() == Role.LOG || nodeInfo.role() == Role.WORKER
         ? new GetLeader(
             new WitnessReport(
-                nodeInfo.nodeId(), nodeInfo.role(), witness.getPosition().toEntryPosition()))
-        : new GetLeader();
+                nodeInfo.nodeId(), nodeInfo.role(), witness.getPosition().toEntryPosition()),
+            nodeInfo.nodeId())
+        : new GetLeader(null, nodeInfo.nodeId());
   }
 
   private void warnIfUnregistered() {
@@ -242,6 +243,11 @@ public final class NodeSession {
     @Override
     public CompletableFuture<? extends Message> handleRequest(
         Connection source, Request<?> request) {
+      if (request instanceof ProbePeers probe
+          && (nodeInfo.role() != Role.WORKER || source != connection)) {
+        return PeerProbe.probePeers(
+            loop, peer -> probeConnections.getConnection(peer.address()), probe);
+      }
       if (source != connection) {
         throw new TermflowException(
             SqlState.CANNOT_CONNECT_NOW, "node " + nodeInfo.nodeId() + " has another session");
@@ -251,10 +257,6 @@ public final class NodeSession {
       }
       if (request instanceof InspectProcess(String nodeId, long pid)) {
         return loop.runBlocking(() -> new ProcessReport(environment.inspectProcess(nodeId, pid)));
-      }
-      if (request instanceof ProbePeers probe && nodeInfo.role() != Role.WORKER) {
-        return PeerProbe.probePeers(
-            loop, peer -> probeConnections.getConnection(peer.address()), probe);
       }
       return listener.handleRequest(request);
     }

@@ -12,14 +12,18 @@ import io.termflow.protocol.runtime.ConnectionPool;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
 /**
@@ -92,20 +96,25 @@ public final class LeaderReachability {
     if (followers.isEmpty()) {
       return;
     }
+    // A node that is late only briefly, as under overload or packet loss, gets no further work.
+    List<NodeRecord> repeatedSuspects =
+        suspects.stream().filter(node -> schedules.containsKey(node.getNodeId())).toList();
     suspects.forEach(this::postponeProbe);
     isProbing = true;
     long timeoutMillis = CoordinatorTiming.PARTITION_TIMEOUT.getMillis();
     loop.observe(
-        findSuccessors(followers, suspects, timeoutMillis / 2)
+        findSuccessors(followers, suspects, repeatedSuspects, timeoutMillis / 2)
             .thenCompose(
                 successors -> {
                   if (successors.isEmpty()) {
                     return CompletableFuture.completedFuture(successors);
                   }
                   membership.deferFailures(TRANSFER_TIMEOUT_MILLIS);
+                  List<NodeRecord> allNodes = List.copyOf(nodes.getNodes());
                   return findSuccessors(
                       successors.stream().map(Successor::node).toList(),
-                      List.copyOf(nodes.getNodes()),
+                      allNodes,
+                      allNodes,
                       timeoutMillis);
                 }),
         successors -> {
@@ -143,16 +152,26 @@ public final class LeaderReachability {
         .toList();
   }
 
-  /** Returns those of {@code followers} that reach more of {@code targets} than this node. */
+  /**
+   * Returns those of {@code followers} that reach more of {@code targets} than this node. Each of
+   * {@code sources} must also be able to open a connection to the coordinator.
+   */
   private CompletableFuture<List<Successor>> findSuccessors(
-      List<NodeRecord> followers, List<NodeRecord> targets, long timeoutMillis) {
+      List<NodeRecord> followers,
+      List<NodeRecord> targets,
+      List<NodeRecord> sources,
+      long timeoutMillis) {
     Map<NodeRecord, Set<String>> unreachableIds = new LinkedHashMap<>();
     CompletableFuture<SilentPeers> own =
         PeerProbe.probePeers(
             loop,
             peer -> connections.getConnection(peer.address()),
             NodeProbes.createRequest(targets, timeoutMillis));
-    List<CompletableFuture<?>> probes = new ArrayList<>(List.of(own));
+    List<NodeRecord> coordinators =
+        Stream.concat(Stream.ofNullable(nodes.findNode(ownNodeId)), followers.stream()).toList();
+    CompletableFuture<Map<String, Set<String>>> blocked =
+        NodeProbes.findBlockedIds(membership, sources, coordinators, timeoutMillis);
+    List<CompletableFuture<?>> probes = new ArrayList<>(List.of(own, blocked));
     for (NodeRecord follower : followers) {
       probes.add(
           NodeProbes.findUnreachableIds(membership, follower.getNodeId(), targets, timeoutMillis)
@@ -164,11 +183,26 @@ public final class LeaderReachability {
                   }));
     }
     return CompletableFuture.allOf(probes.toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> selectSuccessors(own.join().nodeIds(), unreachableIds));
+        .thenApply(
+            _ -> {
+              unreachableIds.replaceAll(
+                  (follower, nodeIds) ->
+                      mergeIds(nodeIds, blocked.join().get(follower.getNodeId())));
+              return selectSuccessors(
+                  mergeIds(own.join().nodeIds(), blocked.join().get(ownNodeId)), unreachableIds);
+            });
+  }
+
+  private static Set<String> mergeIds(Collection<String> first, @Nullable Set<String> second) {
+    Set<String> merged = new TreeSet<>(first);
+    if (second != null) {
+      merged.addAll(second);
+    }
+    return merged;
   }
 
   private List<Successor> selectSuccessors(
-      List<String> ownUnreachableIds, Map<NodeRecord, Set<String>> unreachableIds) {
+      Set<String> ownUnreachableIds, Map<NodeRecord, Set<String>> unreachableIds) {
     List<Successor> successors = new ArrayList<>();
     unreachableIds.forEach(
         (follower, nodeIds) -> {

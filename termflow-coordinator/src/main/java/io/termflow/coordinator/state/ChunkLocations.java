@@ -35,7 +35,7 @@ public final class ChunkLocations {
     }
     nodeIds.addAll(listNamedHolders(epochs));
     nodeIds.addAll(state.getRetainedEpochs().getHistory(viewId).listHolderIds());
-    nodeIds.addAll(state.getRetainedEpochs().listHandoverTargets(viewId) );
+    nodeIds.addAll(state.getRetainedEpochs().listHandoverTargets(viewId));
     return nodeIds;
   }
 

@@ -1,8 +1,8 @@
 package io.termflow.coordinator.state;
 
-import io.termflow.core.budget.HeapSizes;
 import io.termflow.coordinator.state.RetainedEpochs.PastEpoch;
 import io.termflow.core.TermflowException;
+import io.termflow.core.budget.HeapSizes;
 import io.termflow.core.codec.RecordCodec;
 import io.termflow.protocol.message.ChangeMessage.ChunkSpan;
 import io.termflow.protocol.model.CommittedEpoch;

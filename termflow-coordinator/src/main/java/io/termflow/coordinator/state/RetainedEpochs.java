@@ -297,7 +297,9 @@ public final class RetainedEpochs {
     return new Image(
         pins.values().stream().flatMap(viewPins -> viewPins.values().stream()).toList(),
         List.copyOf(histories.keySet()),
-        histories.values().stream().flatMap(history -> history.getUncompressedEpochs().stream()).toList(),
+        histories.values().stream()
+            .flatMap(history -> history.getUncompressedEpochs().stream())
+            .toList(),
         new TreeMap<>(failures),
         handovers,
         lostEpochs,

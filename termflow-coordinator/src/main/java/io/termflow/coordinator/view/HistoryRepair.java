@@ -1,9 +1,9 @@
 package io.termflow.coordinator.view;
 
-import io.termflow.coordinator.state.EpochHistory;
 import io.termflow.coordinator.context.LeaderContext;
 import io.termflow.coordinator.state.Change;
 import io.termflow.coordinator.state.ChunkLocations;
+import io.termflow.coordinator.state.EpochHistory;
 import io.termflow.coordinator.state.LeaderLoggers;
 import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.NodeTable;
@@ -48,7 +48,8 @@ final class HistoryRepair {
   }
 
   private void checkHistory(ViewRecord view) {
-    EpochHistory history = context.state().getRetainedEpochs().getHistory(view.viewId()).createCopy();
+    EpochHistory history =
+        context.state().getRetainedEpochs().getHistory(view.viewId()).createCopy();
     CommittedEpoch latest = view.committed();
     if (history.getEpochCount() == 0 || latest == null) {
       return;
@@ -121,10 +122,10 @@ final class HistoryRepair {
     return !inventory.hasAnswered(nodeId) && (worker.isAlive() || !worker.isDraining());
   }
 
-  private void removeLostEpochs(
-      long viewId, EpochHistory history, ChunkInventory inventory) {
+  private void removeLostEpochs(long viewId, EpochHistory history, ChunkInventory inventory) {
     List<Long> lostEpochs =
-        history.streamEpochs()
+        history
+            .streamEpochs()
             .filter(
                 epoch ->
                     IntStream.range(0, epoch.checkpoints().size())

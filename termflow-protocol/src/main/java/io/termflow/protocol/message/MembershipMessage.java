@@ -29,11 +29,12 @@ public sealed interface MembershipMessage extends Message {
    * LeaderStatus} on the same connection.
    *
    * @param report null unless the sender is a log server or worker
+   * @param nodeId the sender's node id if it answers {@link ProbePeers} on this connection
    */
-  record GetLeader(@Nullable WitnessReport report)
+  record GetLeader(@Nullable WitnessReport report, @Nullable String nodeId)
       implements MembershipMessage, Request<LeaderStatus> {
     public GetLeader() {
-      this(null);
+      this(null, null);
     }
   }
 
@@ -126,11 +127,21 @@ public sealed interface MembershipMessage extends Message {
 
   record ProcessReport(ProcessState state) implements MembershipMessage {}
 
-  /** From the leader, on a session: makes the node ping {@code peers}. */
+  /** From a coordinator: makes the node ping {@code peers}. */
   record ProbePeers(List<WorkerEndpoint> peers, long timeoutMillis)
       implements MembershipMessage, Request<SilentPeers> {}
 
   record SilentPeers(List<String> nodeIds) implements MembershipMessage {}
+
+  /**
+   * From the leader, on a coordinator's session: sends {@code probe} to those of {@code nodeIds}
+   * that are connected to that coordinator.
+   */
+  record RelayProbe(List<String> nodeIds, ProbePeers probe)
+      implements MembershipMessage, Request<RelayedResults> {}
+
+  /** Omits the nodes that did not answer. */
+  record RelayedResults(Map<String, SilentPeers> resultsByNodeId) implements MembershipMessage {}
 
   /**
    * An applied entry of the coordinators' log. The leader sends each one to the log servers before

@@ -1,7 +1,7 @@
 package io.termflow.protocol.system;
 
-import java.nio.file.DirectoryStream;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
