@@ -1,5 +1,9 @@
 package io.termflow.log;
 
+import io.termflow.protocol.message.LogMessage.InsertRows;
+import io.termflow.log.client.EncodedBatches;
+import io.termflow.protocol.message.LogMessage.WriteStatement;
+import io.termflow.protocol.message.LogMessage.TruncateRows;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -107,6 +111,29 @@ final class PartitionHandoverTest {
     assertEquals(SqlState.UNIQUE_VIOLATION, log.awaitError(client.write(table, insert, null)));
     assertEquals(Map.of("p", 1L), log.await(client.getSequences(table)));
     assertRows(table, 10);
+  }
+
+  @Test
+  void preloadOfAnotherPartitionKeepsTheIndex() {
+    Relation.Table table = SimulatedLog.createTable(TABLE_ID, 1, true, -1);
+    var insert = SimulatedLog.createInsert(table, SimulatedLog.createRows(0, 5));
+    log.await(client.write(table, insert, null));
+    var errors = SimulatedLog.createTable(TABLE_ID, 2, false, -1);
+    var errorRows = EncodedBatches.encodeRows(SimulatedLog.createInsert(errors, SimulatedLog.createRows(100, 5)).rows());
+    log.await(
+        client.callLeader(
+            1,
+            new WriteStatement(
+                errors, 1, new WriteId("p", 1), false, false, new InsertRows(List.of(), null, "UTC"), 0, errorRows, null)));
+    var moved = new PartitionGeneration(TABLE_ID, 1, 0);
+    log.await(client.callLeader(0, new ExpectPartition(moved)));
+    log.cluster.runFor(1000);
+    PartitionDescription other = log.await(client.callLeader(1, new DescribePartition(moved)));
+    assertEquals(5, other.endOffset());
+    log.await(client.callLeader(0, new CopyPartition(moved, groups.get(1), other.endOffset())));
+    log.await(client.callLeader(0, new PreloadIndex(table, other.handover())));
+    assertEquals(SqlState.UNIQUE_VIOLATION, log.awaitError(client.write(table, insert, null)));
+    assertRows(table, 5);
   }
 
   @Test

@@ -80,10 +80,10 @@ public final class PartitionHandover {
   }
 
   public CompletableFuture<PartitionCopied> preloadIndex(PreloadIndex request) {
-    return writer
-        .preloadTable(
-            request.table(), RecordCodec.decode(Handover.class, request.handover()).bounds())
-        .thenApply(PartitionCopied::new);
+    PartitionBounds bounds = RecordCodec.decode(Handover.class, request.handover()).bounds();
+    return isIndexed(bounds.id())
+        ? writer.preloadTable(request.table(), bounds).thenApply(PartitionCopied::new)
+        : CompletableFuture.completedFuture(new PartitionCopied(true));
   }
 
   public CompletableFuture<Done> adoptPartition(byte[] encodedHandover) {
@@ -122,10 +122,18 @@ public final class PartitionHandover {
         .submitCommand(new LogCommand.SealGeneration(getId(moved), moved.generation()))
         .thenRun(
             () -> {
-              if (state.getSeals().isSealed(getId(moved))) {
+              if (isIndexed(getId(moved)) && state.getSeals().isSealed(getId(moved))) {
                 writer.removeTable(moved.tableId());
               }
             });
+  }
+
+  /**
+   * The index of a table with a primary key belongs to partition 0. The others hold Kafka errors,
+   * and move while the table takes statements.
+   */
+  private static boolean isIndexed(PartitionId id) {
+    return id.partition() == 0;
   }
 
   private static PartitionId getId(PartitionGeneration moved) {
