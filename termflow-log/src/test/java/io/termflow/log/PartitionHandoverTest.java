@@ -1,9 +1,5 @@
 package io.termflow.log;
 
-import io.termflow.protocol.message.LogMessage.InsertRows;
-import io.termflow.log.client.EncodedBatches;
-import io.termflow.protocol.message.LogMessage.WriteStatement;
-import io.termflow.protocol.message.LogMessage.TruncateRows;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -12,12 +8,15 @@ import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.plan.Expression;
+import io.termflow.log.client.EncodedBatches;
 import io.termflow.log.client.RemoteLogClient;
 import io.termflow.protocol.message.LogMessage.DeleteRows;
+import io.termflow.protocol.message.LogMessage.InsertRows;
 import io.termflow.protocol.message.LogMessage.PartitionData;
 import io.termflow.protocol.message.LogMessage.UpdateRows;
 import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.message.LogMessage.WriteResult;
+import io.termflow.protocol.message.LogMessage.WriteStatement;
 import io.termflow.protocol.message.MembershipMessage.LogServers;
 import io.termflow.protocol.message.MembershipMessage.TableGroups;
 import io.termflow.protocol.message.ReconfigurationMessage.AdoptPartition;
@@ -119,12 +118,22 @@ final class PartitionHandoverTest {
     var insert = SimulatedLog.createInsert(table, SimulatedLog.createRows(0, 5));
     log.await(client.write(table, insert, null));
     var errors = SimulatedLog.createTable(TABLE_ID, 2, false, -1);
-    var errorRows = EncodedBatches.encodeRows(SimulatedLog.createInsert(errors, SimulatedLog.createRows(100, 5)).rows());
+    var errorRows =
+        EncodedBatches.encodeRows(
+            SimulatedLog.createInsert(errors, SimulatedLog.createRows(100, 5)).rows());
     log.await(
         client.callLeader(
             1,
             new WriteStatement(
-                errors, 1, new WriteId("p", 1), false, false, new InsertRows(List.of(), null, "UTC"), 0, errorRows, null)));
+                errors,
+                1,
+                new WriteId("p", 1),
+                false,
+                false,
+                new InsertRows(List.of(), null, "UTC"),
+                0,
+                errorRows,
+                null)));
     var moved = new PartitionGeneration(TABLE_ID, 1, 0);
     log.await(client.callLeader(0, new ExpectPartition(moved)));
     log.cluster.runFor(1000);

@@ -11,7 +11,6 @@ import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.memory.MemoryPool;
-import io.termflow.frontend.query.BatchSource;
 import io.termflow.protocol.message.LogMessage.CheckedMutation;
 import io.termflow.protocol.message.LogMessage.ConflictAction;
 import io.termflow.protocol.message.LogMessage.DeleteRows;
@@ -424,7 +423,7 @@ final class PendingWrites {
    * Returns the rows of {@code scan} after the writes: those that a DELETE would return. From now
    * on, the commit requires that the statements which this read depends on write the same rows.
    */
-  BatchSource readRows(ScanSpec scan, MemoryPool.Reservation statementMemory) {
+  List<Batch> readRows(ScanSpec scan, MemoryPool.Reservation statementMemory) {
     checkIsCommitted();
     KeySteps keySteps = requireNonNull(steps);
     Mutation read =
@@ -452,7 +451,7 @@ final class PendingWrites {
                       .map(requireNonNull(table).getColumnTypes()::get)
                       .toList());
       batches.forEach(batch -> statementMemory.reserveBytes(batch.estimateBytes()));
-      return BatchSource.fromBatches(batches);
+      return batches;
     } catch (TermflowException failure) {
       throw failure.getSqlState() == SqlState.PROGRAM_LIMIT_EXCEEDED
               || failure.getSqlState() == SqlState.OUT_OF_MEMORY

@@ -102,9 +102,13 @@ public final class PreparedStatement {
     return parsed.node instanceof StatementNode.CopyFrom;
   }
 
+  public boolean isQuery() {
+    return parsed.node instanceof StatementNode.Query;
+  }
+
   public boolean returnsRows() {
     StatementNode node = parsed.node;
-    return node instanceof StatementNode.Query
+    return isQuery()
         || hasReturning()
         || node instanceof StatementNode.Explain
         || node instanceof StatementNode.ExplainView

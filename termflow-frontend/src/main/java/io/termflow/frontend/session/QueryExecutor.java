@@ -12,6 +12,7 @@ import io.termflow.frontend.cluster.ClusterGateway;
 import io.termflow.frontend.copy.CopyEncoder;
 import io.termflow.frontend.query.BatchSource;
 import io.termflow.frontend.query.QueryRunner;
+import io.termflow.frontend.query.SharedScan;
 import io.termflow.frontend.query.TableSource;
 import io.termflow.frontend.read.CachedEpoch;
 import io.termflow.frontend.read.ResultKey;
@@ -302,16 +303,21 @@ final class QueryExecutor {
   private List<BatchSource> openSources(List<DataflowPlan.Source> sources) {
     Map<Long, List<PartitionRange>> tableRanges =
         session.transaction != null ? session.transaction.pinnedTables : new HashMap<>();
+    SharedScan changedRows = null;
     List<BatchSource> opened = new ArrayList<>(sources.size());
     for (DataflowPlan.Source source : sources) {
       long id = source.relationId();
       Relation.View view = execution.findView(id);
       if (view == null && !SystemTables.isSystemTable(id)) {
-        opened.add(
-            openTable(
-                (Relation.Table) execution.plan.catalog().getRelation(id),
-                source.scan(),
-                tableRanges));
+        Relation.Table table = (Relation.Table) execution.plan.catalog().getRelation(id);
+        PendingWrites writes = session.findPendingWrites(table);
+        if (writes != null && writes.hasChangedRows()) {
+          // A transaction writes to one table.
+          changedRows = changedRows != null ? changedRows : readChangedRows(table, writes, sources);
+          opened.add(changedRows.openSource(source.scan()));
+        } else {
+          opened.add(openTable(table, writes, source.scan(), tableRanges));
+        }
       } else if (view != null && view.id() == id) {
         opened.add(readView(view, source.scan()));
       } else {
@@ -334,15 +340,25 @@ final class QueryExecutor {
         pin == null ? execution.plan.catalog() : pin.catalog());
   }
 
-  private BatchSource openTable(
-      Relation.Table table, ScanSpec scan, Map<Long, List<PartitionRange>> tableRanges) {
-    PendingWrites writes = session.findPendingWrites(table);
-    if (writes != null && writes.hasChangedRows()) {
-      if (session.transaction != null) {
-        session.transaction.checkChangesAreReadable(table, session.getSettings());
-      }
-      return writes.readRows(scan, execution.memory);
+  /** Each dry run sees the latest rows, so all scans of {@code table} share one. */
+  private SharedScan readChangedRows(
+      Relation.Table table, PendingWrites writes, List<DataflowPlan.Source> sources) {
+    if (session.transaction != null) {
+      session.transaction.checkChangesAreReadable(table, session.getSettings());
     }
+    return new SharedScan(
+        sources.stream()
+            .filter(source -> source.relationId() == table.id())
+            .map(DataflowPlan.Source::scan)
+            .toList(),
+        scan -> writes.readRows(scan, execution.memory));
+  }
+
+  private BatchSource openTable(
+      Relation.Table table,
+      @Nullable PendingWrites writes,
+      ScanSpec scan,
+      Map<Long, List<PartitionRange>> tableRanges) {
     List<PartitionRange> ranges =
         tableRanges.computeIfAbsent(table.id(), _ -> getTableRanges(table));
     if (writes == null) {

@@ -78,6 +78,15 @@ final class Portal implements AutoCloseable {
         resultFormats);
   }
 
+  boolean isPendingQuery() {
+    return result == null && statement.isQuery();
+  }
+
+  /** Runs a query before its Execute, which then sends the rows. */
+  void runQuery() {
+    computeResult(false);
+  }
+
   /** Runs the statement, or continues it. {@link #sendResult} follows. */
   void startStatement() {
     if (result != null && result.columns() == null) {

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -101,7 +102,11 @@ final class QueryProtocol implements AutoCloseable {
       case 'E' -> handleExecute(reader.readBody());
       case 'C' -> handleClose(reader.readBody());
       case 'H' -> handleFlush();
-      case 'S' -> {}
+      case 'S' -> {
+        if (session.isInTransaction()) {
+          runPendingQueries(null);
+        }
+      }
       case 'F' -> throw TermflowException.createUnsupported("the function call protocol");
       case 'd', 'c', 'f' -> {} // The rest of a COPY that has failed.
       default ->
@@ -209,6 +214,7 @@ final class QueryProtocol implements AutoCloseable {
   }
 
   private void executePortal(Portal portal, int maxRowCount) {
+    runPendingQueries(portal);
     boolean wasInTransaction = session.isInTransaction();
     responses.executePortal(session, portal, maxRowCount);
     long restoredSavepoint = session.takeRestoredSavepoint();
@@ -218,6 +224,18 @@ final class QueryProtocol implements AutoCloseable {
       List.copyOf(portals.keySet()).stream()
           .filter(name -> getPortal(name).getSavepointCount() >= restoredSavepoint)
           .forEach(this::closePortal);
+    }
+  }
+
+  /**
+   * A query returns the rows as of its Bind, so it runs before another statement does, or a Sync
+   * lets the client start one elsewhere. Until then, a Describe can still change its result types.
+   */
+  private void runPendingQueries(@Nullable Portal executing) {
+    for (Portal portal : portals.values()) {
+      if (portal != executing && portal.isPendingQuery() && !session.isTransactionFailed()) {
+        responses.runQuery(session, portal);
+      }
     }
   }
 

@@ -100,6 +100,10 @@ final class WithheldResponses implements StatementBatch, AutoCloseable {
     runWithRetries(session, () -> portal.sendDescription(writer));
   }
 
+  void runQuery(Session session, Portal portal) {
+    runWithRetries(session, portal::runQuery);
+  }
+
   void executePortal(Session session, Portal portal, int maxRowCount) {
     hasEarlierWrites = !session.getImplicitTransaction().isEmpty();
     boolean isRepeatable = portal.isRepeatable();
