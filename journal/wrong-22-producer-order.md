@@ -16,7 +16,7 @@ Views read partitions independently, and nothing related a producer's two partit
   its own pace.
 - They still move after a change of the number of partitions, but only once every view has committed their latest write. The first
   epoch of a new view on such a table is not cut short, so it has the writes before all earlier moves. The table remembers
-  a change that was reverted.
+  a change that was reverted. Every table of an earlier release with several partitions counts as such a table.
 - A backup pauses the groups' entries, and queries until two consecutive results agree. Positions only advance, so all groups had
   them at one instant; the pause is only for progress, and ends by itself after 1.5 s.
 
@@ -28,11 +28,9 @@ Its checks of write ids now follow a move to an added partition.
 
 ## Limits
 
-While a new view catches up, its intermediate epochs can still show an old move out of order if
-an earlier release made the move. So can its first epoch, if it starts within a follower's lag of a move.
-`reproductions/operations/second_release_producer_move_is_misordered.py` is the expected failure of the first case: a view
-had write 109 of a producer, and only 4 of its writes. The second case has no script.
+The first epoch of a new view could show a move out of order if it starts within a follower's lag of that move. This was not reproduced.
 
 ## Tests
 
 In `ProducerMoveTest`: `producerStaysInASlowGroup`, `producerMovesToAnAddedPartitionOnceTheViewsHaveItsWrites` and `snapshotHasOneInstantInAllGroups`.
+`reproductions/operations/second_release_producer_move_is_misordered.py`.

@@ -1,4 +1,3 @@
-# Expected failure: WRONG-22
 """Exits 1 if a new view has a producer's write without its earlier ones, after an earlier release moved the producer
 away from a slow log group. Needs TERMFLOW_SECOND_RELEASE."""
 import itertools

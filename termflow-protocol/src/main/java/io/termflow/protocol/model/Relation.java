@@ -150,7 +150,8 @@ public sealed interface Relation {
    * @param kafka the only writer of the table, or null
    * @param addedPartitionCount how many of the last partitions were added after the creation
    * @param closedPartitionCount how many of the last partitions are only read
-   * @param wasResized whether the partitions had changed before their latest change
+   * @param hasFixedProducers false once the partitions have changed, and in a table of an earlier
+   *     release, which also moved producers away from a slow log group
    * @param renameCount the log refuses a write with a lower count than one that a client has used
    */
   @StoredName("Table")
@@ -166,7 +167,7 @@ public sealed interface Relation {
       @Added int addedPartitionCount,
       @Added int closedPartitionCount,
       @Added long renameCount,
-      @Added boolean wasResized)
+      @Added boolean hasFixedProducers)
       implements Relation {
     /** A table without a comment. */
     public Table(
@@ -189,7 +190,7 @@ public sealed interface Relation {
           0,
           0,
           0,
-          false);
+          true);
     }
 
     /** A table that statements write. */
@@ -235,7 +236,7 @@ public sealed interface Relation {
           addedPartitionCount,
           closedPartitionCount,
           newRenameCount,
-          wasResized);
+          hasFixedProducers);
     }
 
     @Override
@@ -252,7 +253,7 @@ public sealed interface Relation {
           addedPartitionCount,
           closedPartitionCount,
           renameCount,
-          wasResized);
+          hasFixedProducers);
     }
 
     public Table withId(long newId) {
@@ -268,7 +269,7 @@ public sealed interface Relation {
           addedPartitionCount,
           closedPartitionCount,
           renameCount,
-          wasResized);
+          hasFixedProducers);
     }
 
     public Table withRetention(long millis) {
@@ -284,7 +285,7 @@ public sealed interface Relation {
           addedPartitionCount,
           closedPartitionCount,
           renameCount,
-          wasResized);
+          hasFixedProducers);
     }
 
     public int getInitialPartitionCount() {
@@ -293,7 +294,7 @@ public sealed interface Relation {
 
     /** Returns whether producers can have moved between partitions. */
     public boolean isResized() {
-      return wasResized || addedPartitionCount > 0 || closedPartitionCount > 0;
+      return !hasFixedProducers && partitionCount > 1 && kafka == null;
     }
 
     public int getWritablePartitionCount() {
@@ -315,7 +316,7 @@ public sealed interface Relation {
           totalCount - getInitialPartitionCount(),
           totalCount - count,
           renameCount,
-          isResized());
+          hasFixedProducers && count == partitionCount);
     }
 
     public Table withKafka(@Nullable KafkaSource source) {
@@ -331,7 +332,7 @@ public sealed interface Relation {
           addedPartitionCount,
           closedPartitionCount,
           renameCount,
-          wasResized);
+          hasFixedProducers);
     }
   }
 
