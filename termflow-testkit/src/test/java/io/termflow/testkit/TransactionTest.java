@@ -146,6 +146,14 @@ final class TransactionTest {
     assertEquals("1,2,3,4", execute("SELECT id FROM " + table + " ORDER BY id"));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"events", "items"})
+  void repeatOfTheFirstWriteReportsOnlyItsRowCount(String table) throws SQLException {
+    String firstWrite = "SET termflow.write_id = 'p:1'; INSERT INTO " + table + " VALUES (1)";
+    assertEquals("0;1;2", execute(firstWrite + "; INSERT INTO " + table + " VALUES (2), (3)"));
+    assertEquals("0;1", execute(firstWrite));
+  }
+
   @Test
   void failedBatchLeavesNoRowInAnyTable() throws SQLException {
     try (Statement statement = connection.createStatement()) {

@@ -241,14 +241,22 @@ final class StatementWriter {
     if (!Objects.equals(last.kafkaPosition(), writeId.getPosition())) {
       checkContinuation(statement);
     }
-    return statement.request().mutation().storesRowCounts()
-        ? requireNonNull(last.result())
-            .withReturned(
-                new ReturnedRows(
-                    last.outcomes().stream()
-                        .map(outcome -> List.of(Value.of(outcome.rowCount())))
-                        .toList()))
-        : last.result();
+    WriteResult result = requireNonNull(last.result());
+    Mutation mutation = statement.request().mutation();
+    if (mutation.storesRowCounts()) {
+      return result.withReturned(
+          new ReturnedRows(
+              last.outcomes().stream()
+                  .map(outcome -> List.of(Value.of(outcome.rowCount())))
+                  .toList()));
+    }
+    // A single statement repeats only the first one of a write with several.
+    return mutation.listOutcomes().isEmpty()
+            && !last.outcomes().isEmpty()
+            && last.outcomes().getFirst().error() == null
+        ? new WriteResult(
+            result.partition(), result.endOffset(), last.outcomes().getFirst().rowCount())
+        : result;
   }
 
   private void checkContinuation(Statement statement) {
