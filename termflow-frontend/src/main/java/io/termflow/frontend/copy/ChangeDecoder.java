@@ -97,9 +97,20 @@ public final class ChangeDecoder {
   private void recordKeyFormat(ByteBuffer key, int column) {
     if (isDocument(column)) {
       ByteBuffer field = rows.getLatestField(column);
-      hasTextKeys = field != null && (key.equals(field) || !(canBeJson(key) || canBeJson(field)));
+      hasTextKeys = field != null && (key.equals(field) || !(canBeJson(key) || canBeJson(field)) || areEqualDocuments(key, field));
     } else if (canBeJson(key) || JsonNumbers.isTemporal(table.columns().get(column).type())) {
       hasTextKeys = key.equals(rows.getLatestField(column)) && !rows.isLatestFieldNumber(column);
+    }
+  }
+
+  private static boolean areEqualDocuments(ByteBuffer first, ByteBuffer second) {
+    try {
+      return Json.compareDocuments(
+              Json.parse(copyBytes(first), 0, first.remaining()),
+              Json.parse(copyBytes(second), 0, second.remaining()))
+          == 0;
+    } catch (TermflowException _) {
+      return false;
     }
   }
 

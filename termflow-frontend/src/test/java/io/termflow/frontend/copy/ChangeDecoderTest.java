@@ -83,6 +83,9 @@ final class ChangeDecoderTest {
           JSONB       | [1,2]         | [1, 2]
           JSONB       | {"id":1}      | {"id":1}
           JSONB       | {"id":1}      | 1
+          JSONB       | {"id": 1}     | {"id":1}
+          JSONB       | {"a":1,"b":2} | {"b":2,"a":1}
+          JSONB       | {"id":{"a":1}} | {"a":1}
           INTEGER     | 80.0          | 80.0
           INTEGER     | 007           | "007"
           TIMESTAMPTZ | 1700000000    | 1700000000
