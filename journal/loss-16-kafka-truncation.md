@@ -20,8 +20,10 @@ reports `TRUNCATED` and continues there. Error reports are deduplicated by offse
 truncation. Two readers can now send the same sequence with different positions, so the log compares those before it
 treats a write as a repeat.
 
-A position of an earlier release is its sequence. It gets the leader's current epoch at the first start, which is valid
-because the position is then within that leader's log.
+A position of an earlier release is its sequence, and gets the leader's current epoch at the first start. Before that,
+`LegacyPositionCheck` reads the record before the position. Unless it has leader epoch 0 or the table has its row, the
+position is reported as `UNVERIFIED`. It is not rewound, because retention or a malformed record also explain a missing row,
+and a rewind would then store records twice.
 
 ## Rejected
 
@@ -31,10 +33,9 @@ because the position is then within that leader's log.
 
 ## Limits
 
-A truncation before a position's first epoch is stored is found only while the partition is shorter than the position.
-So is one of a broker whose epochs were restored to lower numbers. The second case was not reproduced.
-`reproductions/operations/second_release_position_misses_truncation.py` is the expected failure of the first: a broker loses
-its tail during an upgrade, and 50 of 80 later records are skipped without a report.
+If a broker lost its tail during the upgrade and has grown past the position, the records at the reused offsets are
+reported, but not read. A truncation of a broker whose epochs were restored to lower numbers is found only while the partition is shorter
+than the position; that was not reproduced.
 
 ## Cost
 
@@ -42,5 +43,5 @@ its tail during an upgrade, and 50 of 80 later records are skipped without a rep
 
 ## Tests
 
-`reproductions/clients/kafka_truncation_*.py`, and
+`reproductions/clients/kafka_truncation_*.py`, `reproductions/operations/second_release_position_misses_truncation.py`, and
 `MissingRecordsTest.recordsAndErrorsAtReusedOffsetsCountAfterEachTruncation`.

@@ -17,7 +17,9 @@ without such a fence reports `40003`.
 Passing write ids on to the next table of the name would discard a new staging table's load that uses the same id.
 
 **Limit.** Write ids belong to a table. If a client loses the response to a write and retries after a rotation, it writes another table.
-`reproductions/clients/write_id_retry_after_rotation.py` is the expected failure.
+`reproductions/clients/write_id_retry_after_rotation.py` is the expected failure. No rule on the server can close it:
+a job that creates `staging`, loads it with a fixed id and renames it to `current` sends the same statements when it runs again, and needs
+its rows in the new table. Treating that load as a repeat would publish an empty table, and refusing it would break a working job.
 
 **Cost.** One log entry per group and rename, and one round trip per log client. A write no longer waits over a second for a failed coordinator.
 

@@ -1,4 +1,3 @@
-# Expected failure: LOSS-16
 """Exits 1 if records are skipped without a report after a Kafka broker lost its log's tail during an upgrade. Needs TERMFLOW_SECOND_RELEASE."""
 import json
 from operator_support import *
@@ -13,6 +12,14 @@ def has_bug():
             broker.send_records("gps", [json.dumps({"id": record_id}) for record_id in ids])
 
         broker.run_command("create", "gps", 1)
+        broker.run_command("create", "intact", 1)
+        # After a restart, all records have a later leader epoch than the first, as those at reused offsets do.
+        broker.kill_broker()
+        broker.start_broker()
+        broker.send_records("intact", [json.dumps({"id": record_id, "note": "a"}) for record_id in range(10)])
+        for table, constraint in {"intact": "", "intact_keyed": "PRIMARY KEY"}.items():
+            cluster.run_sql(f"CREATE TABLE {table} (id int {constraint}, note text) WITH ({broker.format_options('intact')})")
+            wait_for_offset(cluster, table, 10)
         cluster.run_sql(f"CREATE TABLE gps (id int) WITH ({broker.format_options('gps')})")
         send_ids(range(100))
         segment = f"{broker.directory}/data/gps-0/{0:020}.log"
@@ -31,8 +38,9 @@ def has_bug():
 
         check_setup(wait_until(lambda: cluster.run_sql("SELECT 1 FROM gps WHERE id = 1079"), 60), "the reader did not resume")
         row_count = cluster.run_sql("SELECT count(*) FROM gps WHERE id >= 1000")[0][0]
-        print(f"expected: 80 new rows, or an error report; actual: {row_count} rows")
-        return row_count != 80 and not wait_until(lambda: cluster.run_sql("SELECT kind FROM termflow.kafka_errors"), 3)
+        errors = cluster.run_sql("SELECT table_name FROM termflow.kafka_errors")
+        print(f"expected: 80 new rows, or an error report; actual: {row_count} rows, errors of {errors}")
+        return errors != ([] if row_count == 80 else [("gps",)])
 
 
 run_main(has_bug)

@@ -1,5 +1,6 @@
 package io.termflow.frontend.kafka;
 
+import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.budget.Budget;
@@ -121,6 +122,15 @@ final class KafkaConnection {
       consumerSettings.put("max.poll.records", maxRecordCount.toString());
     }
     return new KafkaConsumer<>(consumerSettings, metadataObserver, pollLimiter);
+  }
+
+  /** Returns a consumer whose polls have one record, and so need no memory reservation. */
+  KafkaConsumer<ByteBuffer, ByteBuffer> createLookupConsumer() {
+    Properties consumerSettings = new Properties();
+    consumerSettings.putAll(settings);
+    consumerSettings.putAll(Map.of("max.poll.records", "1", "max.partition.fetch.bytes", "16384"));
+    return new KafkaConsumer<>(
+        consumerSettings, new ByteBufferDeserializer(), new ByteBufferDeserializer());
   }
 
   /** See {@link PollLimiter#beginPoll}. */

@@ -148,6 +148,22 @@ final class PartitionWriter {
         + (position.truncationCount == 0 ? "" : "/" + position.truncationCount);
   }
 
+  /** Returns whether the stored position is that of an earlier release, which is only an offset. */
+  boolean hasLegacyPosition() {
+    return hasStoredPosition() && submittedPosition == null;
+  }
+
+  boolean hasStoredPosition() {
+    return submittedSequence > 0;
+  }
+
+  /** Stores a report about the current position, once. */
+  void storePositionError(KafkaError error) {
+    writeErrors(List.of(error), formatProducer("kafka-position/") + "/" + position.offset, 0, 1)
+        .join();
+    errorCount.incrementAndGet();
+  }
+
   long getStoredOffset() {
     return storedOffset;
   }

@@ -211,6 +211,8 @@ final class ReaderSession {
                     producers,
                     tableOffset,
                     errorCount)));
+    new LegacyPositionCheck(cluster, table, connection)
+        .checkPositions(added.stream().map(this::getWriter).toList(), producers.values());
     consumer.assign(writers.keySet());
     DebeziumTruncate.rewindPartitions(writers.values(), this::findFirstOffset);
     seekPartitions(added);

@@ -1,5 +1,6 @@
 package io.termflow.frontend.kafka;
 
+import java.util.function.BiPredicate;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.SqlState;
@@ -30,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Looks up current and recently removed rows of a table by their primary key. */
 final class StoredRows {
+  private static final long RECENT_ROW_COUNT = 1_000_000;
+
   private final ClusterGateway cluster;
   private final Relation.Table table;
   private final List<Integer> columns;
@@ -78,15 +81,43 @@ final class StoredRows {
    * if a compaction has deleted that offset.
    */
   @Nullable List<Value> findRemovedRow(List<Value> key, long startOffset) {
-    long endOffset = getRange().endOffset();
-    var scans = List.of(new ScanSpec(columns, createFilter(key), List.of(), -1, "Z"));
+    return scanRows(
+        0,
+        startOffset,
+        getRange().endOffset(),
+        createFilter(key),
+        (batch, row) -> batch.getWeight(row) < 0);
+  }
+
+  /** Returns whether a recent row of {@code partition} equals {@code row} in {@code compared}. */
+  boolean hasRecentRow(int partition, List<Value> row, List<Integer> compared) {
+    PartitionRange range =
+        requireNonNull(
+            PartitionRange.findRange(
+                cluster.getOffsets(List.of(table), new Cancellation()), table.id(), partition));
+    long startOffset = Math.max(range.startOffset(), range.endOffset() - RECENT_ROW_COUNT);
+    BiPredicate<Batch, Integer> isEqual =
+        (batch, index) ->
+            compared.stream()
+                .allMatch(column -> batch.getColumn(column).getValue(index).equals(row.get(column)));
+    return scanRows(partition, startOffset, range.endOffset(), null, isEqual) != null;
+  }
+
+  /** Returns the first row that passes {@code filter} and {@code predicate}, or null. */
+  private @Nullable List<Value> scanRows(
+      int partition,
+      long startOffset,
+      long endOffset,
+      @Nullable Expression filter,
+      BiPredicate<Batch, Integer> predicate) {
+    var scans = List.of(new ScanSpec(columns, filter, List.of(), -1, "Z"));
     for (long offset = startOffset; offset < endOffset; ) {
       PartitionData data;
       try {
         data =
             cluster.fetch(
                 new PartitionRead(
-                    table.id(), 0, offset, endOffset, scans, table.listMissingValues()),
+                    table.id(), partition, offset, endOffset, scans, table.listMissingValues()),
                 new Cancellation());
       } catch (TermflowException failure) {
         if (failure.getSqlState() != SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE) {
@@ -96,7 +127,7 @@ final class StoredRows {
       }
       for (Batch batch : data.batches().getFirst()) {
         for (int row = 0; row < batch.rowCount(); row++) {
-          if (batch.getWeight(row) < 0) {
+          if (predicate.test(batch, row)) {
             return batch.getRow(row);
           }
         }
