@@ -27,7 +27,9 @@ public final class ChangeDecoder {
   private final @Nullable DebeziumDecoder debezium;
   private final RecordDecoder rows;
   private final @Nullable UnaryOperator<byte[]> jsonConverter;
+  private final KeyUpdateTracker keyUpdates = new KeyUpdateTracker();
   private boolean hasTextKeys;
+  private boolean hasAddedOldKey;
   private @Nullable ChangePosition changePosition;
 
   /** {@code jsonConverter} is for the keys and values of a binary format. */
@@ -49,6 +51,14 @@ public final class ChangeDecoder {
     hasTextKeys = areText;
   }
 
+  /**
+   * Returns whether the latest record, even a malformed one, has added a key to delete before its
+   * own row. An update does so if the table's key is not Debezium's, and has changed.
+   */
+  public boolean hasAddedOldKey() {
+    return hasAddedOldKey;
+  }
+
   /** Returns where the latest record is in its source database; null unless it is an event. */
   public @Nullable ChangePosition getChangePosition() {
     return changePosition;
@@ -66,6 +76,7 @@ public final class ChangeDecoder {
       Predicate<ChangePosition> isTruncated,
       Supplier<@Nullable List<Value>> previousRow) {
     changePosition = null;
+    hasAddedOldKey = false;
     if (value == null) {
       return table.primaryKey().isEmpty() ? null : appendTombstone(key);
     }
@@ -77,6 +88,10 @@ public final class ChangeDecoder {
         return new TruncateRows();
       } else if (isTruncated.test(changePosition)) {
         return null;
+      }
+      if (keyUpdates.recordEvent(debezium, event, key)) {
+        debezium.appendOldKey(event);
+        hasAddedOldKey = true;
       }
       change = debezium.appendEvent(event, previousRow);
     } else {
@@ -97,7 +112,11 @@ public final class ChangeDecoder {
   private void recordKeyFormat(ByteBuffer key, int column) {
     if (isDocument(column)) {
       ByteBuffer field = rows.getLatestField(column);
-      hasTextKeys = field != null && (key.equals(field) || !(canBeJson(key) || canBeJson(field)) || areEqualDocuments(key, field));
+      hasTextKeys =
+          field != null
+              && (key.equals(field)
+                  || !(canBeJson(key) || canBeJson(field))
+                  || areEqualDocuments(key, field));
     } else if (canBeJson(key) || JsonNumbers.isTemporal(table.columns().get(column).type())) {
       hasTextKeys = key.equals(rows.getLatestField(column)) && !rows.isLatestFieldNumber(column);
     }

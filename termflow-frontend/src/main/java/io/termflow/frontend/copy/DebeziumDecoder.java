@@ -136,6 +136,26 @@ final class DebeziumDecoder {
     return new MergeRows(false, unavailable);
   }
 
+  /** Returns the JSON of the key columns in {@code member}, or null unless it has all of them. */
+  @Nullable String findKey(Event event, String member) {
+    JsonNode row = event.payload().path(member);
+    ObjectNode key = JSON.createObjectNode();
+    for (Map.Entry<String, JsonNode> field : row.properties()) {
+      if (table.primaryKey().contains(JsonRecordSplitter.findColumn(columnsByName, field.getKey()))
+          && !field.getValue().isNull()
+          && !isUnavailable(field.getValue())) {
+        key.set(field.getKey(), field.getValue());
+      }
+    }
+    return key.size() < table.primaryKey().size() ? null : key.toString();
+  }
+
+  /** Adds a row that has only the key before {@code event}. */
+  void appendOldKey(Event event) {
+    rows.appendKey(
+        convertEvent(new Event("d", event.payload(), event.schema()), new ArrayList<>()));
+  }
+
   /** Returns the key of a deletion, or the new row. See {@link #convertRow}. */
   byte[] convertEvent(Event event, List<Integer> unavailable) {
     String member = event.isDeletion() ? "before" : "after";

@@ -1,6 +1,5 @@
 package io.termflow.frontend.kafka;
 
-import io.termflow.protocol.message.LogMessage.ProducerPosition;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.TermflowException;
@@ -10,6 +9,7 @@ import io.termflow.frontend.copy.ChangeDecoder;
 import io.termflow.frontend.copy.RecordDecoder;
 import io.termflow.protocol.message.LogMessage.MergeRows;
 import io.termflow.protocol.message.LogMessage.Mutation;
+import io.termflow.protocol.message.LogMessage.ProducerPosition;
 import io.termflow.protocol.model.KafkaSource;
 import io.termflow.protocol.model.Relation;
 import java.nio.ByteBuffer;
@@ -90,10 +90,10 @@ final class LegacyPositionCheck {
   }
 
   private KafkaError createError(PartitionWriter writer) {
- long offset = writer.getReadOffset();
+    long offset = writer.getReadOffset();
     return new KafkaError(
         KafkaError.Kind.UNVERIFIED,
- writer.partition,
+        writer.partition,
         0L,
         offset,
         "an earlier release stored offset "
@@ -126,7 +126,9 @@ final class LegacyPositionCheck {
               records.put(partition, record);
             }
           }
-          polled.nextOffsets().forEach((partition, next) -> nextOffsets.put(partition, next.offset()));
+          polled
+              .nextOffsets()
+              .forEach((partition, next) -> nextOffsets.put(partition, next.offset()));
         } catch (OffsetOutOfRangeException failure) {
           // The session reports a position that is out of range itself.
           failure

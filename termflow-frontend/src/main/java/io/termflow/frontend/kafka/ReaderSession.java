@@ -374,6 +374,10 @@ final class ReaderSession {
       } catch (TermflowException failure) {
         writer.addError(createMalformed(record, failure.getMessage()));
         continue;
+      } finally {
+        if (changeDecoder.hasAddedOldKey()) {
+          writer.addChange(MergeRows.DELETE, null);
+        }
       }
       position.hasTextKeys = changeDecoder.hasTextKeys();
       ChangePosition changePosition = changeDecoder.getChangePosition();

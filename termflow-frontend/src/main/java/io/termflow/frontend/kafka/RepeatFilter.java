@@ -32,12 +32,14 @@ final class RepeatFilter {
     }
     if (change.isStrictlyBefore(creation.position())
         || (event.isPartialCreation() && change.equals(creation.position()))) {
-      position.isLatestEventRepeated = true;
-    } else if (!creation.position().isStrictlyBefore(change)) {
+      position.isLatestEventRepeated = event.isDeletion();
+      return true;
+    }
+    if (!creation.position().isStrictlyBefore(change)) {
       // The order is unknown. This event can remove the row, so a later repeat must be reported.
       position.creations.evictEntry(creation);
     }
-    return position.isLatestEventRepeated;
+    return false;
   }
 
   /** Returns whether to skip a tombstone. If it {@code followsGap}, its deletion is unknown. */

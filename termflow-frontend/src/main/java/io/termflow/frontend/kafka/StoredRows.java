@@ -1,6 +1,5 @@
 package io.termflow.frontend.kafka;
 
-import java.util.function.BiPredicate;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.SqlState;
@@ -26,6 +25,7 @@ import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -99,7 +99,8 @@ final class StoredRows {
     BiPredicate<Batch, Integer> isEqual =
         (batch, index) ->
             compared.stream()
-                .allMatch(column -> batch.getColumn(column).getValue(index).equals(row.get(column)));
+                .allMatch(
+                    column -> batch.getColumn(column).getValue(index).equals(row.get(column)));
     return scanRows(partition, startOffset, range.endOffset(), null, isEqual) != null;
   }
 

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param rewindOffset no change below it is after the pending {@code truncate}
  * @param creations the latest Debezium creations that omitted values, by the hash of their key
  * @param deletions the latest deletions of key changes that were stored before their creation
- * @param isLatestEventRepeated whether the latest record was skipped as a repeated event
+ * @param isLatestEventRepeated whether the latest record was skipped as a repeated deletion
  */
 public record KafkaPosition(
     long offset,
