@@ -140,6 +140,9 @@ public final class Expressions {
   public static final String ROUNDED_EXP = "rounded_exp";
   public static final String ROUNDED_LN = "rounded_ln";
 
+  /** Starts the name of each function of doubles that replaces a less exact one of stored plans. */
+  public static final String ROUNDED_PREFIX = "rounded_";
+
   /** Like a cast of a numeric to double precision, but an underflow yields 0. */
   public static final String NEAREST_DOUBLE = "nearest_double";
 

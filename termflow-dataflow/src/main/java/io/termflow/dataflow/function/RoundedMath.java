@@ -1,7 +1,7 @@
 package io.termflow.dataflow.function;
 
 /**
- * Powers and logarithms with about 90 bits of precision, rounded to the nearest double. StrictMath
+ * Powers, logarithms and trigonometry with at least 68 bits of precision, rounded to the nearest double. StrictMath
  * is often one bit off that double, and the GNU C library almost never.
  */
 final class RoundedMath {
@@ -38,6 +38,14 @@ final class RoundedMath {
 
   private static final DoubleDouble LN_2 =
       new DoubleDouble(0x1.62e42fefa39efp-1, 0x1.abc9e3b39803fp-56);
+  private static final double LOG10_E = 0x1.bcb7b1526e50ep-2;
+  private static final double LOG10_2_HIGH = 0x1.34413509f6p-2;
+  private static final double LOG10_2_LOW = 0x1.9fef311f12b36p-42;
+  private static final double[] HALF_PI_TERMS = {0x1.921fb54442d18p0, 0x1.1a62633145c07p-54, -0x1.f1976b7ed8fbcp-110};
+
+  /** Beyond it, a double does not determine the nearest multiple of a quarter turn. */
+  private static final double MAX_ANGLE = 0x1p45;
+
   private static final int TERM_COUNT = 20;
 
   /** The Taylor coefficients of exp(x), and those of atanh(x) / x in the square of x. */
@@ -72,6 +80,81 @@ final class RoundedMath {
   /** {@code value} is positive or NaN. */
   static double computeLogarithm(double value) {
     return Double.isFinite(value) ? expandLogarithm(value).high : value;
+  }
+
+  /** {@code value} is positive or NaN. This is the C library's formula, which is not the nearest. */
+  static double computeCommonLogarithm(double value) {
+    if (!isNormal(value)) {
+      return StrictMath.log10(value);
+    }
+    int exponent = Math.getExponent(value) + (value < 1 ? 1 : 0);
+    double fraction = exponent * LOG10_2_LOW + LOG10_E * computeLogarithm(Math.scalb(value, -exponent));
+    return fraction + exponent * LOG10_2_HIGH;
+  }
+
+  static double computeSine(double angle) {
+    return isReducible(angle) ? expandSine(angle, 0).high : StrictMath.sin(angle);
+  }
+
+  static double computeCosine(double angle) {
+    return isReducible(angle) ? expandSine(angle, 1).high : StrictMath.cos(angle);
+  }
+
+  static double computeTangent(double angle) {
+    return isReducible(angle)
+        ? expandSine(angle, 0).multiply(DoubleDouble.divide(1, expandSine(angle, 1))).high
+        : StrictMath.tan(angle);
+  }
+
+  static double computeArcSine(double value) {
+    return refineAngle(StrictMath.asin(value), new DoubleDouble(value, 0), expandComplement(value));
+  }
+
+  static double computeArcCosine(double value) {
+    return refineAngle(StrictMath.acos(value), expandComplement(value), new DoubleDouble(value, 0));
+  }
+
+  static double computeArcTangent(double y, double x) {
+    return refineAngle(StrictMath.atan2(y, x), new DoubleDouble(y, 0), new DoubleDouble(x, 0));
+  }
+
+  /** Adds the angle that remains after rotating the point (x, y) back by {@code estimate}. */
+  private static double refineAngle(double estimate, DoubleDouble y, DoubleDouble x) {
+    if (!isReducible(estimate) || Math.abs(y.high) < 0x1p-900) {
+      return estimate;
+    }
+    DoubleDouble sine = expandSine(estimate, 0);
+    DoubleDouble cosine = expandSine(estimate, 1);
+    double remainder = y.multiply(cosine).add(x.multiply(sine).multiply(-1)).high / (x.high * cosine.high + y.high * sine.high);
+    return Double.isFinite(remainder) ? estimate + remainder : estimate;
+  }
+
+  /** Returns the square root of 1 - value * value, or NaN unless that is positive. */
+  private static DoubleDouble expandComplement(double value) {
+    DoubleDouble square = DoubleDouble.sumExactly(1, value).multiply(DoubleDouble.sumExactly(1, -value));
+    double root = Math.sqrt(square.high);
+    return DoubleDouble.sumExactly(root, (Math.fma(-root, root, square.high) + square.low) / (2 * root));
+  }
+
+  private static boolean isReducible(double angle) {
+    return isNormal(angle) && Math.abs(angle) < MAX_ANGLE;
+  }
+
+  /** Returns the sine of {@code angle} plus {@code quarterTurns}. */
+  private static DoubleDouble expandSine(double angle, int quarterTurns) {
+    double multiple = Math.rint(angle / HALF_PI_TERMS[0]);
+    DoubleDouble reduced = new DoubleDouble(angle, 0);
+    for (double term : HALF_PI_TERMS) {
+      reduced = reduced.add(new DoubleDouble(term, 0).multiply(-multiple));
+    }
+    int quadrant = Math.floorMod((long) multiple + quarterTurns, 4);
+    boolean isCosine = quadrant % 2 == 1;
+    DoubleDouble negatedSquare = reduced.multiply(reduced).multiply(-1);
+    DoubleDouble sum = new DoubleDouble(0, 0);
+    for (int index = TERM_COUNT - (isCosine ? 2 : 1); index >= 0; index -= 2) {
+      sum = sum.multiply(negatedSquare).add(EXP_COEFFICIENTS[index]);
+    }
+    return (isCosine ? sum : sum.multiply(reduced)).multiply(quadrant < 2 ? 1 : -1);
   }
 
   private static boolean isNormal(double value) {

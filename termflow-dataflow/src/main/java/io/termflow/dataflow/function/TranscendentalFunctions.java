@@ -15,6 +15,8 @@ import java.util.function.DoubleUnaryOperator;
 final class TranscendentalFunctions {
   private static final double RADIANS_PER_DEGREE = Math.PI / 180;
 
+  private static final String ROUNDED = Expressions.ROUNDED_PREFIX;
+
   private TranscendentalFunctions() {}
 
   static void defineOverloads(String name, Functions functions) {
@@ -96,7 +98,7 @@ final class TranscendentalFunctions {
             .computeObject(row -> DecimalMath.computeLogarithm(row.getDecimal(0)));
       }
       case "log", "log10" -> {
-        defineUnary(functions, value -> StrictMath.log10(checkLogarithm(value)));
+        functions.define(DOUBLE, DOUBLE).replaceBy(ROUNDED + "log10").computeDouble(row -> StrictMath.log10(checkLogarithm(row.getDouble(0))));
         functions
             .define(NUMERIC, NUMERIC)
             .computeObject(row -> DecimalMath.computeLogarithm(BigDecimal.TEN, row.getDecimal(0)));
@@ -125,18 +127,32 @@ final class TranscendentalFunctions {
       case "radians" ->
           defineUnary(
               functions, value -> DoubleKernels.computeRow('*', value, RADIANS_PER_DEGREE, false));
-      case "sin" -> defineBounded(name, functions, StrictMath::sin);
-      case "cos" -> defineBounded(name, functions, StrictMath::cos);
-      case "tan" -> defineBounded(name, functions, StrictMath::tan);
-      case "cot" -> defineBounded(name, functions, value -> 1 / StrictMath.tan(value));
-      case "asin" -> defineBounded(name, functions, StrictMath::asin);
-      case "acos" -> defineBounded(name, functions, StrictMath::acos);
-      case "atan" -> defineUnary(functions, StrictMath::atan);
+      case ROUNDED + "log10" -> defineUnary(functions, value -> RoundedMath.computeCommonLogarithm(checkLogarithm(value)));
+      case "sin" -> defineReplaced(name, functions, StrictMath::sin);
+      case "cos" -> defineReplaced(name, functions, StrictMath::cos);
+      case "tan" -> defineReplaced(name, functions, StrictMath::tan);
+      case "cot" -> defineReplaced(name, functions, value -> 1 / StrictMath.tan(value));
+      case "asin" -> defineReplaced(name, functions, StrictMath::asin);
+      case "acos" -> defineReplaced(name, functions, StrictMath::acos);
+      case "atan" -> defineReplaced(name, functions, StrictMath::atan);
       case "atan2" ->
           functions
               .define(DOUBLE, DOUBLE, DOUBLE)
               .markInfallible()
+              .replaceBy(ROUNDED + name)
               .computeDouble(row -> StrictMath.atan2(row.getDouble(0), row.getDouble(1)));
+      case ROUNDED + "sin" -> defineBounded("sin", functions, RoundedMath::computeSine);
+      case ROUNDED + "cos" -> defineBounded("cos", functions, RoundedMath::computeCosine);
+      case ROUNDED + "tan" -> defineBounded("tan", functions, RoundedMath::computeTangent);
+      case ROUNDED + "cot" -> defineBounded("cot", functions, value -> 1 / RoundedMath.computeTangent(value));
+      case ROUNDED + "asin" -> defineBounded("asin", functions, RoundedMath::computeArcSine);
+      case ROUNDED + "acos" -> defineBounded("acos", functions, RoundedMath::computeArcCosine);
+      case ROUNDED + "atan" -> defineUnary(functions, value -> RoundedMath.computeArcTangent(value, 1));
+      case ROUNDED + "atan2" ->
+          functions
+              .define(DOUBLE, DOUBLE, DOUBLE)
+              .markInfallible()
+              .computeDouble(row -> RoundedMath.computeArcTangent(row.getDouble(0), row.getDouble(1)));
       case "sind" -> defineBounded(name, functions, Trigonometry::computeSine);
       case "cosd" -> defineBounded(name, functions, Trigonometry::computeCosine);
       case "tand" -> defineBounded(name, functions, Trigonometry::computeTangent);
@@ -189,17 +205,20 @@ final class TranscendentalFunctions {
   /** Defines a function that returns NaN outside its domain, which is an error in SQL. */
   private static void defineBounded(
       String name, Functions functions, DoubleUnaryOperator function) {
-    defineUnary(
-        functions,
-        value -> {
-          double result = function.applyAsDouble(value);
-          if (Double.isNaN(result) && !Double.isNaN(value)) {
-            throw new TermflowException(
-                SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
-                "input is out of range: " + name + "(" + value + ")");
-          }
-          return result;
-        });
+    defineUnary(functions, value -> computeBounded(name, value, function));
+  }
+
+  /** Like {@link #defineBounded}, for a function that only stored plans call. */
+  private static void defineReplaced(String name, Functions functions, DoubleUnaryOperator function) {
+    functions.define(DOUBLE, DOUBLE).replaceBy(ROUNDED + name).computeDouble(row -> computeBounded(name, row.getDouble(0), function));
+  }
+
+  private static double computeBounded(String name, double value, DoubleUnaryOperator function) {
+    double result = function.applyAsDouble(value);
+    if (Double.isNaN(result) && !Double.isNaN(value)) {
+      throw new TermflowException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "input is out of range: " + name + "(" + value + ")");
+    }
+    return result;
   }
 
   private static double computeExponential(double value, DoubleUnaryOperator function) {

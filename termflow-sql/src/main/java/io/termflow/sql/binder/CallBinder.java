@@ -44,9 +44,7 @@ final class CallBinder {
           Expressions.VARIANCE_OF_SUMS,
           Expressions.SHORTEST_DECIMAL,
           Expressions.NEAREST_DOUBLE,
-          Expressions.ROUNDED_POWER,
-          Expressions.ROUNDED_EXP,
-          Expressions.ROUNDED_LN,
+          
           Expressions.SUM_OF_COPIES,
           Expressions.PARTIAL_SUM_OF_COPIES,
           Expressions.ADD_SATURATING,
@@ -75,7 +73,7 @@ final class CallBinder {
       throw createError(
           SqlState.INVALID_SCHEMA_NAME, "schema " + quoteName(schema) + " does not exist");
     }
-    if (Catalog.USER_SCHEMA.equals(schema) || INTERNAL_NAMES.contains(name.getName())) {
+    if (Catalog.USER_SCHEMA.equals(schema) || INTERNAL_NAMES.contains(name.getName()) || name.getName().startsWith(Expressions.ROUNDED_PREFIX)) {
       throw createError(SqlState.UNDEFINED_FUNCTION, "function " + name + " does not exist");
     }
   }

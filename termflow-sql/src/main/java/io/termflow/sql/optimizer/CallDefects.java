@@ -17,9 +17,6 @@ import java.util.stream.Stream;
 
 /** Finds the defects of stored plans that only resolved calls, including implicit casts, reveal. */
 final class CallDefects {
-  private static final Set<String> ROUNDED_FUNCTIONS =
-      Set.of(Expressions.ROUNDED_POWER, Expressions.ROUNDED_EXP, Expressions.ROUNDED_LN);
-
   /** A square was always rounded correctly. */
   private static final Expression TWO =
       new Literal(Value.of(Double.doubleToLongBits(2)), DataType.DOUBLE);
@@ -37,10 +34,8 @@ final class CallDefects {
                             expression,
                             part -> {
                               if (part instanceof Call call) {
-                                if (ROUNDED_FUNCTIONS.contains(call.name())
-                                    && !context
-                                        .foldConstants(call.arguments().getLast())
-                                        .equals(TWO)) {
+                                if (call.name().startsWith(Expressions.ROUNDED_PREFIX)
+                                    && !(call.name().equals(Expressions.ROUNDED_POWER) && context.foldConstants(call.arguments().getLast()).equals(TWO))) {
                                   context.avoidedDefects().add(PlanDefect.LAST_BIT);
                                 }
                                 if (readsChangedZone(call, context)) {

@@ -25,7 +25,7 @@ final class Failures {
           Expressions.CHECK_SINGLE_ROW,
           Expressions.JSON_ELEMENTS,
           Expressions.JSON_MEMBERS,
-          Expressions.ROUNDED_LN,
+          Expressions.ROUNDED_LN, Expressions.ROUNDED_PREFIX + "acos", Expressions.ROUNDED_PREFIX + "asin", Expressions.ROUNDED_PREFIX + "log10",
           "acos",
           "acosd",
           "acosh",
