@@ -30,7 +30,7 @@ In 4,000 random pipelines, 23 had an error only in Termflow. docs/sql.md lists t
   or if the outer query merely has no rows. A gate would copy a join without the filters that bound its state.
 - A view of events without a window evaluates a computed column before a join if that is what bounds its state.
 - PostgreSQL stops at the first match of `EXISTS` or at a `LIMIT`, and skips a join input if the other is empty.
-- Overflow in a subquery, or in an argument of `lag` and the like, is not guarded.
+- In a subquery, an overflow is guarded only in an untaken branch, and only for a product, power or cast of an outer value.
 
 `join_input_fails_beside_empty_input.sql` shows the third.
 

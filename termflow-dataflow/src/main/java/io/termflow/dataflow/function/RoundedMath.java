@@ -1,8 +1,8 @@
 package io.termflow.dataflow.function;
 
 /**
- * Powers, logarithms and trigonometry with at least 68 bits of precision, rounded to the nearest double. StrictMath
- * is often one bit off that double, and the GNU C library almost never.
+ * Powers, logarithms and trigonometry with at least 68 bits of precision, rounded to the nearest
+ * double. StrictMath is often one bit off that double, and the GNU C library almost never.
  */
 final class RoundedMath {
   /** The unevaluated sum of two doubles, of which {@code high} is the rounded value. */
@@ -41,7 +41,9 @@ final class RoundedMath {
   private static final double LOG10_E = 0x1.bcb7b1526e50ep-2;
   private static final double LOG10_2_HIGH = 0x1.34413509f6p-2;
   private static final double LOG10_2_LOW = 0x1.9fef311f12b36p-42;
-  private static final double[] HALF_PI_TERMS = {0x1.921fb54442d18p0, 0x1.1a62633145c07p-54, -0x1.f1976b7ed8fbcp-110};
+  private static final double[] HALF_PI_TERMS = {
+    0x1.921fb54442d18p0, 0x1.1a62633145c07p-54, -0x1.f1976b7ed8fbcp-110
+  };
 
   /** Beyond it, a double does not determine the nearest multiple of a quarter turn. */
   private static final double MAX_ANGLE = 0x1p45;
@@ -82,13 +84,16 @@ final class RoundedMath {
     return Double.isFinite(value) ? expandLogarithm(value).high : value;
   }
 
-  /** {@code value} is positive or NaN. This is the C library's formula, which is not the nearest. */
+  /**
+   * {@code value} is positive or NaN. This is the C library's formula, which is not the nearest.
+   */
   static double computeCommonLogarithm(double value) {
     if (!isNormal(value)) {
       return StrictMath.log10(value);
     }
     int exponent = Math.getExponent(value) + (value < 1 ? 1 : 0);
-    double fraction = exponent * LOG10_2_LOW + LOG10_E * computeLogarithm(Math.scalb(value, -exponent));
+    double fraction =
+        exponent * LOG10_2_LOW + LOG10_E * computeLogarithm(Math.scalb(value, -exponent));
     return fraction + exponent * LOG10_2_HIGH;
   }
 
@@ -125,15 +130,19 @@ final class RoundedMath {
     }
     DoubleDouble sine = expandSine(estimate, 0);
     DoubleDouble cosine = expandSine(estimate, 1);
-    double remainder = y.multiply(cosine).add(x.multiply(sine).multiply(-1)).high / (x.high * cosine.high + y.high * sine.high);
+    double remainder =
+        y.multiply(cosine).add(x.multiply(sine).multiply(-1)).high
+            / (x.high * cosine.high + y.high * sine.high);
     return Double.isFinite(remainder) ? estimate + remainder : estimate;
   }
 
   /** Returns the square root of 1 - value * value, or NaN unless that is positive. */
   private static DoubleDouble expandComplement(double value) {
-    DoubleDouble square = DoubleDouble.sumExactly(1, value).multiply(DoubleDouble.sumExactly(1, -value));
+    DoubleDouble square =
+        DoubleDouble.sumExactly(1, value).multiply(DoubleDouble.sumExactly(1, -value));
     double root = Math.sqrt(square.high);
-    return DoubleDouble.sumExactly(root, (Math.fma(-root, root, square.high) + square.low) / (2 * root));
+    return DoubleDouble.sumExactly(
+        root, (Math.fma(-root, root, square.high) + square.low) / (2 * root));
   }
 
   private static boolean isReducible(double angle) {

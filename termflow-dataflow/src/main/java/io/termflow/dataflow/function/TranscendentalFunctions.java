@@ -98,7 +98,10 @@ final class TranscendentalFunctions {
             .computeObject(row -> DecimalMath.computeLogarithm(row.getDecimal(0)));
       }
       case "log", "log10" -> {
-        functions.define(DOUBLE, DOUBLE).replaceBy(ROUNDED + "log10").computeDouble(row -> StrictMath.log10(checkLogarithm(row.getDouble(0))));
+        functions
+            .define(DOUBLE, DOUBLE)
+            .replaceBy(ROUNDED + "log10")
+            .computeDouble(row -> StrictMath.log10(checkLogarithm(row.getDouble(0))));
         functions
             .define(NUMERIC, NUMERIC)
             .computeObject(row -> DecimalMath.computeLogarithm(BigDecimal.TEN, row.getDecimal(0)));
@@ -127,7 +130,9 @@ final class TranscendentalFunctions {
       case "radians" ->
           defineUnary(
               functions, value -> DoubleKernels.computeRow('*', value, RADIANS_PER_DEGREE, false));
-      case ROUNDED + "log10" -> defineUnary(functions, value -> RoundedMath.computeCommonLogarithm(checkLogarithm(value)));
+      case ROUNDED + "log10" ->
+          defineUnary(
+              functions, value -> RoundedMath.computeCommonLogarithm(checkLogarithm(value)));
       case "sin" -> defineReplaced(name, functions, StrictMath::sin);
       case "cos" -> defineReplaced(name, functions, StrictMath::cos);
       case "tan" -> defineReplaced(name, functions, StrictMath::tan);
@@ -144,15 +149,18 @@ final class TranscendentalFunctions {
       case ROUNDED + "sin" -> defineBounded("sin", functions, RoundedMath::computeSine);
       case ROUNDED + "cos" -> defineBounded("cos", functions, RoundedMath::computeCosine);
       case ROUNDED + "tan" -> defineBounded("tan", functions, RoundedMath::computeTangent);
-      case ROUNDED + "cot" -> defineBounded("cot", functions, value -> 1 / RoundedMath.computeTangent(value));
+      case ROUNDED + "cot" ->
+          defineBounded("cot", functions, value -> 1 / RoundedMath.computeTangent(value));
       case ROUNDED + "asin" -> defineBounded("asin", functions, RoundedMath::computeArcSine);
       case ROUNDED + "acos" -> defineBounded("acos", functions, RoundedMath::computeArcCosine);
-      case ROUNDED + "atan" -> defineUnary(functions, value -> RoundedMath.computeArcTangent(value, 1));
+      case ROUNDED + "atan" ->
+          defineUnary(functions, value -> RoundedMath.computeArcTangent(value, 1));
       case ROUNDED + "atan2" ->
           functions
               .define(DOUBLE, DOUBLE, DOUBLE)
               .markInfallible()
-              .computeDouble(row -> RoundedMath.computeArcTangent(row.getDouble(0), row.getDouble(1)));
+              .computeDouble(
+                  row -> RoundedMath.computeArcTangent(row.getDouble(0), row.getDouble(1)));
       case "sind" -> defineBounded(name, functions, Trigonometry::computeSine);
       case "cosd" -> defineBounded(name, functions, Trigonometry::computeCosine);
       case "tand" -> defineBounded(name, functions, Trigonometry::computeTangent);
@@ -209,14 +217,20 @@ final class TranscendentalFunctions {
   }
 
   /** Like {@link #defineBounded}, for a function that only stored plans call. */
-  private static void defineReplaced(String name, Functions functions, DoubleUnaryOperator function) {
-    functions.define(DOUBLE, DOUBLE).replaceBy(ROUNDED + name).computeDouble(row -> computeBounded(name, row.getDouble(0), function));
+  private static void defineReplaced(
+      String name, Functions functions, DoubleUnaryOperator function) {
+    functions
+        .define(DOUBLE, DOUBLE)
+        .replaceBy(ROUNDED + name)
+        .computeDouble(row -> computeBounded(name, row.getDouble(0), function));
   }
 
   private static double computeBounded(String name, double value, DoubleUnaryOperator function) {
     double result = function.applyAsDouble(value);
     if (Double.isNaN(result) && !Double.isNaN(value)) {
-      throw new TermflowException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "input is out of range: " + name + "(" + value + ")");
+      throw new TermflowException(
+          SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+          "input is out of range: " + name + "(" + value + ")");
     }
     return result;
   }

@@ -44,7 +44,6 @@ final class CallBinder {
           Expressions.VARIANCE_OF_SUMS,
           Expressions.SHORTEST_DECIMAL,
           Expressions.NEAREST_DOUBLE,
-          
           Expressions.SUM_OF_COPIES,
           Expressions.PARTIAL_SUM_OF_COPIES,
           Expressions.ADD_SATURATING,
@@ -73,7 +72,9 @@ final class CallBinder {
       throw createError(
           SqlState.INVALID_SCHEMA_NAME, "schema " + quoteName(schema) + " does not exist");
     }
-    if (Catalog.USER_SCHEMA.equals(schema) || INTERNAL_NAMES.contains(name.getName()) || name.getName().startsWith(Expressions.ROUNDED_PREFIX)) {
+    if (Catalog.USER_SCHEMA.equals(schema)
+        || INTERNAL_NAMES.contains(name.getName())
+        || name.getName().startsWith(Expressions.ROUNDED_PREFIX)) {
       throw createError(SqlState.UNDEFINED_FUNCTION, "function " + name + " does not exist");
     }
   }

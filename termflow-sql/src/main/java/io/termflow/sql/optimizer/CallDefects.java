@@ -12,7 +12,6 @@ import io.termflow.dataflow.value.ZoneHistory;
 import io.termflow.sql.logical.LogicalPlan;
 import java.time.ZoneId;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Stream;
 
 /** Finds the defects of stored plans that only resolved calls, including implicit casts, reveal. */
@@ -35,7 +34,10 @@ final class CallDefects {
                             part -> {
                               if (part instanceof Call call) {
                                 if (call.name().startsWith(Expressions.ROUNDED_PREFIX)
-                                    && !(call.name().equals(Expressions.ROUNDED_POWER) && context.foldConstants(call.arguments().getLast()).equals(TWO))) {
+                                    && !(call.name().equals(Expressions.ROUNDED_POWER)
+                                        && context
+                                            .foldConstants(call.arguments().getLast())
+                                            .equals(TWO))) {
                                   context.avoidedDefects().add(PlanDefect.LAST_BIT);
                                 }
                                 if (readsChangedZone(call, context)) {

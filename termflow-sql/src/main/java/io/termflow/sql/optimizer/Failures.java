@@ -25,7 +25,10 @@ final class Failures {
           Expressions.CHECK_SINGLE_ROW,
           Expressions.JSON_ELEMENTS,
           Expressions.JSON_MEMBERS,
-          Expressions.ROUNDED_LN, Expressions.ROUNDED_PREFIX + "acos", Expressions.ROUNDED_PREFIX + "asin", Expressions.ROUNDED_PREFIX + "log10",
+          Expressions.ROUNDED_LN,
+          Expressions.ROUNDED_PREFIX + "acos",
+          Expressions.ROUNDED_PREFIX + "asin",
+          Expressions.ROUNDED_PREFIX + "log10",
           "acos",
           "acosd",
           "acosh",
@@ -48,6 +51,17 @@ final class Failures {
           "to_number",
           "to_timestamp",
           "width_bucket");
+
+  private static final Set<String> OVERFLOWING_FUNCTIONS =
+      Set.of("*", Expressions.CAST, Expressions.ROUNDED_EXP, Expressions.ROUNDED_POWER);
+  private static final Set<TypeKind> BOUNDED_NUMBER_KINDS =
+      Set.of(
+          TypeKind.SMALLINT,
+          TypeKind.INTEGER,
+          TypeKind.BIGINT,
+          TypeKind.NUMERIC,
+          TypeKind.REAL,
+          TypeKind.DOUBLE);
 
   private Failures() {}
 
@@ -268,6 +282,20 @@ final class Failures {
               .toList();
       default -> List.of();
     };
+  }
+
+  /**
+   * Returns whether {@code expression} is a call that large numbers in the columns {@code ids}
+   * overflow.
+   */
+  static boolean canOverflowOn(Expression expression, BitSet ids) {
+    return expression instanceof Call call
+        && OVERFLOWING_FUNCTIONS.contains(call.name())
+        && BOUNDED_NUMBER_KINDS.contains(call.type().kind())
+        && !call.type().equals(DataType.NUMERIC)
+        && !Expressions.containsNow(call)
+        && Columns.readsAny(call, ids)
+        && Expressions.canFail(call);
   }
 
   /**

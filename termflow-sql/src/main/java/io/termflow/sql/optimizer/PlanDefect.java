@@ -20,7 +20,10 @@ public enum PlanDefect {
       3, "a regular expression with greedy and non-greedy quantifiers has chosen other matches"),
   SIMILAR_BRACKET(3, "SIMILAR TO ends a bracket expression at a leading ]"),
   REAL_DIGITS(3, Effect.UNLIKELY, "to_char can show more than 6 digits of a real"),
-  LAST_BIT(3, Effect.UNLIKELY, "a power, logarithm or trigonometric function of doubles can differ in its last bit"),
+  LAST_BIT(
+      3,
+      Effect.UNLIKELY,
+      "a power, logarithm or trigonometric function of doubles can differ in its last bit"),
   ZONE_HISTORY(3, Effect.UNLIKELY, "a time before 1970 can have had the offset of another zone"),
   REAL_FRACTION_DIGITS(3, "to_char shows more than 6 digits of a real"),
   SHIFTED_NULLIF(3, "nullif moves a local time that the time zone skips"),

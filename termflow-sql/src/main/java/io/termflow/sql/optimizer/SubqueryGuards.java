@@ -81,7 +81,9 @@ final class SubqueryGuards {
                 apply.markColumn());
       }
     }
-    return SubqueryHoisting.isExpression(original) && SubqueryHoisting.canFail(original, outerIds)
+    return SubqueryHoisting.isExpression(original)
+            && (SubqueryHoisting.canFail(original, outerIds)
+                || canOverflow(original.right(), outerIds))
         ? guardSubquery(
             apply,
             outerIds,
@@ -93,6 +95,16 @@ final class SubqueryGuards {
                     Columns.addIds(enclosingIds, findConditionInput(apply.left()).getColumns()))
                 .findCondition())
         : apply;
+  }
+
+  private static boolean canOverflow(LogicalPlan plan, BitSet outerIds) {
+    return Plans.collectReferences(plan).intersects(outerIds)
+        && (Plans.getExpressions(plan).stream()
+                .anyMatch(
+                    expression ->
+                        Expressions.containsNode(
+                            expression, node -> Failures.canOverflowOn(node, outerIds)))
+            || Plans.getInputs(plan).stream().anyMatch(input -> canOverflow(input, outerIds)));
   }
 
   /** Returns the part of {@code left} whose columns a further guard may read. */
@@ -124,11 +136,13 @@ final class SubqueryGuards {
                     use -> Failures.replaceFailure(use, Expressions.FALSE))));
     guardIds.set(guard.column().index());
     LogicalPlan right = guardPlan(apply.right(), guard.column(), outerIds);
-    Expression condition = guardCalls(apply.condition(), guard.column(), outerIds);
+    Expression condition = guardCalls(apply.condition(), guard.column(), outerIds, outerIds);
     if (right.equals(apply.right()) && condition.equals(apply.condition())) {
       return apply;
     }
-    context.avoidedDefects().add(PlanDefect.NEEDLESS_SKIP);
+    if (SubqueryHoisting.canFail(apply, outerIds)) {
+      context.avoidedDefects().add(PlanDefect.NEEDLESS_SKIP);
+    }
     return new Apply(
         apply.kind(), addGuard(apply.left(), guard), right, condition, apply.markColumn());
   }
@@ -165,7 +179,7 @@ final class SubqueryGuards {
         operand ->
             Failures.isPartialTableFunction(plan) && !Columns.readsNone(operand)
                 ? createGuarded(operand, guard)
-                : guardCalls(operand, guard, operandIds));
+                : guardCalls(operand, guard, operandIds, outerIds));
   }
 
   private static boolean readsTable(LogicalPlan plan) {
@@ -173,16 +187,18 @@ final class SubqueryGuards {
         || Plans.getInputs(plan).stream().anyMatch(SubqueryGuards::readsTable);
   }
 
-  /** Guards the outermost partial functions that read {@code operandIds}. */
-  private static Expression guardCalls(Expression expression, Column guard, BitSet operandIds) {
+  /** Guards the outermost calls that can fail and read {@code operandIds}. */
+  private static Expression guardCalls(
+      Expression expression, Column guard, BitSet operandIds, BitSet outerIds) {
     if (!(expression instanceof Call call) || !Columns.readsAny(call, operandIds)) {
       return expression;
     }
-    return Failures.isPartialFunction(call)
+    return Failures.isPartialFunction(call) || Failures.canOverflowOn(call, outerIds)
         ? createGuarded(call, guard)
         : new Call(
             call.name(),
-            Lists.mapList(call.arguments(), argument -> guardCalls(argument, guard, operandIds)),
+            Lists.mapList(
+                call.arguments(), argument -> guardCalls(argument, guard, operandIds, outerIds)),
             call.type());
   }
 

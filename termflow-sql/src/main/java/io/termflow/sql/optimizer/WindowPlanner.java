@@ -110,10 +110,12 @@ final class WindowPlanner {
         };
     DataType type = function.column().type();
     if (!VALUE_FUNCTIONS.contains(function.name())
-        || arguments.stream().noneMatch(Failures::hasPartialFunction)) {
+        || arguments.stream().noneMatch(Failures::canFailInRange)) {
       return addCall.apply(arguments, type);
     }
-    context.avoidedDefects().add(PlanDefect.NEEDLESS_SKIP);
+    if (arguments.stream().anyMatch(Failures::hasPartialFunction)) {
+      context.avoidedDefects().add(PlanDefect.NEEDLESS_SKIP);
+    }
     List<Expression> offset = arguments.subList(1, Math.min(2, arguments.size()));
     Map<Expression, Expression> values = new HashMap<>();
     UnaryOperator<Expression> readValue =
