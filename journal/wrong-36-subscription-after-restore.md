@@ -6,12 +6,9 @@ An independent tester of the fix of WRONG-16 listed it as a lead.
 
 **Cause.** Restored views counted their epochs from 1 again.
 
-**Fix.** A restore starts its views at a random multiple of 10^10, between 10^15 and 8 * 10^15. A number stored in the backup would be
-the same in two restores of it. Two restores choose the same range with a probability of 1 in 700,000.
+**Fix.** A cluster's new and restored views start at a random multiple of 10^10, between 10^15 and 8 * 10^15. A number stored in the backup would be
+the same in two restores of it. Two clusters choose the same range with a probability of 1 in 700,000.
 
-**Cost.** Restored views have large epoch numbers. A view that is created by hand in a new cluster still starts at 1.
+**Cost.** Views have large epoch numbers. Those of earlier releases keep theirs, so that their subscribers can resume.
 
-**Test.** `reproductions/operations/subscription_resumes_in_restored_cluster.py`.
-
-**Expected failure.** `reproductions/operations/subscription_resumes_in_recreated_cluster.py`: a view that is created by hand in a new
-cluster accepts an epoch of the previous cluster.
+**Tests.** In `reproductions/operations/`: `subscription_resumes_in_restored_cluster.py` and `subscription_resumes_in_recreated_cluster.py`.

@@ -6,9 +6,9 @@ An independent tester of the fix of [WRONG-36](wrong-36-subscription-after-resto
 
 **Cause.** Only the views of the backup started in the restore's random range of epochs.
 
-**Fix, in part.** `FormerViewNames` starts every later view in that range too.
+**Fix.** `CREATE MATERIALIZED VIEW` takes the range of the existing views, or without any a random one.
 
-**Open.** The coordinator learns the range from a restored materialized view. If the backup has none, views start at 1, as in a new cluster.
-A complete fix gives every cluster its own range.
+**Failed attempts.** The coordinator took the range from a restored materialized view, so it had none after a backup without views.
+A range per view broke a script that compared the epochs of two views.
 
-**Tests.** In `reproductions/operations/`: `subscription_resumes_in_restored_cluster.py`, and the expected failure `recreated_view_accepts_source_epoch.py`.
+**Tests.** In `reproductions/operations/`: `subscription_resumes_in_restored_cluster.py` and `recreated_view_accepts_source_epoch.py`.

@@ -9,7 +9,7 @@ with Cluster("raft_cache", 17390, workers=2, java_options="-Dtermflow.epoch.ms=5
     for index in range(VIEW_COUNT):
         cluster.run_sql(f"CREATE MATERIALIZED VIEW count_{index} AS SELECT count(*) FROM events")
     live_sizes_mib = [0]
-    while cluster.run_sql("SELECT min(committed_epoch) FROM termflow.views")[0][0] < EPOCH_COUNT:
+    while cluster.run_sql(f"SELECT min(committed_epoch % {EPOCHS_PER_RANGE}) FROM termflow.views")[0][0] < EPOCH_COUNT:
         live_sizes_mib.append(measure_live_mib(cluster.find_pid("coordinator-0")))
         time.sleep(2)
 print(f"expected: at most {MEMORY_MIB // 3} MiB of live objects; actual: {live_sizes_mib[1:]}")

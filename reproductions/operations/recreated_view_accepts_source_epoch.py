@@ -1,4 +1,3 @@
-# Expected failure: WRONG-43
 """Exits 1 if a view that was created after a backup without views, and again after the restore, accepts an epoch of the source cluster.
 
 With --control the view is in the backup.
@@ -21,7 +20,7 @@ def has_bug():
             require_command(target, "restore", backup_path)
             target.run_sql(definition)
             read_first_epoch(target)
-            for _ in range(source_epoch + 1):
+            for _ in range(source_epoch % EPOCHS_PER_RANGE + 1):
                 target.run_sql("INSERT INTO events VALUES (1); FLUSH")
             outcome = read_first_epoch(target, f"FROM EPOCH {source_epoch}")
     print(f"FROM EPOCH {source_epoch}: expected 55000; actual: {outcome}")

@@ -1,4 +1,3 @@
-# Expected failure: WRONG-36
 """Exits 1 if a cluster that was created again without a backup accepts a subscriber's epoch of the previous cluster."""
 from operator_support import *
 
@@ -20,7 +19,7 @@ def has_bug():
             else:
                 target.run_sql(SCHEMA)
             read_first_epoch(target)  # Epochs are retained from the first subscription on.
-            for _ in range(source_epoch + 1):
+            for _ in range(source_epoch % EPOCHS_PER_RANGE + 1):
                 target.run_sql("INSERT INTO events VALUES (1); FLUSH")
             outcome = read_first_epoch(target, f"FROM EPOCH {source_epoch}")
     print(f"expected: 55000 for epoch {source_epoch}; actual: {outcome}")

@@ -18,7 +18,7 @@ def has_bug():
             target_epoch = read_first_epoch(target)
             target.run_sql(LATER_DEFINITION)
             read_first_epoch(target, view_name="later")
-            for _ in range(max(source_epoch, later_epoch) + 1):
+            for _ in range(max(source_epoch % EPOCHS_PER_RANGE, later_epoch % EPOCHS_PER_RANGE) + 1):
                 target.run_sql("INSERT INTO events VALUES (1); FLUSH")
             own_outcome = read_first_epoch(target, f"FROM EPOCH {target_epoch}")
             source_outcome = "55000" if IS_CONTROL else read_first_epoch(target, f"FROM EPOCH {source_epoch}")

@@ -4,6 +4,7 @@ import io.termflow.coordinator.membership.Membership;
 import io.termflow.coordinator.state.ClusterState;
 import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.ViewInputs;
+import io.termflow.coordinator.state.ViewRecord;
 import io.termflow.coordinator.view.ViewRegistry;
 import io.termflow.protocol.message.KafkaMessage.KafkaTables;
 import io.termflow.protocol.message.MembershipMessage.ClusterStatus;
@@ -13,6 +14,7 @@ import io.termflow.protocol.message.MembershipMessage.NodeState;
 import io.termflow.protocol.message.MembershipMessage.NodeStatus;
 import io.termflow.protocol.message.MembershipMessage.ViewStatus;
 import io.termflow.protocol.message.StatusMessage.ClusterProgress;
+import io.termflow.protocol.model.Predecessor;
 import io.termflow.protocol.model.Role;
 import io.termflow.protocol.runtime.ConsensusGroup;
 import java.util.Comparator;
@@ -66,14 +68,20 @@ final class StateQueries {
                         state.getCatalog().getView(view.viewId()).name(),
                         ViewInputs.getReportedState(state, view),
                         view.term(),
-                        state.getRetainedEpochs().getServedEpoch(view)
-                            + state.getCatalog().getView(view.viewId()).getEpochOffset(),
+                        getReportedEpoch(view),
                         Math.max(0, wallMicros - views.getFreshMicros(view.viewId())) / 1000,
                         view.getStateBytes(),
                         ViewInputs.findError(state, view),
                         view.getMemberIds()))
             .toList();
     return new ClusterStatus(nodes, viewStatuses, state.listResets());
+  }
+
+  /** Returns 0 before the first epoch of the view's range. */
+  private long getReportedEpoch(ViewRecord view) {
+    long epoch =
+        state.getClientEpoch(view.viewId(), state.getRetainedEpochs().getServedEpoch(view));
+    return epoch % Predecessor.EPOCHS_PER_RANGE == 0 ? 0 : epoch;
   }
 
   ClusterProgress getClusterProgress(String leaderId, long wallMicros) {

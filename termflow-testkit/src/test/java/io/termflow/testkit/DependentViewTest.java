@@ -11,6 +11,7 @@ import io.termflow.cli.cluster.LocalCluster;
 import io.termflow.cli.cluster.NodeProcess.Signal;
 import io.termflow.cli.cluster.Ports;
 import io.termflow.cli.cluster.Waiting;
+import io.termflow.protocol.model.Predecessor;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -303,11 +304,17 @@ final class DependentViewTest {
     client.execute("CREATE MATERIALIZED VIEW note_copies AS SELECT * FROM notes");
     client.execute("INSERT INTO notes VALUES ('a'), ('a'), (NULL)");
     client.execute("FLUSH");
-    for (long epoch : List.of(1L, 1_000_000L)) {
+    long latestEpoch =
+        Long.parseLong(
+            queryLines("SELECT epoch FROM termflow.get_epoch('note_copies')").getFirst());
+    long firstEpoch = latestEpoch - latestEpoch % Predecessor.EPOCHS_PER_RANGE + 1;
+    long futureEpoch = latestEpoch + 1_000_000;
+    for (long epoch :
+        List.of(1L, firstEpoch, futureEpoch, latestEpoch + Predecessor.EPOCHS_PER_RANGE)) {
       try (var subscriber = new Subscriber("note_copies")) {
         subscriber.completedEpoch = epoch;
         assertEquals(
-            epoch == 1 ? "55000" : "22023",
+            epoch == futureEpoch ? "22023" : "55000",
             assertThrows(SQLException.class, subscriber::receiveEpoch).getSQLState());
       }
     }

@@ -44,7 +44,7 @@ final class FormerViewNames {
     }
     for (Relation.View view : newViews.values()) {
       Relation.View oldView = oldViews.get(view.id());
-      // A restore chooses the range of its views.
+      // A frontend chooses the range of a new view.
       rangeCount = Math.max(rangeCount, view.getEpochOffset() / Predecessor.EPOCHS_PER_RANGE);
       Long formerId = firstViewIds.get(view.name());
       if (formerId != null
@@ -52,12 +52,6 @@ final class FormerViewNames {
           && (oldView == null || !oldView.name().equals(view.name()))) {
         catalog.setEpochOffset(view.id(), ++rangeCount * Predecessor.EPOCHS_PER_RANGE);
         firstViewIds.putLast(view.name(), view.getFirstViewId());
-      } else if (rangeCount >= Predecessor.MIN_RESTORED_RANGE
-          && oldView == null
-          && view.predecessor() == null
-          && !view.isReplacement()) {
-        // The source cluster can have created a view with this name after its backup.
-        catalog.setEpochOffset(view.id(), rangeCount * Predecessor.EPOCHS_PER_RANGE);
       }
     }
     while (firstViewIds.size() > MAX_NAME_COUNT) {

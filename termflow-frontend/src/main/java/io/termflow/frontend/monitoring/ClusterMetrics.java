@@ -20,6 +20,7 @@ import io.termflow.protocol.message.StatusMessage.GetDiskUsage;
 import io.termflow.protocol.message.StatusMessage.GetProcessUsage;
 import io.termflow.protocol.message.StatusMessage.ProcessUsage;
 import io.termflow.protocol.message.StatusMessage.ViewProgress;
+import io.termflow.protocol.model.Predecessor;
 import io.termflow.protocol.model.Role;
 import java.time.Duration;
 import java.util.HashMap;
@@ -121,7 +122,11 @@ final class ClusterMetrics {
         "Share of time in which the view's busiest task computes",
         progress.busyFraction(),
         labels);
-    metrics.addCounter("view_commits", "Committed epochs", view.committedEpoch(), labels);
+    metrics.addCounter(
+        "view_commits",
+        "Committed epochs",
+        view.committedEpoch() % Predecessor.EPOCHS_PER_RANGE,
+        labels);
     metrics.addCounter("view_resets", "Terms after the first", view.term() - 1, labels);
     if (progress.commitMicros() > 0) {
       metrics.addGauge(

@@ -28,6 +28,7 @@ import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
 import io.termflow.protocol.model.InputBinding;
 import io.termflow.protocol.model.KafkaSource;
 import io.termflow.protocol.model.PartitionRange;
+import io.termflow.protocol.model.Predecessor;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.ViewState;
 import io.termflow.protocol.read.EpochClient;
@@ -37,6 +38,7 @@ import io.termflow.sql.optimizer.Planner;
 import io.termflow.sql.optimizer.QueryPlan;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -183,6 +185,10 @@ final class CatalogExecutor {
       return Result.fromTag(CREATE_VIEW);
     }
     List<String> unboundedStates = Planner.findUnboundedState(plan, this::getRelation);
+    view =
+        view.withPredecessor(
+            Predecessor.createInitial(
+                execution.plan.catalog().getRelations(), ThreadLocalRandom.current()));
     CatalogChanged created = createRelation(view, create.parallelism(), create.isIfNotExists());
     if (created != null) {
       Relation.View createdView = view.withId(created.relationId());

@@ -50,14 +50,6 @@ import java.util.stream.Stream;
 final class RestoreExecutor {
   private static final long WRITE_BYTES = 16 << 20;
 
-  /** Keeps epoch numbers exact in a double, for clients that read them from JSON. */
-  private static final long MAX_EPOCH_RANGE = 800_000;
-
-  /** Random, because the source cluster and its other restores can have used any fixed range. */
-  private final long epochOffset =
-      ThreadLocalRandom.current().nextLong(Predecessor.MIN_RESTORED_RANGE, MAX_EPOCH_RANGE)
-          * Predecessor.EPOCHS_PER_RANGE;
-
   private final Execution execution;
   private final Session session;
   private final ClusterGateway cluster;
@@ -280,7 +272,8 @@ final class RestoreExecutor {
       view =
           materialized
               .withSchema(view.name(), view.columns(), saved.indexes())
-              .withPredecessor(new Predecessor(0, epochOffset, 0, List.of()))
+              .withPredecessor(
+                  Predecessor.createInitial(catalog.getRelations(), ThreadLocalRandom.current()))
               .withStateLimit(saved.stateLimitBytes())
               .withErrorPolicy(saved.skipsFailingRows());
     }

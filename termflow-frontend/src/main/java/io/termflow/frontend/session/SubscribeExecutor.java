@@ -19,6 +19,7 @@ import io.termflow.protocol.message.ChangeMessage.EpochSteps;
 import io.termflow.protocol.message.ChangeMessage.RenewEpochs;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.EpochStep;
+import io.termflow.protocol.model.Predecessor;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.WorkerEndpoint;
 import io.termflow.protocol.read.ChangeReader;
@@ -85,8 +86,17 @@ final class SubscribeExecutor {
   Result streamChanges() {
 
     long sentEpoch = Math.max(0, subscribe.fromEpoch() - subscribe.view().getEpochOffset());
-    if (subscribe.fromEpoch() > 0 && sentEpoch == 0) {
-      throw createReplacedError();
+    if (subscribe.fromEpoch() > 0
+        && (sentEpoch == 0
+            || subscribe.fromEpoch() / Predecessor.EPOCHS_PER_RANGE
+                != subscribe.view().getEpochOffset() / Predecessor.EPOCHS_PER_RANGE)) {
+      throw new TermflowException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "epoch "
+              + subscribe.fromEpoch()
+              + " does not belong to materialized view \""
+              + subscribe.view().name()
+              + "\", which was replaced, restored or created since; subscribe without FROM EPOCH to receive a new snapshot");
     }
     execution.checkPlanDefects(subscribe.view());
     EpochSteps next = awaitStep(sentEpoch, /* hasSentHeader= */ false);

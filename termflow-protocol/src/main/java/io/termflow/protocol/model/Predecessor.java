@@ -1,6 +1,7 @@
 package io.termflow.protocol.model;
 
 import java.util.List;
+import java.util.random.RandomGenerator;
 
 /**
  * The last epoch of the view that a view has replaced, or whose name it has taken.
@@ -14,8 +15,28 @@ public record Predecessor(
   /** A view that commits 10 epochs per second needs 31 years for one range. */
   public static final long EPOCHS_PER_RANGE = 10_000_000_000L;
 
-  /** The lowest range of epochs that a restore chooses. */
-  public static final long MIN_RESTORED_RANGE = 100_000;
+  private static final long MIN_INITIAL_RANGE = 100_000;
+
+  /** Keeps epoch numbers exact in a double, for clients that read them from JSON. */
+  private static final long MAX_INITIAL_RANGE = 800_000;
+
+  /**
+   * Starts a view in the range of the views in {@code relations}. The first one gets a random
+   * range, because another cluster can have used any fixed one.
+   */
+  public static Predecessor createInitial(List<Relation> relations, RandomGenerator random) {
+    long range =
+        relations.stream()
+            .mapToLong(
+                relation ->
+                    relation instanceof Relation.View view
+                        ? view.getEpochOffset() / EPOCHS_PER_RANGE
+                        : 0)
+            .filter(viewRange -> viewRange >= MIN_INITIAL_RANGE)
+            .min()
+            .orElseGet(() -> random.nextLong(MIN_INITIAL_RANGE, MAX_INITIAL_RANGE));
+    return new Predecessor(0, range * EPOCHS_PER_RANGE, 0, List.of());
+  }
 
   Predecessor resolveFirstViewId(long viewId) {
     return firstViewId == 0 ? new Predecessor(viewId, lastEpoch, timeMicros, offsets) : this;
