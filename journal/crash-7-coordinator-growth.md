@@ -11,8 +11,15 @@ reached 50 MiB whatever the memory setting was. On a coordinator of 128 MB, it a
 
 **Fix.** A member takes a snapshot after a sixteenth of its memory in entries, and at most 64 MiB as before.
 
-**Limits.** A failed allocation still ends a coordinator or log server, and the catalog's memory is still an estimate.
+**Catalog changes.** Only the creation of a relation was admitted against the budget, and its first size was cached. 39 added columns with
+defaults of 300 kB ended a coordinator of 128 MB. `CatalogMemory` now also admits schema changes, comments, the tables of a block, Kafka
+sources and roles. It measures each changed relation again, and uses the budget of the smallest live coordinator. A change that adds
+nothing is always admitted.
 
-**Cost.** Members with under 1 GB take more snapshots.
+**Limits.** The catalog's memory is an estimate. A coordinator or log server exits deliberately if an allocation fails despite the budgets,
+because a half-applied entry would make its replica differ from the others. No other input is known to cause that.
+
+**Cost.** Members with under 1 GB take more snapshots. A full catalog refuses those changes with `53200`.
 
 **Test.** `reproductions/guards/raft_cache_exceeds_coordinator_memory.py`: at most 19 MiB of live objects, against 62 MiB before.
+`catalog_changes_end_coordinator.py` beside it shows the catalog changes.

@@ -1,5 +1,17 @@
 package io.termflow.coordinator;
 
+import io.termflow.core.budget.ByteSizes;
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.protocol.runtime.MemoryShares;
+import io.termflow.coordinator.state.NodeTable;
+import io.termflow.protocol.message.CatalogMessage.AddRole;
+import io.termflow.protocol.message.CatalogMessage.AttachKafkaSource;
+import io.termflow.protocol.message.CatalogMessage.PublishTables;
+import io.termflow.protocol.message.CatalogMessage.AlterSchema;
+import io.termflow.protocol.model.Role;
+import java.util.function.UnaryOperator;
+import java.util.IdentityHashMap;
 import io.termflow.coordinator.state.RelationCatalog;
 import io.termflow.core.budget.Budget;
 import io.termflow.core.budget.Reservation;
@@ -8,36 +20,80 @@ import io.termflow.protocol.message.CatalogMessage.CatalogChange;
 import io.termflow.protocol.message.CatalogMessage.CreateRelation;
 import io.termflow.protocol.message.CatalogMessage.ReplacePlainView;
 import io.termflow.protocol.model.Relation;
-import java.util.HashMap;
-import java.util.Map;
 
-/** Admits a new relation only if the catalog still fits in the leader's memory budget. */
+/** Admits growth of the catalog only if it still fits in each coordinator's memory budget. */
 final class CatalogMemory implements AutoCloseable {
   /** A definition is held as objects, and is encoded again for each snapshot and frontend. */
   private static final int BYTES_PER_ENCODED_BYTE = 32;
 
+  /** Exceeds the encoding of a role with a verifier. */
+  private static final long ROLE_BYTES = 256L * BYTES_PER_ENCODED_BYTE;
+
   private final RelationCatalog catalog;
+  private final NodeTable nodes;
   private final Reservation reservation;
-  private Map<Long, Long> bytesByRelationId = new HashMap<>();
+
+  /** A changed relation is another object. */
+  private IdentityHashMap<Relation, Long> bytesByRelation = new IdentityHashMap<>();
+
   private long pendingBytes;
 
-  CatalogMemory(RelationCatalog catalog, Budget budget) {
+  CatalogMemory(RelationCatalog catalog, NodeTable nodes, Budget budget) {
     this.catalog = catalog;
+    this.nodes = nodes;
     reservation = budget.createReservation("catalog");
   }
 
   /** Returns the bytes to pass to {@link #finishChange}, or fails with SQLSTATE 53200. */
   long admitChange(CatalogChange change) {
-    long byteCount =
-        switch (change) {
-          case CreateRelation create -> estimateBytes(create.relation());
-          case ReplacePlainView replace -> estimateBytes(replace.view());
-          default -> 0;
-        };
+    long byteCount = Math.max(0, estimateGrowth(change));
     measureCatalog();
     reservation.reserveBytes(byteCount);
+    long minMemoryBytes = nodes.getMinCoordinatorMemoryBytes();
+    if (byteCount > 0
+        && reservation.getReservedBytes()
+            > MemoryShares.getBudgetBytes(Role.COORDINATOR, minMemoryBytes)) {
+      reservation.releaseBytes(byteCount);
+      throw new TermflowException(
+          SqlState.OUT_OF_MEMORY,
+          "the catalog would not fit on the coordinator that has only "
+              + ByteSizes.formatSize(minMemoryBytes)
+              + " of memory; raise its --memory, or drop relations");
+    }
     pendingBytes += byteCount;
     return byteCount;
+  }
+
+  private long estimateGrowth(CatalogChange change) {
+    return switch (change) {
+      case CreateRelation create -> estimateBytes(create.relation());
+      case ReplacePlainView replace -> estimateGrowth(replace.viewId(), _ -> replace.view());
+      case AlterSchema alter ->
+          estimateGrowth(
+              alter.relationId(),
+              // A name has a bounded length, so a full catalog still allows a rename.
+              relation -> RelationCatalog.applySchema(relation, relation.name(), alter));
+      case PublishTables publish ->
+          publish.tables().stream()
+                  .mapToLong(
+                      table ->
+                          table.id() == 0
+                              ? estimateBytes(table)
+                              : estimateGrowth(table.id(), _ -> table))
+                  .sum()
+              + publish.comments().stream()
+                  .mapToLong(comment -> estimateGrowth(comment.relationId(), comment::applyTo))
+                  .sum();
+      case AttachKafkaSource _ ->
+          (long) BYTES_PER_ENCODED_BYTE * RecordCodec.encode(CatalogChange.class, change).length;
+      case AddRole _ -> ROLE_BYTES;
+      default -> 0;
+    };
+  }
+
+  private long estimateGrowth(long relationId, UnaryOperator<Relation> update) {
+    Relation relation = catalog.findRelationById(relationId);
+    return relation == null ? 0 : estimateBytes(update.apply(relation)) - estimateBytes(relation);
   }
 
   void finishChange(long admittedBytes) {
@@ -51,15 +107,15 @@ final class CatalogMemory implements AutoCloseable {
   }
 
   private void measureCatalog() {
-    Map<Long, Long> measured = new HashMap<>();
-    long totalBytes = pendingBytes;
+    IdentityHashMap<Relation, Long> measured = new IdentityHashMap<>();
+    long totalBytes = pendingBytes + ROLE_BYTES * catalog.listRoles().size();
     for (Relation relation : catalog.listRelations()) {
-      Long knownBytes = bytesByRelationId.get(relation.id());
+      Long knownBytes = bytesByRelation.get(relation);
       long byteCount = knownBytes != null ? knownBytes : estimateBytes(relation);
-      measured.put(relation.id(), byteCount);
+      measured.put(relation, byteCount);
       totalBytes += byteCount;
     }
-    bytesByRelationId = measured;
+    bytesByRelation = measured;
     reservation.setReservedBytes(totalBytes);
   }
 

@@ -5,7 +5,6 @@ import io.termflow.coordinator.state.ClusterState;
 import io.termflow.coordinator.state.EpochHistory;
 import io.termflow.coordinator.state.Proposer;
 import io.termflow.coordinator.state.ViewRecord;
-import io.termflow.protocol.model.Role;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -32,7 +31,7 @@ final class HistoryLimiter {
   void trimHistories() {
     List<History> histories = measureHistories();
     histories.sort(Comparator.comparingLong(History::byteCount));
-    long remainingBytes = getMinMemoryBytes() / MEMORY_DIVISOR;
+    long remainingBytes = Math.min(ownMemoryBytes, state.getNodes().getMinCoordinatorMemoryBytes()) / MEMORY_DIVISOR;
     for (int index = 0; index < histories.size(); index++) {
       History history = histories.get(index);
       long shareBytes = Math.min(history.byteCount(), remainingBytes / (histories.size() - index));
@@ -47,14 +46,6 @@ final class HistoryLimiter {
         proposer.proposeChange(new Change.RemoveFromHistory(history.viewId(), epochs), _ -> {});
       }
     }
-  }
-
-  /** Every live coordinator holds the histories. */
-  private long getMinMemoryBytes() {
-    return state.getNodes().getNodes().stream()
-        .filter(node -> node.info().role() == Role.COORDINATOR && node.isAlive())
-        .mapToLong(node -> node.info().memoryBytes())
-        .reduce(ownMemoryBytes, Math::min);
   }
 
   private List<History> measureHistories() {

@@ -58,6 +58,14 @@ public final class NodeTable {
     return nodes.values().stream().filter(NodeRecord::isWorker).toList();
   }
 
+  /** Returns the memory of the smallest live coordinator, or the maximum before any registers. */
+  public long getMinCoordinatorMemoryBytes() {
+    return nodes.values().stream()
+        .filter(node -> node.info().role() == Role.COORDINATOR && node.isAlive())
+        .mapToLong(node -> node.info().memoryBytes())
+        .reduce(Long.MAX_VALUE, Math::min);
+  }
+
   public @Nullable NodeRecord findNode(String nodeId) {
     return nodes.get(nodeId);
   }

@@ -58,6 +58,10 @@ public final class RelationCatalog {
     return List.copyOf(relations.values());
   }
 
+  public @Nullable Relation findRelationById(long relationId) {
+    return relations.get(relationId);
+  }
+
   public List<SqlRole> listRoles() {
     return roles.listRoles();
   }
@@ -170,19 +174,23 @@ public final class RelationCatalog {
                 : ((Relation.PlainView) dependent).withInputBindings(bindings));
       }
     }
-    putRelation(
-        switch (relation) {
+    putRelation(applySchema(relation, change.name(), change));
+    return droppedIds;
+  }
+
+  /** Returns {@code relation} with {@code name} and the other properties of {@code change}. */
+  public static Relation applySchema(Relation relation, String name, CatalogMessage.AlterSchema change) {
+    return switch (relation) {
           case Relation.Table table ->
               table.withSchema(
-                  change.name(),
+                  name,
                   change.columns(),
                   table.renameCount() + (change.isRename() ? 1 : 0));
-          case Relation.PlainView view -> view.withSchema(change.name(), change.columns());
+          case Relation.PlainView view -> view.withSchema(name, change.columns());
           case Relation.View view ->
-              view.withSchema(change.name(), change.columns(), change.indexes())
+              view.withSchema(name, change.columns(), change.indexes())
                   .withStateLimit(change.stateLimitBytes());
-        });
-    return droppedIds;
+        };
   }
 
   /** Returns the ids of the dropped relations. */
