@@ -23,7 +23,8 @@ the writes in progress. Followers and page files checked nothing. Only entries f
 ## Limits
 
 The file costs 192 MiB of each log disk that stores 384 MiB or more. A program that goes on writing can take the released space
-before the commit; then only `DROP TABLE` frees space.
+before the commit; then only `DROP TABLE` frees space
+(`other_program_takes_released_reserve.py`, an intermittent expected failure).
 
 ## Tests
 
