@@ -1,4 +1,3 @@
-# Expected failure: PROMISE-3
 """Exits 1 if get_epoch pins an epoch whose every copy is already lost, so that the block's read fails during the rebuild."""
 import threading
 from recovery_support import *

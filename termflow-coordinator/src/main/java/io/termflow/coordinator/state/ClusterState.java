@@ -126,7 +126,8 @@ public final class ClusterState {
                 view.term(),
                 ViewInputs.findError(this, view),
                 ViewInputs.findErrorState(this, view),
-                served == null ? null : served.epoch()));
+                served == null ? null : served.epoch(),
+ served != null && nodes.isLost(served.epoch(), served.holderIndex())));
         if (served != null) {
           nodes.collectLiveEndpoints(served.epoch(), workers);
         }

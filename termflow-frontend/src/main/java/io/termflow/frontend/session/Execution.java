@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of a statement: its parameters, its time, and the epochs of the views that it reads. */
 final class Execution {
+  private static final long REBUILD_POLL_NANOS = 100_000_000;
+
   final Session session;
   final ClusterGateway cluster;
   final Cancellation cancellation;
@@ -133,6 +135,23 @@ final class Execution {
 
   PinnedViews.@Nullable Pin findPin(Relation.View view) {
     return session.transaction == null ? null : session.transaction.pinnedViews.findPin(view);
+  }
+
+  /** Waits while an unpinned view's epoch is lost and is being rebuilt; returns whether it did. */
+  boolean awaitRebuilds() {
+    boolean hasWaited = false;
+    while (views.views().stream().anyMatch(view -> findPin(view) == null && isRebuilding(view))) {
+      hasWaited = true;
+      LockSupport.parkNanos(REBUILD_POLL_NANOS);
+      loadEpochs();
+    }
+    return hasWaited;
+  }
+
+  private boolean isRebuilding(Relation.View view) {
+    return epochs != null
+        && EpochClient.findView(epochs, view.id()) instanceof ViewEpoch epoch
+        && epoch.isRebuilding();
   }
 
   /** Waits until no view that the statement reads is behind the view that it has replaced. */

@@ -133,6 +133,9 @@ final class QueryExecutor {
     session.implicit.prepareRead(query.relations());
     execution.awaitFirstCommits();
     execution.awaitPredecessors();
+    if (session.isInTransaction()) {
+      execution.awaitRebuilds();
+    }
     List<Relation.View> unpinnedViews =
         execution.views.views().stream().filter(view -> execution.findPin(view) == null).toList();
     sendViewWarnings();
@@ -153,6 +156,9 @@ final class QueryExecutor {
         execution.memory.releaseAll();
         LockSupport.parkNanos(RETRY_DELAY_NANOS);
         execution.loadEpochs();
+        if (execution.awaitRebuilds()) {
+          deadlineMillis = cluster.getMonotonicMillis() + STATEMENT_RETRY_MILLIS;
+        }
       }
     }
   }

@@ -224,14 +224,24 @@ public sealed interface CatalogMessage extends Message {
   record Epochs(long catalogVersion, List<ViewEpoch> views, List<WorkerEndpoint> workers)
       implements CatalogMessage {}
 
-  /** {@code term} is the current one; {@code committed} is null before the first commit. */
+  /**
+   * {@code term} is the current one; {@code committed} is null before the first commit.
+   *
+   * @param isLost whether no copy of a chunk of {@code committed} is left
+   */
   record ViewEpoch(
       long viewId,
       ViewState state,
       long term,
       @Nullable String lastError,
       @Nullable SqlState errorState,
-      @Nullable CommittedEpoch committed) {}
+      @Nullable CommittedEpoch committed,
+      boolean isLost) {
+    /** Returns whether a later epoch is expected to replace the lost {@code committed}. */
+    public boolean isRebuilding() {
+      return isLost && errorState == null;
+    }
+  }
 
   record GetViewPlan(long viewId) implements CatalogMessage, Request<ViewPlan> {}
 
