@@ -18,13 +18,15 @@ An independent tester of the guards found it.
 An evaluation reads only immutable batches, so it can be repeated, and abandoned when its task stops. Suspending the whole step was
 rejected, because reads and spilling would then see a state in the middle of a change.
 
-**Limits.** A worker has four evaluation threads, so four endless calls delay other views' slow calls, though not their fast ones
-(`long_calls_occupy_evaluation_threads.py`, an expected failure). The
+With four evaluation threads, four long calls delayed all other slow calls. Each evaluation now has its own thread, and
+`EvaluationScheduler` lets four run at a time, in slices of 50 ms.
+
+**Limits.** A preempted evaluation keeps its memory, so none is preempted while the live heap exceeds three quarters. The
 results of large aggregates, such as a running `string_agg`, are not sliced by time.
 
 **Cost.** A filter with over 1,024 calls transfers more rows. A keyed write with a costly function changes threads. A row function
 reads the clock for each row, and an aborted evaluation wastes 60 ms; neither was measured.
 
 **Tests.** `InputLimitTest`, and in `reproductions/guards` `slow_filter_blocks_log_loop.py`, `slow_view_read_blocks_worker.py`,
-`keyed_update_expression_blocks_log.py`, `slow_view_expression_blocks_worker.py`, `slow_call_blocks_worker.py` and
-`slow_join_condition_blocks_worker.py`.
+`keyed_update_expression_blocks_log.py`, `slow_view_expression_blocks_worker.py`, `slow_call_blocks_worker.py`,
+`long_calls_occupy_evaluation_threads.py` and `slow_join_condition_blocks_worker.py`.

@@ -1,4 +1,3 @@
-# Expected failure: HANG-2
 """Exits 1 if four views with calls of about a minute delay a view whose call takes under a second by 15 s."""
 from guards_support import *
 

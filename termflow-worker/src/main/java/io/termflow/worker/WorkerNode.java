@@ -2,6 +2,7 @@ package io.termflow.worker;
 
 import static java.util.Objects.requireNonNull;
 
+import io.termflow.worker.runtime.EvaluationScheduler;
 import io.termflow.dataflow.task.TaskProgram;
 import io.termflow.dataflow.task.TaskPrograms;
 import io.termflow.log.client.RemoteLogClient;
@@ -108,7 +109,7 @@ public final class WorkerNode {
         new WorkerServices(
             loop,
             new Scheduler(loop),
-            environment.getEvaluationExecutor(),
+            EvaluationScheduler.createScheduler(environment),
             new WorkerMemory(
                 loop, environment, new DiskSpillFile(environment.getDisk(), diskSpace)),
             peers,

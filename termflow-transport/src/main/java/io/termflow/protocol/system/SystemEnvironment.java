@@ -41,7 +41,6 @@ public final class SystemEnvironment implements NodeEnvironment, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(SystemEnvironment.class);
 
   private static final int MAX_ACCEPT_COUNT = 1024;
-  private static final int EVALUATION_THREAD_COUNT = 4;
 
   private final CoordinatorList coordinators;
   private final NodeConfig config;
@@ -53,8 +52,7 @@ public final class SystemEnvironment implements NodeEnvironment, AutoCloseable {
   private final ExecutorService blockingExecutor =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("disk-", 0).daemon().factory());
   private final ExecutorService evaluationExecutor =
-      Executors.newFixedThreadPool(
-          EVALUATION_THREAD_COUNT, Thread.ofPlatform().name("evaluation-", 0).daemon().factory());
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("evaluation-", 0).daemon().factory());
   private final RandomGenerator seedSource = new SecureRandom();
   private volatile boolean isClosed;
 

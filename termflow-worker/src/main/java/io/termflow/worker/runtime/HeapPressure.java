@@ -16,8 +16,12 @@ final class HeapPressure {
   private long withheldBytes;
 
   HeapPressure(long heapBytes, long poolLimitBytes) {
-    maxLiveBytes = heapBytes / 4 * 3;
+    maxLiveBytes = getMaxLiveBytes(heapBytes);
     this.poolLimitBytes = poolLimitBytes;
+  }
+
+  static long getMaxLiveBytes(long heapBytes) {
+    return heapBytes / 4 * 3;
   }
 
   /** {@code poolUsedBytes} includes the result of the previous call. */

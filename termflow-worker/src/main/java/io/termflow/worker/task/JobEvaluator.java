@@ -7,7 +7,7 @@ import io.termflow.worker.runtime.Scheduler;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.Future;
-import java.util.concurrent.FutureTask;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Runs the slow evaluations of one job on the worker's evaluation threads, until it is closed. */
@@ -24,24 +24,30 @@ final class JobEvaluator implements BackgroundEvaluator {
   }
 
   void attachProgram(TaskProgram program) {
-    if (services.evaluationExecutor() != null) {
+    if (services.evaluationScheduler() != null) {
       program.setBackgroundEvaluator(this);
     }
   }
 
   @Override
   public <T> Future<T> submitEvaluation(Supplier<T> evaluation) {
-    FutureTask<T> result =
-        new FutureTask<>(() -> CancellationScope.runComputation(this::checkOpen, evaluation));
-    pendingCount++;
-    Objects.requireNonNull(services.evaluationExecutor())
-        .execute(
-            () -> {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    Objects.requireNonNull(services.evaluationScheduler())
+        .startEvaluation(
+            preemptionCheck -> {
               long startMillis = services.loop().getMonotonicMillis();
-              result.run();
+              Runnable check =
+                  () -> {
+                    checkOpen();
+                    preemptionCheck.run();
+                  };
+              var _ =
+                  result.completeAsync(
+                      () -> CancellationScope.runComputation(check, evaluation), Runnable::run);
               long elapsedMillis = services.loop().getMonotonicMillis() - startMillis;
               services.loop().execute(() -> finishEvaluation(elapsedMillis));
             });
+    pendingCount++;
     return result;
   }
 

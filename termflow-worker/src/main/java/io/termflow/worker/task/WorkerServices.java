@@ -9,7 +9,7 @@ import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.worker.runtime.Peers;
 import io.termflow.worker.runtime.Scheduler;
 import io.termflow.worker.runtime.WorkerMemory;
-import java.util.concurrent.Executor;
+import io.termflow.worker.runtime.EvaluationScheduler;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public record WorkerServices(
     EventLoop loop,
     Scheduler scheduler,
-    @Nullable Executor evaluationExecutor,
+    @Nullable EvaluationScheduler evaluationScheduler,
     WorkerMemory memory,
     Peers peers,
     LogClient log,
