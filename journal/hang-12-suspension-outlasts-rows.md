@@ -24,20 +24,24 @@ An independent tester of recovery found two cases.
   keyed tables and views therefore starts the attempt from an empty state, like a new view.
   One that also reads an append-only table alternates, and a rebuild that lacks input only suspends it again.
 
-Measuring only live rows was rejected: the limit would no longer bound the memory of a view.
+- Once retention had removed input, only attempts from the restored state were left, and they counted the old
+  versions. In the term of such an attempt, a task over its share of the limit subtracts the undo images, the
+  values that only those refer to, and the unused bytes of its arena.
+- The first excess of a view on keyed tables or views no longer suspends it, which had made `CREATE` fail on
+  dead rows, as another tester found. The attempt follows at once, and only its failure suspends the view.
 
 ## Cost
 
 Each attempt reads the view's keyed tables and input views again, and holds the columns that it reads of
-those tables in spillable memory. A new coordinator leader makes one ordinary attempt first.
+those tables in spillable memory. A new coordinator leader makes one ordinary attempt first. A view that really
+exceeds its limit resets once before it is suspended.
 
-A view that also reads an append-only table reads that whole log at every second attempt. If retention has
-removed any of it, only the other attempts can succeed. Those count the committed state together with the rows
-that replace it, so such a view needs a limit that holds both
-(`state_limit_counts_replaced_rows_after_retention.py`, an intermittent expected failure: it passed once, for an unknown reason).
+A view that also reads an append-only table reads that whole log at every second attempt. Until the old versions
+are released, a view can occupy more than its limit. Unused slots of rows and indexes still count as state.
 
 ## Tests
 
 `index_suspends_view_permanently.py`, `state_limit_suspension_outlasts_deleted_rows.py`,
-`state_limit_counts_replaced_rows.py`, `state_limit_rebuild_lacks_input.py`, and
+`state_limit_counts_replaced_rows.py`, `state_limit_rebuild_lacks_input.py`,
+`state_limit_counts_replaced_rows_after_retention.py`, `dead_rows_fail_view_with_state_limit.py`, and
 `SchemaChangeTest.stateLimitIgnoresDeletedRows`.

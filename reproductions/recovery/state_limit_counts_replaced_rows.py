@@ -14,6 +14,7 @@ with Cluster("state_limit_replaced_rows", 17530, workers=3) as cluster:
     connection.execute("FLUSH")
     connection.execute(f"CREATE MATERIALIZED VIEW new_notes WITH (state_limit = '20MB', parallelism = 1) AS {QUERY}")
     connection.execute("ALTER MATERIALIZED VIEW notes RESET")
+    connection.execute("INSERT INTO events VALUES (0, 'makes FLUSH wait for the new term')")
     connection.execute("FLUSH")
     status = get_view_status(cluster, "notes")
 print(f"expected: RUNNING, like a new view with the same query and limit\nactual:   {status}")

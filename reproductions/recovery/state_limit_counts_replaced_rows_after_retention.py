@@ -1,4 +1,3 @@
-# Expected failure: HANG-12 (intermittent)
 """Exits 1 if a view that also reads a table whose rows retention has removed stays over its state_limit, although its current rows fit."""
 from recovery_support import *
 

@@ -50,8 +50,11 @@ final class MemoryDemand {
         MemoryShares.getMaximumStateBytes((long) (GROWTH_FACTOR * failure.requiredBytes()));
   }
 
-  void recordExceededLimit(long limitBytes, long nowMillis) {
-    countFailure(nowMillis);
+  /** Only a failure that suspends the view prolongs the backoff. */
+  void recordExceededLimit(long limitBytes, boolean isSuspended, long nowMillis) {
+    if (isSuspended) {
+      countFailure(nowMillis);
+    }
     exceededLimitBytes = limitBytes;
     limitFailureCount++;
     requiredBytes = 0;

@@ -115,14 +115,18 @@ final class TermDriver {
     List<Relation.Table> tables = context.state().getCatalog().listInputTables(view.viewId());
     List<Relation.Table> appendOnlyTables =
         tables.stream().filter(table -> table.primaryKey().isEmpty()).toList();
-    boolean hasRetractions =
-        appendOnlyTables.size() < tables.size()
-            || !context.state().listInputViews(view.viewId()).isEmpty();
     boolean hasRetention =
         appendOnlyTables.stream().anyMatch(table -> table.retentionMillis() >= 0);
     return view.committed() != null
         && (appendOnlyTables.isEmpty()
-            || (hasRetractions && hasRetention == (failureCount % 2 == 0)));
+            || (hasRetractions(context, view.viewId()) && hasRetention == (failureCount % 2 == 0)));
+  }
+
+  /** Returns whether the view reads a keyed table or another view. */
+  static boolean hasRetractions(LeaderContext context, long viewId) {
+    return !context.state().listInputViews(viewId).isEmpty()
+        || context.state().getCatalog().listInputTables(viewId).stream()
+            .anyMatch(table -> !table.primaryKey().isEmpty());
   }
 
   private @Nullable EpochPlan planEpoch(@Nullable EpochPlan openEpoch) {

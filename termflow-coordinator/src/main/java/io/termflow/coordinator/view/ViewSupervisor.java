@@ -364,8 +364,14 @@ final class ViewSupervisor {
                           : "")
                       + failure.error()));
       case STATE_LIMIT -> {
-        demand.recordExceededLimit(getStateLimitBytes(), context.clock().getMillis());
-        suspendView(view, failure.sqlState(), failure.error());
+        // Only the next attempt omits the row versions that are no longer in a table.
+        boolean isConclusive =
+            demand.getExceededLimitBytes(getStateLimitBytes()) > 0
+                || !TermDriver.hasRetractions(context, viewId);
+        demand.recordExceededLimit(getStateLimitBytes(), isConclusive, context.clock().getMillis());
+        if (isConclusive) {
+          suspendView(view, failure.sqlState(), failure.error());
+        }
       }
       case CAPACITY -> handleCapacityFailure(view, reporterId, failure);
       case CHECKPOINT_UNAVAILABLE -> {

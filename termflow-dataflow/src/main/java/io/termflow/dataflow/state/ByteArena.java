@@ -70,6 +70,11 @@ final class ByteArena {
     return 0;
   }
 
+  /** Returns the bytes of the pages that neither hold a string nor await one. */
+  long getUnusedBytes() {
+    return pages.getByteCount() - liveBytes - (getPageLength(activePageIndex) - activePageLength);
+  }
+
   /** Returns whether the unused bytes pay for a compaction that also costs {@code scanBytes}. */
   boolean shouldCompact(long scanBytes) {
     return pages.getByteCount() - getPageLength(activePageIndex) > 5 * liveBytes / 2 + scanBytes;

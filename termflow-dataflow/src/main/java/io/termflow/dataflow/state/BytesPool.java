@@ -155,6 +155,15 @@ public final class BytesPool {
     }
   }
 
+  /** See {@link InternTable#adjustReferenceCount}. */
+  int adjustReferenceCount(long id, int change) {
+    return hasEntry(id) ? table.adjustReferenceCount(getEntry(id), change) : 0;
+  }
+
+  long getUnusedBytes() {
+    return table.getUnusedBytes();
+  }
+
   /** Frees or moves a bounded number of values; returns true if no such work is left. */
   boolean collectGarbage() {
     if (!recentIds.isEmpty()) {

@@ -135,6 +135,19 @@ final class InternTable {
     }
   }
 
+  /**
+   * Changes the reference count without scheduling a collection, so the caller must undo it.
+   * Returns the length of the entry in the arena if no reference is left, and otherwise 0.
+   */
+  int adjustReferenceCount(int entry, int change) {
+    long header = entries.addToWord(ENTRY_WORD_COUNT * entry, (long) change << LENGTH_BITS);
+    return header == EXTERNAL_LENGTH ? getLength(entry) : 0;
+  }
+
+  long getUnusedBytes() {
+    return arena.getUnusedBytes();
+  }
+
   /** Frees or moves a bounded number of strings; returns true if no such work is left. */
   boolean collectGarbage() {
     for (int visitedCount = 0;

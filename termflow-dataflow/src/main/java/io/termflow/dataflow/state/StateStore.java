@@ -211,6 +211,18 @@ public final class StateStore {
     return pool.space.getPageBytes() + countUnpagedBytes();
   }
 
+  /** See {@code TaskProgram.measureObsoleteBytes}. */
+  public long measureObsoleteBytes() {
+    List<UndoLog> logs =
+        allTables.stream().filter(StateTable::hasUndoLog).map(StateTable::getUndoLog).toList();
+    long byteCount = pool.getUnusedBytes();
+    for (UndoLog log : logs) {
+      byteCount += log.getImageBytes() + log.adjustReferenceCounts(-1);
+    }
+    logs.forEach(log -> log.adjustReferenceCounts(1));
+    return byteCount;
+  }
+
   private long countUnpagedBytes() {
     long byteCount = 0;
     for (int index = 0; index < allTables.size(); index++) {

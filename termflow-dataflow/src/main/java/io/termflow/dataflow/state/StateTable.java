@@ -120,6 +120,10 @@ public final class StateTable extends RowStore {
     return requireNonNull(undoLog);
   }
 
+  boolean hasUndoLog() {
+    return undoLog != null;
+  }
+
   /**
    * Names an action that sets all derived words to 0 faster than a pass over the table. It runs
    * when the table passes to another operator, possibly in the middle of an epoch.

@@ -189,6 +189,26 @@ public final class UndoLog {
     return found;
   }
 
+  long getImageBytes() {
+    return ((long) pageLimit << RowStore.PAGE_BITS) * images.stride * Long.BYTES;
+  }
+
+  /** Returns the sum of {@link BytesPool#adjustReferenceCount} for the retained images' values. */
+  long adjustReferenceCounts(int change) {
+    long byteCount = 0;
+    for (Segment segment : retainedSegments) {
+      for (int index = 0; images.bytesColumns.length > 0 && index < segment.changeCount; index++) {
+        int image = getImage(segment, index);
+        if (isLive(image)) {
+          for (int column : images.bytesColumns) {
+            byteCount += table.pool.adjustReferenceCount(images.getWord(image, column), change);
+          }
+        }
+      }
+    }
+    return byteCount;
+  }
+
   void saveRow(int row, boolean isLive) {
     if ((current.changeCount++ & (RowStore.PAGE_ROW_COUNT - 1)) == 0) {
       allocatePage();

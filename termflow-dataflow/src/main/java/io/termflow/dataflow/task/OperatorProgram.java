@@ -249,6 +249,11 @@ final class OperatorProgram implements TaskProgram {
   }
 
   @Override
+  public long measureObsoleteBytes() {
+    return state.measureObsoleteBytes();
+  }
+
+  @Override
   public ResultStore getResult() {
     return result;
   }

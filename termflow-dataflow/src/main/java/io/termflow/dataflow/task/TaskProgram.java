@@ -131,5 +131,11 @@ public interface TaskProgram {
   /** Returns the size of state and result, in memory or spilled. */
   long getStateBytes();
 
+  /**
+   * Between epochs, returns the part of {@link #getStateBytes} that replaced and deleted rows
+   * occupy. It visits each retained version of a row.
+   */
+  long measureObsoleteBytes();
+
   ResultStore getResult();
 }

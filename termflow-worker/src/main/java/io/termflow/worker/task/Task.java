@@ -402,7 +402,16 @@ final class Task implements Scheduler.Job {
     CommittedEpoch restored = deployment.restoredEpoch();
     return deployment.exceededLimitBytes() > 0
         && barrier.epoch() == (restored == null ? 1 : restored.epoch() + 1)
-        && state.getProgram().getStateBytes() / 2 > deployment.exceededLimitBytes();
+        && (state.getProgram().getStateBytes() - deployment.estimateStateBytes()) / 2 > deployment.exceededLimitBytes();
+  }
+
+  /** Replaced rows must not keep a view over a limit that its current rows fit. */
+  private long measureCheckpointBytes(TaskProgram program) {
+    long stateBytes = program.getStateBytes();
+    long limitBytes = deployment.exceededLimitBytes();
+    return limitBytes > 0 && stateBytes > limitBytes / deployment.members().size()
+        ? stateBytes - program.measureObsoleteBytes()
+        : stateBytes;
   }
 
   private boolean beginEpoch() {
@@ -439,7 +448,7 @@ final class Task implements Scheduler.Job {
     busyMicros = 0;
     checkpoints.writeDelta(
         delta,
-        program.getStateBytes(),
+        measureCheckpointBytes(program),
         checkpoint -> {
           Acknowledge acknowledgement =
               new Acknowledge(
