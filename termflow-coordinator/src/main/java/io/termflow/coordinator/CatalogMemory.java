@@ -1,25 +1,25 @@
 package io.termflow.coordinator;
 
-import io.termflow.core.budget.ByteSizes;
+import io.termflow.coordinator.state.NodeTable;
+import io.termflow.coordinator.state.RelationCatalog;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
-import io.termflow.protocol.runtime.MemoryShares;
-import io.termflow.coordinator.state.NodeTable;
-import io.termflow.protocol.message.CatalogMessage.AddRole;
-import io.termflow.protocol.message.CatalogMessage.AttachKafkaSource;
-import io.termflow.protocol.message.CatalogMessage.PublishTables;
-import io.termflow.protocol.message.CatalogMessage.AlterSchema;
-import io.termflow.protocol.model.Role;
-import java.util.function.UnaryOperator;
-import java.util.IdentityHashMap;
-import io.termflow.coordinator.state.RelationCatalog;
 import io.termflow.core.budget.Budget;
+import io.termflow.core.budget.ByteSizes;
 import io.termflow.core.budget.Reservation;
 import io.termflow.core.codec.RecordCodec;
+import io.termflow.protocol.message.CatalogMessage.AddRole;
+import io.termflow.protocol.message.CatalogMessage.AlterSchema;
+import io.termflow.protocol.message.CatalogMessage.AttachKafkaSource;
 import io.termflow.protocol.message.CatalogMessage.CatalogChange;
 import io.termflow.protocol.message.CatalogMessage.CreateRelation;
+import io.termflow.protocol.message.CatalogMessage.PublishTables;
 import io.termflow.protocol.message.CatalogMessage.ReplacePlainView;
 import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.Role;
+import io.termflow.protocol.runtime.MemoryShares;
+import java.util.IdentityHashMap;
+import java.util.function.UnaryOperator;
 
 /** Admits growth of the catalog only if it still fits in each coordinator's memory budget. */
 final class CatalogMemory implements AutoCloseable {

@@ -31,7 +31,8 @@ final class HistoryLimiter {
   void trimHistories() {
     List<History> histories = measureHistories();
     histories.sort(Comparator.comparingLong(History::byteCount));
-    long remainingBytes = Math.min(ownMemoryBytes, state.getNodes().getMinCoordinatorMemoryBytes()) / MEMORY_DIVISOR;
+    long remainingBytes =
+        Math.min(ownMemoryBytes, state.getNodes().getMinCoordinatorMemoryBytes()) / MEMORY_DIVISOR;
     for (int index = 0; index < histories.size(); index++) {
       History history = histories.get(index);
       long shareBytes = Math.min(history.byteCount(), remainingBytes / (histories.size() - index));

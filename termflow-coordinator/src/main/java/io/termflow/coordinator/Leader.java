@@ -115,7 +115,8 @@ final class Leader {
     loop = clocks.createLoop();
     this.state = state;
     this.term = term;
-    catalogMemory = new CatalogMemory(state.getCatalog(), state.getNodes(), environment.getMemoryBudget());
+    catalogMemory =
+        new CatalogMemory(state.getCatalog(), state.getNodes(), environment.getMemoryBudget());
     proposer = new Proposer(loop, group, term);
     historyLimiter = new HistoryLimiter(state, proposer, environment.getMemoryBytes());
     clock = new ActiveClock(loop.getMonotonicMillis());

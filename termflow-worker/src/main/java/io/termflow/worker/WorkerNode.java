@@ -2,7 +2,6 @@ package io.termflow.worker;
 
 import static java.util.Objects.requireNonNull;
 
-import io.termflow.worker.runtime.EvaluationScheduler;
 import io.termflow.dataflow.task.TaskProgram;
 import io.termflow.dataflow.task.TaskPrograms;
 import io.termflow.log.client.RemoteLogClient;
@@ -55,6 +54,7 @@ import io.termflow.worker.checkpoint.ChunkCopier;
 import io.termflow.worker.read.ResultServer;
 import io.termflow.worker.runtime.DiskReporter;
 import io.termflow.worker.runtime.DiskSpillFile;
+import io.termflow.worker.runtime.EvaluationScheduler;
 import io.termflow.worker.runtime.Peers;
 import io.termflow.worker.runtime.Scheduler;
 import io.termflow.worker.runtime.WorkerDisk;

@@ -127,7 +127,7 @@ public final class ClusterState {
                 ViewInputs.findError(this, view),
                 ViewInputs.findErrorState(this, view),
                 served == null ? null : served.epoch(),
- served != null && nodes.isLost(served.epoch(), served.holderIndex())));
+                served != null && nodes.isLost(served.epoch(), served.holderIndex())));
         if (served != null) {
           nodes.collectLiveEndpoints(served.epoch(), workers);
         }

@@ -179,18 +179,17 @@ public final class RelationCatalog {
   }
 
   /** Returns {@code relation} with {@code name} and the other properties of {@code change}. */
-  public static Relation applySchema(Relation relation, String name, CatalogMessage.AlterSchema change) {
+  public static Relation applySchema(
+      Relation relation, String name, CatalogMessage.AlterSchema change) {
     return switch (relation) {
-          case Relation.Table table ->
-              table.withSchema(
-                  name,
-                  change.columns(),
-                  table.renameCount() + (change.isRename() ? 1 : 0));
-          case Relation.PlainView view -> view.withSchema(name, change.columns());
-          case Relation.View view ->
-              view.withSchema(name, change.columns(), change.indexes())
-                  .withStateLimit(change.stateLimitBytes());
-        };
+      case Relation.Table table ->
+          table.withSchema(
+              name, change.columns(), table.renameCount() + (change.isRename() ? 1 : 0));
+      case Relation.PlainView view -> view.withSchema(name, change.columns());
+      case Relation.View view ->
+          view.withSchema(name, change.columns(), change.indexes())
+              .withStateLimit(change.stateLimitBytes());
+    };
   }
 
   /** Returns the ids of the dropped relations. */

@@ -89,7 +89,8 @@ class ViewReaderTest {
                 Epochs epochs =
                     new Epochs(
                         catalogVersion,
-                        List.of(new ViewEpoch(VIEW_ID, ViewState.RUNNING, 1, null, null, EPOCH, false)),
+                        List.of(
+                            new ViewEpoch(VIEW_ID, ViewState.RUNNING, 1, null, null, EPOCH, false)),
                         List.copyOf(liveWorkers.values()));
                 CompletableFuture<R> response = new CompletableFuture<>();
                 loop.schedule(2, () -> response.complete((R) epochs));

@@ -77,7 +77,10 @@ public interface NodeEnvironment {
 
   EventLoop createEventLoop(String name);
 
-  /** Returns an executor with a thread per slow expression; null in a simulation, where those take no time. */
+  /**
+   * Returns an executor with a thread per slow expression; null in a simulation, where those take
+   * no time.
+   */
   default @Nullable Executor getEvaluationExecutor() {
     return null;
   }

@@ -1,11 +1,11 @@
 package io.termflow.worker.runtime;
 
-import org.jspecify.annotations.Nullable;
 import io.termflow.protocol.runtime.NodeEnvironment;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a few slow evaluations at a time, in round-robin time slices. Each has its own thread, which

@@ -6,8 +6,8 @@ import io.termflow.dataflow.task.TaskProgram;
 import io.termflow.worker.runtime.Scheduler;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.Future;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Supplier;
 
 /** Runs the slow evaluations of one job on the worker's evaluation threads, until it is closed. */

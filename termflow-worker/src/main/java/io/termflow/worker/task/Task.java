@@ -402,7 +402,8 @@ final class Task implements Scheduler.Job {
     CommittedEpoch restored = deployment.restoredEpoch();
     return deployment.exceededLimitBytes() > 0
         && barrier.epoch() == (restored == null ? 1 : restored.epoch() + 1)
-        && (state.getProgram().getStateBytes() - deployment.estimateStateBytes()) / 2 > deployment.exceededLimitBytes();
+        && (state.getProgram().getStateBytes() - deployment.estimateStateBytes()) / 2
+            > deployment.exceededLimitBytes();
   }
 
   /** Replaced rows must not keep a view over a limit that its current rows fit. */

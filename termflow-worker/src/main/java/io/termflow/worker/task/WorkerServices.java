@@ -6,10 +6,10 @@ import io.termflow.protocol.client.CoordinatorClient;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.read.ViewReader;
 import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.worker.runtime.EvaluationScheduler;
 import io.termflow.worker.runtime.Peers;
 import io.termflow.worker.runtime.Scheduler;
 import io.termflow.worker.runtime.WorkerMemory;
-import io.termflow.worker.runtime.EvaluationScheduler;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
