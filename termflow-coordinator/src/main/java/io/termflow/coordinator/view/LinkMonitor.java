@@ -45,12 +45,16 @@ final class LinkMonitor {
     long nowMillis = context.clock().getMillis();
     long timeoutMillis = CoordinatorTiming.LINK_TIMEOUT.getMillis();
     List<String> dueIds = new ArrayList<>();
-    for (String peerId : Stream.concat(peerIds.stream(), referenceIds.stream()).toList()) {
+    List<String> otherReferenceIds =
+        referenceIds.stream()
+            .map(nodeId -> nodeId.equals(sourceId) ? selectNeighborId(sourceId) : nodeId)
+            .toList();
+    for (String peerId : Stream.concat(peerIds.stream(), otherReferenceIds.stream()).toList()) {
       Link link = createLink(sourceId, peerId);
       boolean isDue =
           nextCheckMillis.getOrDefault(link, 0L) <= nowMillis
               || (!dueIds.isEmpty()
-                  && referenceIds.contains(peerId)
+                  && otherReferenceIds.contains(peerId)
                   && !pendingLinks.contains(link));
       if (isDue && !peerId.equals(sourceId) && !isUnresponsive(peerId)) {
         nextCheckMillis.put(link, nowMillis + timeoutMillis / 2);
@@ -66,6 +70,14 @@ final class LinkMonitor {
               brokenIds -> handleResult(sourceId, dueIds, brokenIds),
               _ -> {});
     }
+  }
+
+  /** Returns another responsive worker on the host of {@code nodeId}, or else {@code nodeId}. */
+  private String selectNeighborId(String nodeId) {
+    return listHostWorkerIds(nodeId).stream()
+        .filter(otherId -> !otherId.equals(nodeId) && !isUnresponsive(otherId))
+        .findFirst()
+        .orElse(nodeId);
   }
 
   private boolean isUnresponsive(String nodeId) {
