@@ -125,6 +125,15 @@ public final class CheckpointWriter {
     return pendingBytes;
   }
 
+  public long getNextSequence() {
+    return nextSequence;
+  }
+
+  /** Returns whether all chunks before {@code endSequence} are stored on their holders. */
+  public boolean isDurableBefore(long endSequence) {
+    return pendingDeltas.isEmpty() || pendingDeltas.element().firstSequence() >= endSequence;
+  }
+
   public boolean isWriting() {
     return !pendingDeltas.isEmpty();
   }

@@ -14,6 +14,7 @@ import io.termflow.protocol.message.TaskMessage.StandbyStatus;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.runtime.MemoryShares;
 import io.termflow.protocol.timing.WorkerTiming;
+import io.termflow.worker.checkpoint.CheckpointWriter;
 import io.termflow.worker.checkpoint.ChunkFetcher;
 import io.termflow.worker.runtime.Scheduler;
 import java.util.LinkedHashMap;
@@ -53,6 +54,14 @@ final class Standbys {
     long requestedEpoch;
     long stepCount;
     long leaseEndMillis;
+
+    /** Writes the chain of a rescale. */
+    @Nullable CheckpointWriter writer;
+
+    /** The end of that chain at the first announcement after a load; -1 before it. */
+    long initialEndSequence = -1;
+
+    StandbyStatus status = new StandbyStatus(true, 0, 0);
 
     Standby(Key key, int taskCount, CommittedEpoch epoch) {
       this.key = key;
@@ -106,13 +115,23 @@ final class Standbys {
       leaseEndMillis =
           services.loop().getMonotonicMillis() + WorkerTiming.STANDBY_LEASE.getMillis();
       wakeJob();
-      return new StandbyStatus(true, state == null ? 0 : state.getLoadedEpoch(), stepCount);
+      long loadedEpoch = state == null ? 0 : state.getLoadedEpoch();
+      if (writer != null && loadedEpoch > 0 && initialEndSequence < 0) {
+        initialEndSequence = writer.getNextSequence();
+      }
+      // The next term's first commit would wait for the upload of the initial chunks. The status
+      // does not change meanwhile, so the move's progress timeout bounds the wait.
+      if (writer == null || writer.isDurableBefore(initialEndSequence)) {
+        status = new StandbyStatus(true, loadedEpoch, stepCount);
+      }
+      return status;
     }
 
     /** Callbacks and the scheduler may still refer to this object, but no longer to the state. */
     @Nullable TaskState release() {
       TaskState released = state;
       state = null;
+      writer = null;
       reservation.close();
       standbys.remove(key, this);
       return released;
@@ -199,7 +218,7 @@ final class Standbys {
       return StandbyStatus.REFUSED;
     }
     standby.state = createEmptyState(standby, deployment.plan());
-    standby.state.obtainWriter(
+    standby.writer = standby.state.obtainWriter(
         deployment, request.firstSequence(), failure -> standby.discardState(failure.getMessage()));
     return standby.announceEpoch(epoch);
   }
