@@ -28,11 +28,17 @@ final class PlannedMoveTest {
     LEADER_CHANGE
   }
 
-  private final ScriptedCluster cluster = new ScriptedCluster(6);
-  private final History.View view = cluster.createView(Workload.PADDED_SHAPE, 2);
+  private ScriptedCluster cluster;
+  private History.View view;
 
   @BeforeEach
   void fillState() {
+    fillState(2);
+  }
+
+  private void fillState(long seed) {
+    cluster = new ScriptedCluster(seed, 6);
+    view = cluster.createView(Workload.PADDED_SHAPE, 2);
     cluster.writer.setLargeStatementCount(3);
     cluster.writer.writeEvents("producer", 1, 200, false);
     cluster.client.writeLabels(1, 200);
@@ -82,6 +88,13 @@ final class PlannedMoveTest {
     checkViewStaysFreshUntilTermTwo();
     assertEquals(MoveState.FINISHED, requestParallelism(parallelism));
     assertEquals(parallelism, getStatus().taskNodeIds().size());
+  }
+
+  /** With this seed, the standby has loaded the state long before it has stored its chunks. */
+  @Test
+  void slowUploadOfInitialChunksKeepsTheViewFresh() {
+    fillState(5);
+    changeOfParallelismKeepsTheViewFresh(1);
   }
 
   @Test

@@ -25,16 +25,24 @@ import java.util.TreeMap;
 final class ScriptedCluster {
   private static final long TIMEOUT_MILLIS = 300_000;
 
-  final SimulatedCluster simulation = new SimulatedCluster(2, 1, 1);
+  final SimulatedCluster simulation;
   final History history = new History();
-  final SimulatedClient client = createClient("client");
-  final SimulatedClient writer = createClient("writer");
+  final SimulatedClient client;
+  final SimulatedClient writer;
   final Map<String, WorkerNode> workers = new TreeMap<>();
-  private final CommitObserver observer = new CommitObserver(simulation.getConsensus(), history);
-  private final SimulatedMachine coordinator =
-      simulation.addMachine("coordinator-0", Role.COORDINATOR, "coordinators");
+  private final CommitObserver observer;
+  private final SimulatedMachine coordinator;
 
   ScriptedCluster(int workerCount) {
+    this(2, workerCount);
+  }
+
+  ScriptedCluster(long seed, int workerCount) {
+    simulation = new SimulatedCluster(seed, 1, 1);
+    client = createClient("client");
+    writer = createClient("writer");
+    observer = new CommitObserver(simulation.getConsensus(), history);
+    coordinator = simulation.addMachine("coordinator-0", Role.COORDINATOR, "coordinators");
     CoordinatorNode.start(coordinator.startProcess(), observer);
     LogNode.start(
         simulation.addMachine("log-0", Role.LOG, "logs").startProcess(), simulation.getConsensus());
