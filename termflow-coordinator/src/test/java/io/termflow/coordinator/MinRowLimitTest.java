@@ -16,7 +16,7 @@ class MinRowLimitTest {
     List<Barrier> barriers = new ArrayList<>();
     cluster.script.barrierListener = barriers::add;
     cluster.script.rowCount = 100_000;
-    cluster.script.busyMicros = 25_000;
+    cluster.script.busyMicros = 50_000;
     cluster.script.acknowledgementDelayMillis = 3000;
     cluster.simulation.runFor(10_000);
     assertEquals(1_000_000, barriers.getLast().minRowLimit());

@@ -18,7 +18,7 @@ final class LoadMeter {
   private static final int MAX_ISOLATED_SLOW_VIEW_COUNT = 16;
 
   /** An epoch may always read as many rows as keep the busiest task busy for this long. */
-  private static final long MIN_EPOCH_BUSY_MICROS = 250_000;
+  private static final long MIN_EPOCH_BUSY_MICROS = 500_000;
 
   /** The cost of a few rows is extrapolated to at most this many times as many. */
   private static final int MAX_EXTRAPOLATION_FACTOR = 100;

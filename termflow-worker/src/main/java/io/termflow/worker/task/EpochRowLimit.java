@@ -5,7 +5,7 @@ import java.util.Queue;
 
 /**
  * Adapts the rows that an epoch reads to the time that earlier epochs took to commit, which
- * includes the work of other tasks. After a slow epoch, a probe epoch of minimal size measures the
+ * includes the work of other tasks. After two slow epochs, a probe epoch of minimal size measures the
  * cost that does not depend on the input, because smaller epochs would only repeat that cost.
  */
 final class EpochRowLimit {
@@ -21,6 +21,7 @@ final class EpochRowLimit {
   private long slowMillis = MIN_SLOW_MILLIS;
   private long startMillis;
   private long commitMillis = Long.MIN_VALUE;
+  private int slowEpochCount;
   private boolean isProbeDue;
   private boolean isProbeRunning;
 
@@ -64,7 +65,10 @@ final class EpochRowLimit {
     double factor = (double) slowMillis / 2 / (double) elapsedMillis;
     if (elapsedMillis > slowMillis && rowCount > 0) {
       maxRowCount = Math.clamp((long) (factor * (double) rowCount), 1, maxRowCount);
-      isProbeDue = !isProbeRunning && openEpochs.stream().noneMatch(OpenEpoch::isProbe);
+      if (!isProbeRunning && openEpochs.stream().noneMatch(OpenEpoch::isProbe)) {
+        // One slow epoch is usually a stall, after which a probe would only delay the backlog.
+        isProbeDue |= ++slowEpochCount % 2 == 0;
+      }
     } else {
       // Rows beyond the limit, as in the load of a dimension table, may be unusually cheap.
       double projectedCount = Math.max(2, factor) * (double) Math.min(rowCount, maxRowCount);

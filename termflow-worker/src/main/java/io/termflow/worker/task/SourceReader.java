@@ -54,6 +54,9 @@ final class SourceReader {
 
     boolean isStatementEnd = true;
 
+    /** Whether the previous epoch ended before its target. */
+    boolean hadBacklog;
+
     Partition(Relation.Table table, int index, List<Integer> sourceIndexes, List<ScanSpec> scans) {
       tableId = table.id();
       missingValues = table.listMissingValues();
@@ -78,6 +81,7 @@ final class SourceReader {
     }
 
     void setTarget(EpochInput input) {
+      hadBacklog = offset < targetOffset;
       PartitionRange required = findRange(input.requiredOffsets());
       if (required != null) {
         Checks.checkState(
@@ -305,17 +309,22 @@ final class SourceReader {
     boolean isOverdue =
         netInput == null && loop.getMonotonicMillis() - epochStartMillis >= epochMillis;
     long remainingRowCount = isOverdue ? 0 : Math.max(0, maxRowCount - fetchedRowCount);
-    long readRowCount =
-        Math.ceilDiv(
-            remainingRowCount,
-            Math.max(
-                1, partitions.stream().filter(partition -> !partition.hasReachedTarget()).count()));
+    int unfinishedCount = 0;
+    int backloggedCount = 0;
+    for (Partition partition : partitions) {
+      if (!partition.hasReachedTarget()) {
+        unfinishedCount++;
+        backloggedCount += partition.hadBacklog ? 1 : 0;
+      }
+    }
     List<Partition> unfinished = new ArrayList<>();
     List<PartitionRead> reads = new ArrayList<>();
     // The log fills a response in order, so rotating the partitions shares it between them.
     fetchCount++;
     for (int position = 0; position < partitions.size(); position++) {
       Partition partition = partitions.get(Math.floorMod(position + fetchCount, partitions.size()));
+      // A busy worker has time for one fetch, so idle partitions must not dilute a backlog's share.
+      long readRowCount = Math.ceilDiv(remainingRowCount, Math.max(1, partition.hadBacklog ? backloggedCount : unfinishedCount));
       boolean isLimited = canEndEarly(partition) && (isOverdue || hasRowLimit(partition));
       if (!partition.hasReachedTarget()
           && !(isLimited

@@ -34,6 +34,13 @@ class EpochRowLimitTest {
     assertTrue(limit.beginEpoch(nowMillis) > 1_000_000);
   }
 
+  @Test
+  void singleStallCausesNoProbe() {
+    runEpochs(1, _ -> 20_000);
+    limit.raiseLimit(100_000);
+    assertTrue(limit.beginEpoch(nowMillis) >= 100_000);
+  }
+
   /** Returns the row counts of epochs over an endless backlog. */
   private LongSummaryStatistics runEpochs(int epochCount, LongUnaryOperator computeMillis) {
     LongSummaryStatistics rowCounts = new LongSummaryStatistics();
