@@ -19,8 +19,15 @@ final class WorkerPartitionTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 3, 3, ONE_LINK", "1, 4, 2, ONE_LINK", "1, 4, 2, ONE_WORKER", "15, 4, 2, ONE_WORKER", "21, 4, 2, ONE_WORKER"})
-  void viewsResumeOnWorkersThatReachEachOther(long seed, int workerCount, int hostCount, Partition partition) {
+  @CsvSource({
+    "1, 3, 3, ONE_LINK",
+    "1, 4, 2, ONE_LINK",
+    "1, 4, 2, ONE_WORKER",
+    "15, 4, 2, ONE_WORKER",
+    "21, 4, 2, ONE_WORKER"
+  })
+  void viewsResumeOnWorkersThatReachEachOther(
+      long seed, int workerCount, int hostCount, Partition partition) {
     ScenarioCluster cluster = new ScenarioCluster(seed, 1, workerCount, hostCount);
     for (int count = 0; count < 6; count++) {
       cluster.createView(Workload.PADDED_SHAPE, 2);

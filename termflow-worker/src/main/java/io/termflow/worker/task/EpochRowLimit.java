@@ -5,11 +5,11 @@ import java.util.Queue;
 
 /**
  * Adapts the rows that an epoch reads to the time that earlier epochs took to commit, which
- * includes the work of other tasks. After two slow epochs, a probe epoch of minimal size measures the
- * cost that does not depend on the input, because smaller epochs would only repeat that cost.
+ * includes the work of other tasks. After two slow epochs, a probe epoch of minimal size measures
+ * the cost that does not depend on the input, because smaller epochs would only repeat that cost.
  */
 final class EpochRowLimit {
-  private static final long FIRST_ROW_COUNT = 8192;
+  private static final long FIRST_ROW_COUNT = 1024;
   private static final long MAX_ROW_COUNT = 1L << 40;
   private static final long MIN_SLOW_MILLIS = 5000;
   private static final int FIXED_COST_FACTOR = 4;

@@ -324,7 +324,10 @@ final class SourceReader {
     for (int position = 0; position < partitions.size(); position++) {
       Partition partition = partitions.get(Math.floorMod(position + fetchCount, partitions.size()));
       // A busy worker has time for one fetch, so idle partitions must not dilute a backlog's share.
-      long readRowCount = Math.ceilDiv(remainingRowCount, Math.max(1, partition.hadBacklog ? backloggedCount : unfinishedCount));
+      long readRowCount =
+          Math.ceilDiv(
+              remainingRowCount,
+              Math.max(1, partition.hadBacklog ? backloggedCount : unfinishedCount));
       boolean isLimited = canEndEarly(partition) && (isOverdue || hasRowLimit(partition));
       if (!partition.hasReachedTarget()
           && !(isLimited

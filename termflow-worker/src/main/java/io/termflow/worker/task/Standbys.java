@@ -218,8 +218,11 @@ final class Standbys {
       return StandbyStatus.REFUSED;
     }
     standby.state = createEmptyState(standby, deployment.plan());
-    standby.writer = standby.state.obtainWriter(
-        deployment, request.firstSequence(), failure -> standby.discardState(failure.getMessage()));
+    standby.writer =
+        standby.state.obtainWriter(
+            deployment,
+            request.firstSequence(),
+            failure -> standby.discardState(failure.getMessage()));
     return standby.announceEpoch(epoch);
   }
 
