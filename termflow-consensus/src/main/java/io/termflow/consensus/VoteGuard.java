@@ -216,7 +216,10 @@ final class VoteGuard {
    */
   synchronized boolean admitLeader(long leaderTerm) {
     LogPosition witnessed = findWitnessedEntry();
+    // Before its registration, a new directory could receive the entries of a previous cluster.
+    boolean needsRegistration = isWitnessRequired && witnessed == null && !isStorageIntact;
     if (needsPeerStatus()
+        || needsRegistration
         || leaderTerm < minTerm
         || (witnessed != null && leaderTerm < witnessed.term() && (isWitnessRequired || !hasBounds))
         || leaderTerm <= resignation.term()
