@@ -9,7 +9,9 @@ for append-only tables. The coordinator refuses a first epoch with a conflict, s
 whenever retention ran. Reads and subscriptions of a view that an earlier release created with a conflict, and of its dependents, fail in the same way.
 
 That made correct windowed views unreadable after an upgrade. Nothing stored proves that all removed rows have expired, so `RangeConflicts` replaces such a view with its expanded query,
-which reads one range. It does so only if every table with removed rows is below a time window, and if the retained rows yield the view's latest epoch.
+which reads one range. It does so only if every table with removed rows is below a time window, and if the retained rows yield the latest epoch of the view and of each input.
+Comparing only the view's own rows was tried first; an independent tester showed that a threshold then hid unexpired rows (`upgrade_expansion_drops_unexpired_rows.py`). `RemovedRows` now also requires
+each window to be within the retention, unless its view shows every row. A hidden row that was dated in the future, or removed under a shorter retention, is not detected; the replacement is then exact only for the range that it reports.
 
 **Not chosen.** Always expanding the older view in the new one gives one range, but silently turns a total since the view's creation into a total of the retained rows.
 

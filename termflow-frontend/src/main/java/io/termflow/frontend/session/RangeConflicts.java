@@ -26,11 +26,12 @@ import io.termflow.sql.binder.ViewDefinition;
 import io.termflow.sql.logical.LogicalPlan;
 import io.termflow.sql.optimizer.Planner;
 import io.termflow.sql.optimizer.QueryPlan;
+import io.termflow.sql.optimizer.RemovedRows;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -104,11 +105,18 @@ final class RangeConflicts {
     return view;
   }
 
-  /**
-   * Returns whether the expansion keeps the result of {@code view}: removed rows reach it only
-   * through time windows, and its expanded query yields its latest epoch without them.
-   */
+  /** Returns whether removed rows no longer affect {@code view} or any of its upstream views. */
   boolean isExpandable(Relation.View view) {
+    return createExpansion(view).listDependencyIds().stream()
+            .allMatch(
+                id ->
+                    !(catalog.getRelation(id) instanceof Relation.View input)
+                        || equalsRetainedRows(input))
+        && equalsRetainedRows(view);
+  }
+
+  /** Returns whether the retained rows yield the latest epoch, and that hides no removed row. */
+  private boolean equalsRetainedRows(Relation.View view) {
     CommittedEpoch epoch = findEpoch(view) instanceof ViewEpoch latest ? latest.committed() : null;
     if (epoch == null) {
       return false;
@@ -116,7 +124,8 @@ final class RangeConflicts {
     try (MemoryPool.Reservation memory = services.memoryPool().createReservation()) {
       LogicalPlan query = ViewDefinition.fromView(view).bindQuery(createExpandingCatalog());
       String timeZone = view.plan().timeZone();
-      Set<Long> unwindowedIds = Planner.findUnwindowedStreams(query, timeZone);
+      LogicalPlan ownQuery =
+          ViewDefinition.fromView(view).bindQuery(SessionCatalog.createForStoredViews(catalog));
       Map<Long, List<PartitionRange>> rangesByTable = new HashMap<>();
       for (long id : createExpansion(view).listDependencyIds()) {
         if (catalog.getRelation(id) instanceof Relation.View input
@@ -126,8 +135,14 @@ final class RangeConflicts {
         }
         if (catalog.getRelation(id) instanceof Relation.Table table) {
           List<PartitionRange> ranges = listRetainedRanges(table, epoch);
-          if (unwindowedIds.contains(id)
-              && ranges.stream().anyMatch(range -> range.startOffset() > 0)) {
+          if (table.primaryKey().isEmpty()
+              && ranges.stream().anyMatch(range -> range.startOffset() > 0)
+              && RemovedRows.canBeHidden(
+                  ownQuery,
+                  timeZone,
+                  id,
+                  TimeUnit.MILLISECONDS.toMicros(table.retentionMillis()),
+                  epoch.timeMicros())) {
             return false;
           }
           rangesByTable.put(id, ranges);

@@ -9,7 +9,6 @@ import io.termflow.protocol.model.Relation;
 import io.termflow.sql.logical.ColumnAllocator;
 import io.termflow.sql.logical.LogicalPlan;
 import java.util.EnumSet;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -118,14 +117,6 @@ public final class Planner {
         applyRule(OperandDomains.class, new OperandDomains(context)::optimizePlan, plan, context);
     plan = new ClockJoins(context).rewritePlan(plan);
     return new PhysicalPlanner(context, false).planView(plan, columns);
-  }
-
-  /** Returns the ids of the append-only relations of which {@code query} can use a row for ever. */
-  public static Set<Long> findUnwindowedStreams(LogicalPlan query, String timeZone) {
-    PlannerContext context = PlannerContext.create(query, timeZone);
-    Set<Long> ids = new HashSet<>();
-    Streams.collectUnwindowedIds(optimizePlan(query, context, /* isOneOff= */ false), context, ids);
-    return ids;
   }
 
   public static PreparedQuery planQuery(LogicalPlan root, String timeZone) {

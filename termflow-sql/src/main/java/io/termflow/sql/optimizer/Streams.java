@@ -11,7 +11,6 @@ import io.termflow.sql.logical.LogicalPlan.Scan;
 import io.termflow.sql.logical.LogicalPlan.TableFunction;
 import io.termflow.sql.logical.LogicalPlan.TopN;
 import io.termflow.sql.logical.LogicalPlan.Union;
-import java.util.Set;
 
 /**
  * Recognizes the plans whose rows are events: they are only appended, and leave only by expiry. The
@@ -50,24 +49,6 @@ final class Streams {
         && usesNow(aggregate.input())
         && aggregate.keys().stream()
             .noneMatch(key -> key.column().type().kind() == TypeKind.TIMESTAMPTZ);
-  }
-
-  static void collectUnwindowedIds(LogicalPlan plan, PlannerContext context, Set<Long> ids) {
-    if (plan instanceof Scan scan && scan.isAppendOnly()) {
-      ids.add(scan.relationId());
-    }
-    boolean isWindow =
-        plan instanceof Filter filter
-            && isStream(filter)
-            && Expressions.splitConjuncts(filter.predicate()).stream()
-                .anyMatch(
-                    conjunct ->
-                        TemporalBounds.solvePredicate(conjunct, context)
-                                instanceof TemporalBounds bounds
-                            && bounds.expiry() != null);
-    if (!isWindow) {
-      Plans.getInputs(plan).forEach(input -> collectUnwindowedIds(input, context, ids));
-    }
   }
 
   static boolean readsOnlyKeyedTables(LogicalPlan plan) {
