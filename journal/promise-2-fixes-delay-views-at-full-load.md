@@ -28,4 +28,6 @@ Simulations with further seeds showed two more delays:
 **Cost.** Within 0.2 s of four or more concurrent callers, a statement waits up to 4 ms for its confirmation, and a write up to 15 ms.
 A rescale took up to 1 s longer in those simulations. `Barrier` and `Acknowledge` have one more field each.
 
-**Remaining.** Reads and writes still cost the coordinators more than in `6d0b823e`, and saturated cores still delay all views.
+**Remaining.** A full-size run with the first versions of the three fixes still delayed other views by 4.5 s, and took 12 s after overlapping
+failures. The cause is not isolated. It is probably not the leader's event loop: in a simulation of 400 workers and 300 views, the kill of 32 workers
+took 0.16 s of CPU in its longest step. Each write to a single log server still waits for a Raft commit, and that wait counts as staleness.
