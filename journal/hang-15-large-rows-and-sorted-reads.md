@@ -29,3 +29,7 @@ of 2 s, but the first checkpoint after a planned move exceeded the limit of `Pla
 
 **Still open.** The likely rest is the steps of the 100 tasks, each of which
 handles the whole value. `reproductions/guards/views_of_large_row_delay_other_view.py` is an intermittent expected failure.
+
+In a long queue, the usage of those tasks decays below that of a light one. With every third slice of the `Scheduler` ignoring that
+decay, the delay was 1.3 to 1.9 s, against 1.9 to 2.8 s. These were three runs each on saturated cores, and the effect at full load
+was not measured, so the change was not kept.
