@@ -24,6 +24,8 @@ updates quadratic, and returned `40001` to programs that never saw it.
 writes, because no commit spans two logs or the catalog. Committing after a drop could lose rows that were copied from the dropped table, and views read only committed rows.
 The error of a later statement says so, and is `40003` if it would invite a retry; pgJDBC
 still marks every entry since its last `Sync` as failed. A batch above the size limit of a transaction commits in parts, and any later error is `40003`.
+No error can avoid pgJDBC's report, and `FLUSH` and a new view can themselves fail after the commit that they need. Reporting every
+such error as `40003` would invite endless retries, each of which stores the first rows again.
 
 **Cost.** A pipeline's writes are invisible until its `Sync`. A pipeline that reads a result before its `Sync` can get `40001`.
 A query that follows an `UPDATE` of its table in the same batch is a dry run on the log leader.

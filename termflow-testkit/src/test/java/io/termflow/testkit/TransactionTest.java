@@ -313,6 +313,32 @@ final class TransactionTest {
     assertEquals("1,3", execute("SELECT id FROM items ORDER BY id"));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"events", "items"})
+  void repeatedBlockReadsItsRowsOnce(String table) throws SQLException {
+    String count = "SELECT count(*) FROM " + table;
+    String body =
+        "SET termflow.write_id = 'p:1'; INSERT INTO %s VALUES (1); %s; COMMIT"
+            .formatted(table, count);
+    // This repeat pins its offsets before the original commits.
+    assertEquals("0;0", execute(other, "BEGIN; " + count));
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertEquals("0;0;1;1;0", execute("BEGIN; " + body));
+    }
+    assertEquals("0;1;1;0", execute(other, body));
+  }
+
+  @Test
+  void deferredAlterConflictsOnlyWithRelatedDefinitions() throws SQLException {
+    execute("BEGIN; ALTER TABLE events ADD COLUMN note text");
+    execute(other, "CREATE TABLE created (id int)");
+    execute("COMMIT");
+    execute("BEGIN; ALTER TABLE events DROP COLUMN note");
+    execute(other, "CREATE VIEW notes AS SELECT note FROM events");
+    assertFails("40001", "COMMIT");
+    assertEquals("", execute("TABLE notes"));
+  }
+
   @Test
   void rollbackToSavepointClosesLaterCursors() throws SQLException {
     connection.setAutoCommit(false);

@@ -1,5 +1,7 @@
 package io.termflow.frontend.session;
 
+import io.termflow.protocol.message.LogMessage.RecordWriteId;
+import io.termflow.protocol.model.PartitionRange;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.SqlState;
@@ -481,6 +483,22 @@ final class PendingWrites {
       steps.truncateSteps(statementCount);
     }
     rows.truncateRows(position.rowCount());
+  }
+
+  /**
+   * Returns whether this repeats a write to a table without a primary key, whose rows {@code ranges}
+   * already contain.
+   */
+  boolean isOriginalWithin(List<PartitionRange> ranges) {
+    Relation.Table target = requireNonNull(table);
+    if (steps != null || PendingTables.isProvisional(target) || findOriginal() == null) {
+      return false;
+    }
+    // A repeat changes nothing, and reports the original's position.
+    WriteResult original =
+        services.cluster().write(target, new RecordWriteId(0, List.of()), writeId);
+    PartitionRange range = PartitionRange.findRange(ranges, target.id(), original.partition());
+    return range != null && range.endOffset() >= original.endOffset();
   }
 
   /** Returns the write that has the same write id, or null. */

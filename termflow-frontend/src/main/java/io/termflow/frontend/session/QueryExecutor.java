@@ -367,7 +367,7 @@ final class QueryExecutor {
       Map<Long, List<PartitionRange>> tableRanges) {
     List<PartitionRange> ranges =
         tableRanges.computeIfAbsent(table.id(), _ -> getTableRanges(table));
-    if (writes == null) {
+    if (writes == null || writes.isOriginalWithin(ranges)) {
       return TableSource.open(cluster, execution.cancellation, runner, table, scan, ranges);
     }
     // A concurrent write, or the original of a repeat, can have stored a key that the transaction

@@ -1,5 +1,8 @@
 package io.termflow.frontend.session;
 
+import io.termflow.core.TermflowException;
+import io.termflow.core.SqlState;
+import java.util.function.Supplier;
 import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.message.CatalogMessage.ResetView;
 import io.termflow.protocol.message.CatalogMessage.SetPartitionCount;
@@ -12,8 +15,8 @@ import java.util.List;
 final class StatementDispatcher {
   private StatementDispatcher() {}
 
-  /** Inside a transaction block, a definition is deferred until COMMIT. */
-  static Result dispatchOrDefer(Execution execution) {
+  /** Inside a transaction block, a definition is deferred until COMMIT. {@code rebinder} binds the statement to the latest catalog. */
+  static Result dispatchOrDefer(Execution execution, Supplier<Execution> rebinder) {
     Session session = execution.session;
     Transaction transaction = session.transaction;
     String command = transaction == null ? null : DeferredDefinitions.findCommand(execution.plan);
@@ -39,10 +42,46 @@ final class StatementDispatcher {
               command, tables -> tables.addComment(set.comment(), execution.plan.catalog()));
       default -> {
         transaction.checkDeferrable(command, null, session.getSettings());
-        transaction.deferStatement(command, () -> dispatchStatement(execution));
+        transaction.deferStatement(command, () -> dispatchDeferred(execution, rebinder));
       }
     }
     return Result.fromTag(command);
+  }
+
+  /**
+   * A schema change requires the catalog version of its binding. It is bound again as long as its
+   * relation has the name and the columns that the block has seen.
+   */
+  private static void dispatchDeferred(Execution original, Supplier<Execution> rebinder) {
+    Execution execution = original;
+    while (true) {
+      try {
+        dispatchStatement(execution);
+        return;
+      } catch (TermflowException conflict) {
+        if (conflict.getSqlState() != SqlState.STALE_CATALOG
+            || !(original.plan.binding().statement() instanceof BoundStatement.AlterSchema alter)) {
+          throw conflict;
+        }
+        long failedVersion = execution.plan.catalog().getVersion();
+        original.session.services.catalogCache().getCurrent(original.cancellation);
+        try {
+          execution = rebinder.get();
+        } catch (TermflowException _) {
+          throw conflict;
+        }
+        Relation seen = original.plan.catalog().getRelation(alter.relation().id());
+        Relation current = execution.plan.catalog().findRelation(seen.id());
+        if (execution.plan.catalog().getVersion() == failedVersion
+            || current == null
+            || !current.name().equals(seen.name())
+            || !current.columns().equals(seen.columns())
+            || !(execution.plan.binding().statement() instanceof BoundStatement.AlterSchema rebound
+                && rebound.relation().id() == seen.id())) {
+          throw conflict;
+        }
+      }
+    }
   }
 
   private static Result dispatchStatement(Execution execution) {
