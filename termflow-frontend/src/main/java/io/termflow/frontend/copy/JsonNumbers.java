@@ -31,6 +31,18 @@ final class JsonNumbers {
         || type.kind() == TypeKind.SMALLINT;
   }
 
+  /**
+   * Debezium sends milliseconds for a precision up to 3, also beside columns with a finer unit. A
+   * {@code number} beyond their range is of a source column with a higher precision.
+   */
+  private static boolean isDebeziumMillis(DataType type, BigDecimal number, KafkaSource source) {
+    return source.isDebezium()
+        && source.timestampUnitNanos() < 1_000_000
+        && type.precision() >= 0
+        && type.precision() <= 3
+        && number.movePointRight(3).abs().compareTo(MAX_MICROS) < 0;
+  }
+
   /** Returns the value in the text format of {@code type}. */
   static String convertNumber(DataType type, String text, KafkaSource source) {
     BigDecimal number = text.length() > MAX_DIGIT_COUNT ? null : new BigDecimal(text);
@@ -43,7 +55,10 @@ final class JsonNumbers {
         if (source.timestampUnitNanos() == 0) {
           yield text;
         }
-        BigDecimal micros = number.multiply(BigDecimal.valueOf(source.timestampUnitNanos(), 3));
+        BigDecimal micros =
+            isDebeziumMillis(type, number, source)
+                ? number.movePointRight(3)
+                : number.multiply(BigDecimal.valueOf(source.timestampUnitNanos(), 3));
         if (micros.abs().compareTo(MAX_MICROS) >= 0) {
           throw new TermflowException(
               SqlState.DATETIME_FIELD_OVERFLOW,

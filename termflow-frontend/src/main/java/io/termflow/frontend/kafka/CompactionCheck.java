@@ -43,8 +43,9 @@ final class CompactionCheck {
 
   /**
    * Adds at most one report for {@code records}, which span the offsets up to {@code endOffset}.
+   * Returns whether compaction can have removed one of those offsets.
    */
-  void checkRecords(
+  boolean checkRecords(
       PartitionWriter writer,
       List<ConsumerRecord<ByteBuffer, ByteBuffer>> records,
       long endOffset,
@@ -80,6 +81,14 @@ final class CompactionCheck {
               null,
               nowMicros));
     }
+    return missingCount > 0 && getConfig() instanceof Config current && isCompacted(current);
+  }
+
+  private static boolean isCompacted(Config config) {
+    return config
+        .get(TopicConfig.CLEANUP_POLICY_CONFIG)
+        .value()
+        .contains(TopicConfig.CLEANUP_POLICY_COMPACT);
   }
 
   /** Returns null if the table cannot have missed a record that it needs. */
@@ -95,10 +104,7 @@ final class CompactionCheck {
           ? "they are of transactions unless the topic is compacted, which the reader cannot tell without the permission DescribeConfigs"
           : null;
     }
-    if (!current
-        .get(TopicConfig.CLEANUP_POLICY_CONFIG)
-        .value()
-        .contains(TopicConfig.CLEANUP_POLICY_COMPACT)) {
+    if (!isCompacted(current)) {
       return null;
     }
     if (!hasKey) {

@@ -28,6 +28,7 @@ final class ReadPosition {
   KeyChangeHistory creations = new KeyChangeHistory(null);
   KeyChangeHistory deletions = new KeyChangeHistory(null);
   boolean isLatestEventRepeated;
+  long compactedEndOffset;
 
   /** For some offsets of this session, the {@link #latestChange} of the records below them. */
   private final NavigableMap<Long, Optional<ChangePosition>> samples = new TreeMap<>();
@@ -49,6 +50,7 @@ final class ReadPosition {
       creations = new KeyChangeHistory(position.creations());
       deletions = new KeyChangeHistory(position.deletions());
       isLatestEventRepeated = position.isLatestEventRepeated();
+      compactedEndOffset = position.compactedEndOffset();
     } else if (stored != null && stored.sequence() > 0) {
       // Earlier releases stored only the offset, as the sequence.
       offset = stored.sequence();
@@ -73,7 +75,7 @@ final class ReadPosition {
         rewindOffset,
         creations.createSnapshot(sourceMillis),
         deletions.createSnapshot(sourceMillis),
-        isLatestEventRepeated);
+        isLatestEventRepeated, compactedEndOffset);
   }
 
   /** After a truncate has deleted their rows, key changes that are read again must apply again. */

@@ -63,6 +63,8 @@ final class ReaderSession {
   private static final Duration OFFSET_TIMEOUT = Duration.ofSeconds(10);
   private static final String MISSING_ROW_MESSAGE =
       "the event omits unchanged large values, and the table lacks its row; set REPLICA IDENTITY FULL on the source table";
+  private static final String COMPACTED_VALUE_MESSAGE =
+      "the event omits unchanged large values, and compaction may have removed the event that changed them, so the row can have outdated ones; set REPLICA IDENTITY FULL on the source table";
   private static final String UNORDERED_TRUNCATE_MESSAGE =
       "the truncate event is not applied, because its member \"source\" has no log position that orders it with the records of the topic's other partitions";
 
@@ -338,7 +340,14 @@ final class ReaderSession {
     PartitionWriter writer = getWriter(partition);
     ReadPosition position = writer.position;
     long nowMicros = cluster.getWallMicros();
-    compactionCheck.checkRecords(writer, records, next.offset(), nowMicros);
+    if (compactionCheck.checkRecords(writer, records, next.offset(), nowMicros)
+        && source.isDebezium()) {
+      OptionalLong lag = consumer.currentLag(partition);
+      position.compactedEndOffset =
+          lag.isPresent()
+              ? consumer.position(partition, OFFSET_TIMEOUT) + lag.getAsLong()
+              : Long.MAX_VALUE;
+    }
     decoder.beginBatch(records.size());
     if (source.isDebezium()) {
       position.recordSample();
@@ -400,6 +409,10 @@ final class ReaderSession {
         writer.addChange(
             merge,
             merge.keptColumns().isEmpty() ? null : createMalformed(record, MISSING_ROW_MESSAGE));
+        if (!merge.keptColumns().isEmpty() && record.offset() < position.compactedEndOffset) {
+          writer.addError(
+              writer.createError(KafkaError.Kind.UNVERIFIED, record, COMPACTED_VALUE_MESSAGE));
+        }
         if (changePosition != null) {
           position.recordChange(changePosition);
         }

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param creations the latest Debezium creations that omitted values, by the hash of their key
  * @param deletions the latest deletions of key changes that were stored before their creation
  * @param isLatestEventRepeated whether the latest record was skipped as a repeated deletion
+ * @param compactedEndOffset a record below it can have superseded one that was never read
  */
 public record KafkaPosition(
     long offset,
@@ -34,7 +35,8 @@ public record KafkaPosition(
     long rewindOffset,
     @Nullable StoredHistory creations,
     @Nullable StoredHistory deletions,
-    boolean isLatestEventRepeated) {
+    boolean isLatestEventRepeated,
+ long compactedEndOffset) {
 
   /** Every event that {@code entries} no longer has is at or before {@code evictedBound}. */
   public record StoredHistory(List<HistoryEntry> entries, @Nullable ChangePosition evictedBound) {}
