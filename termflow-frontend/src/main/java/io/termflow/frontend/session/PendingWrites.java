@@ -56,6 +56,9 @@ final class PendingWrites {
 
   private static final int INSERT_STEP_BYTES = 96;
 
+  /** The log client sends the expressions of consecutive equal upserts once. */
+  private static final int REPEATED_UPSERT_BYTES = 8;
+
   private final Services services;
   private final MemoryPool.Reservation memory;
   private final RowBuffer rows = new RowBuffer();
@@ -623,7 +626,11 @@ final class PendingWrites {
   /** Returns the number of input rows. If it exceeds a limit, nothing is added. */
   private long addStep(Mutation withoutRows, List<Batch> input, boolean affectsAllRows) {
     boolean isPlainInsert = withoutRows instanceof InsertRows insert && insert.onConflict() == null;
-    long encodedBytes = isPlainInsert ? 0 : RecordCodec.encode(Mutation.class, withoutRows).length;
+    boolean repeatsUpsert =
+        steps != null
+            && statementCount > 0
+            && withoutRows.isSameUpsert(steps.getStep(statementCount - 1).request().mutation());
+    long encodedBytes = isPlainInsert ? 0 : repeatsUpsert ? REPEATED_UPSERT_BYTES : RecordCodec.encode(Mutation.class, withoutRows).length;
     long inputBytes = input.stream().mapToLong(Batch::estimateBytes).sum();
     checkLimit(
         stepBytes + encodedBytes,
@@ -645,10 +652,11 @@ final class PendingWrites {
     input.forEach(rows::addBatch);
     long inputRowCount = rows.getRowCount() - rowOffset;
     if (steps != null) {
+      // Equal upserts share one instance, because only that one is reserved.
       steps.addStep(
           new WriteStep(
               new MutationStep(
-                  withoutRows,
+                  repeatsUpsert ? steps.getStep(statementCount - 2).request().mutation() : withoutRows,
                   inputRowCount,
                   affectsAllRows ? inputRowCount : CheckedMutation.DRY_RUN),
               rowOffset));

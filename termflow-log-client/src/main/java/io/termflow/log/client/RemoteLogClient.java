@@ -1,5 +1,7 @@
 package io.termflow.log.client;
 
+import io.termflow.protocol.message.LogMessage.MutationStep;
+import io.termflow.protocol.message.LogMessage.PreviousMutation;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.SqlState;
@@ -130,12 +132,30 @@ public final class RemoteLogClient implements LogClient {
             });
   }
 
+  /** The executions of a prepared upsert have equal expressions, which are sent once. */
+  private static List<MutationStep> abbreviateUpserts(List<MutationStep> steps) {
+    List<MutationStep> abbreviated = new ArrayList<>(steps);
+    for (int index = 1; index < steps.size(); index++) {
+      MutationStep step = steps.get(index);
+      if (step.mutation().isSameUpsert(steps.get(index - 1).mutation())) {
+        abbreviated.set(
+            index,
+            new MutationStep(
+                new PreviousMutation(),
+                step.inputRowCount(),
+                step.expectedRowCount(),
+                step.expectedDigest()));
+      }
+    }
+    return abbreviated;
+  }
+
   private static Mutation removeRows(Mutation mutation) {
     return switch (mutation) {
       case InsertRows insert -> new InsertRows(List.of(), insert.onConflict(), insert.timeZone());
       case InsertEncodedRows insert -> new InsertRows(List.of(), null, insert.timeZone());
       case MutationSequence sequence ->
-          new MutationSequence(List.of(), sequence.steps(), sequence.outcomes(), sequence.report());
+          new MutationSequence(List.of(), abbreviateUpserts(sequence.steps()), sequence.outcomes(), sequence.report());
       case CheckedMutation checked ->
           new CheckedMutation(removeRows(checked.mutation()), checked.expectedRowCount());
       default -> mutation;

@@ -1,5 +1,6 @@
 package io.termflow.log.table;
 
+import io.termflow.protocol.message.LogMessage.PreviousMutation;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
@@ -280,7 +281,7 @@ public final class KeyedTable {
       case DeleteRows delete ->
           areFast(delete.filter(), List.of()) && KeyLookup.findKeys(table, delete.filter()) != null;
       case RecordWriteId _ -> true;
-      case TruncateRows _ -> false;
+      case TruncateRows _, PreviousMutation _ -> false;
       case ReturnRows returning -> canRunOnEventLoop(returning.mutation(), inputRowCount);
       case MutationSequence sequence ->
           sequence.steps().size() == 1
@@ -423,6 +424,9 @@ public final class KeyedTable {
       case InsertEncodedRows _ ->
           throw new TermflowException(
               SqlState.PROTOCOL_VIOLATION, "InsertEncodedRows must be sent as InsertRows");
+      case PreviousMutation _ ->
+          throw new TermflowException(
+              SqlState.PROTOCOL_VIOLATION, "PreviousMutation must follow a step of its sequence");
       case RecordWriteId _ -> changes = new ChangeSet(rows, "Z", memory);
       case ReturnRows returning -> {
         changes = computeChanges(returning.mutation(), input, inputRowCount, memory);
@@ -443,17 +447,19 @@ public final class KeyedTable {
     ChangeSet latest = new ChangeSet(rows, "Z", memory);
     List<List<Value>> report = new ArrayList<>();
     try {
+      Mutation mutation = new PreviousMutation();
       for (MutationStep step : sequence.steps()) {
+        mutation = step.mutation() instanceof PreviousMutation ? mutation : step.mutation();
         changeRows(latest::applyChanges);
         total.addChanges(latest);
-        latest = computeChanges(step.mutation(), input, step.inputRowCount(), memory);
+        latest = computeChanges(mutation, input, step.inputRowCount(), memory);
         latest.checkRowCount(step.expectedRowCount());
-        latest.checkDigest(step);
+        latest.checkDigest(new MutationStep(mutation, step.inputRowCount(), step.expectedRowCount(), step.expectedDigest()));
         if (sequence.report() != StepReport.NONE) {
           report.add(
               List.of(
                   sequence.report() == StepReport.DIGESTS
-                      ? Value.of(latest.computeDigest(step.mutation()))
+                      ? Value.of(latest.computeDigest(mutation))
                       : Value.of(latest.getAffectedRowCount())));
         }
       }

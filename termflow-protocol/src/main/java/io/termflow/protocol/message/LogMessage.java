@@ -99,6 +99,10 @@ public sealed interface LogMessage extends Message {
       };
     }
 
+    default boolean isSameUpsert(Mutation other) {
+      return this instanceof InsertRows insert && insert.onConflict() != null && equals(other);
+    }
+
     /** Returns whether this is a write, not a dry run, with {@link StepReport#ROW_COUNTS}. */
     default boolean storesRowCounts() {
       return this instanceof MutationSequence sequence
@@ -134,6 +138,9 @@ public sealed interface LogMessage extends Message {
    * @param newValues one per column; empty for DO NOTHING
    */
   record ConflictAction(List<Expression> newValues, @Nullable Expression filter) {}
+
+  /** In a {@link MutationSequence} that is sent, stands for the mutation of the previous step. */
+  record PreviousMutation() implements Mutation {}
 
   /** {@code newValues} has one expression per column. No expression contains now(). */
   record UpdateRows(@Nullable Expression filter, List<Expression> newValues, String timeZone)
