@@ -34,7 +34,8 @@ and a rewind would then store records twice.
 ## Limits
 
 If a broker lost its tail during the upgrade and has grown past the position, the records at the reused offsets are
-reported, but not read. A truncation of a broker whose epochs were restored to lower numbers is found only while the partition is shorter
+reported, but not read: `reproductions/operations/second_release_position_skips_reused_offsets.py` is the expected failure.
+An intact position is reported too if its last record has no row, as after retention. A truncation of a broker whose epochs were restored to lower numbers is found only while the partition is shorter
 than the position; that was not reproduced.
 
 ## Cost

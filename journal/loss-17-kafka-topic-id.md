@@ -21,6 +21,7 @@ definition.
 
 - A backup without rows that an earlier release took has no id, so nothing can tell its topic from a mirror.
   Its start offsets apply, and each one that excludes a record is reported as `UNVERIFIED`, unless `start_offset` named it.
+  `reproductions/operations/second_release_backup_skips_mirrored_records.py` is the expected failure: the records are not read.
 - A full restore against a mirror reports `TOPIC_REPLACED`, and reads the saved records again. The mirror's offsets have
   no known relation to the saved ones.
 - Records do not name their topic's id. The reader asks for it after each change of the consumer's metadata. If the asked
@@ -29,5 +30,5 @@ definition.
 
 ## Tests
 
-`reproductions/clients/kafka_recreated_topic_unreported.py`, `reproductions/operations/second_release_backup_skips_mirrored_records.py` and
+`reproductions/clients/kafka_recreated_topic_unreported.py`, `reproductions/operations/second_release_start_offset_is_unreported.py` and
 `reproductions/operations/restore_skips_records_of_mirrored_topic.py`.

@@ -6,10 +6,15 @@ An independent tester of the clients found it.
 
 **Cause.** Debezium then sends one update with both keys, and the reader ignored its `before`.
 
-**Fix.** Such an update also deletes the old key. `KeyUpdateTracker` remembers which row has moved to each of the latest 30,000 keys, so that
-a statement that swaps or shifts keys does not delete that row.
+**Fix.** Such an update also deletes the old key. Two rows can share a key within a source transaction, so `KeyUpdateTracker` remembers which row
+came last to each of the latest 30,000 keys, and the other row's update or deletion leaves it. A tombstone directly after its deletion is skipped, because
+its record key need not be the table's key.
 
-**Limit.** While such a statement has two rows with one key, the source violates the table's primary key. A reader that restarts at that point
-deletes the moved row. So does any reader if the two rows are equal and have no record key.
+**Failed attempt.** Tracking only moved rows, across transactions, deleted a row that was inserted at the old key, and kept old rows after a change of the key's schema.
 
-**Test.** `reproductions/clients/debezium_update_of_key_keeps_old_row.py`.
+**Open.** If the reader restarts while two rows share a key, one is lost without a report: `reproductions/clients/debezium_restart_during_key_swap_loses_row.py`
+is the expected failure. So is one if the earlier row is updated in place meanwhile, or both are equal and have no record key. A tombstone whose
+deletion was compacted away is still read as the table's key.
+
+**Tests.** `debezium_overlapping_keys_lose_row.py`, `debezium_key_schema_change_keeps_old_row.py`, `debezium_tombstone_of_other_key.py` and
+`reproductions/clients/debezium_update_of_key_keeps_old_row.py`.

@@ -9,6 +9,7 @@ from key_change_support import *
 
 SCENARIOS = {
     "swap": (SWAP_EVENTS, [(1, "bbb"), (2, "aaa")]),
+    "snapshot": ([create_event("r", 1, "aaa", 25), create_event("r", 2, "bbb", 25)] + SWAP_EVENTS, [(1, "bbb"), (2, "aaa")]),
     "shift": (create_key_change(2, 3, 30) + create_key_change(1, 2, 40), [(2, "aaa"), (3, "bbb")]),
     "reuse": (create_key_change(1, 3, 30) + [create_event("c", 1, "c" * 10_000, 40)], [(1, "ccc"), (2, "bbb"), (3, "aaa")])}
 

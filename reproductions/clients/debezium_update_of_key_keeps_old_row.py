@@ -11,7 +11,7 @@ UPDATES = [(1, "A")] if IS_CONTROL else [(1, "E"), (2, "F"), (2, "F"), (2, "G"),
 source_rows, events = {}, []
 for version, (row_id, code) in enumerate(list(enumerate("ABCD", 1)) + UPDATES):
     before, source_rows[row_id] = source_rows.get(row_id), {"id": row_id, "code": code, "version": version}
-    events.append((json.dumps({"id": row_id}), json.dumps({"op": "u" if before else "c", "before": before, "after": source_rows[row_id]})))
+    events.append((json.dumps({"id": row_id}), json.dumps({"op": "u" if before else "c", "before": before, "after": source_rows[row_id], "source": {"txId": 1}})))
 expected = sorted((row["code"], row["version"]) for row in source_rows.values())
 
 has_bug = False

@@ -1,4 +1,5 @@
-"""Exits 1 if a Kafka table from `backup --skip-kafka-rows` of release 6d0b823e silently skips records of a mirrored topic.
+# Expected failure: LOSS-17
+"""Exits 1 if a Kafka table from `backup --skip-kafka-rows` of release 6d0b823e skips records of a mirrored topic.
 
 Such a backup has no topic id. Needs TERMFLOW_SECOND_RELEASE.
 """
@@ -25,15 +26,11 @@ def has_bug():
         with KafkaBroker(22790) as mirror, Cluster("mirror_target", 22700, workers=1) as target:
             mirror.send_records("events", RECORDS)
             print(require_command(target, "restore", backup_path))
-            # The original topic could have the same records, of which the table must exclude the first 100.
-            expected = ([(150,)], []) if IS_CONTROL else ([(50,)], [("UNVERIFIED", 100)])
-
-            def read_state():
-                return target.run_sql(COUNT_QUERY), target.run_sql("SELECT kind, end_offset FROM termflow.kafka_errors")
-
-            wait_until(lambda: read_state() == expected, 25)
-            print(f"expected={expected} actual={read_state()}")
-            return read_state() != expected
+            wait_until(lambda: target.run_sql(COUNT_QUERY) == [(150,)], 25)
+            actual = target.run_sql(COUNT_QUERY)
+            print("termflow.kafka_errors:", target.run_sql("SELECT kind, message FROM termflow.kafka_errors"))
+            print(f"expected=[(150,)] actual={actual}")
+            return actual != [(150,)]
 
 
 run_main(has_bug)

@@ -150,7 +150,7 @@ final class FrontendFixture implements AutoCloseable {
   static final class MemoryLog implements LogClient {
     @Override
     public CompletableFuture<LogPositions> getPositions(List<Relation.Table> tables) {
-      throw new UnsupportedOperationException();
+      return getOffsets(tables).thenApply(ranges -> new LogPositions(ranges, List.of(), 0));
     }
 
     @Override

@@ -30,6 +30,7 @@ public final class ChangeDecoder {
   private final KeyUpdateTracker keyUpdates = new KeyUpdateTracker();
   private boolean hasTextKeys;
   private boolean hasAddedOldKey;
+  private boolean isDeletionEvent;
   private @Nullable ChangePosition changePosition;
 
   /** {@code jsonConverter} is for the keys and values of a binary format. */
@@ -59,6 +60,11 @@ public final class ChangeDecoder {
     return hasAddedOldKey;
   }
 
+  /** Returns whether the latest record is a Debezium deletion, even one without an effect. */
+  public boolean isDeletionEvent() {
+    return isDeletionEvent;
+  }
+
   /** Returns where the latest record is in its source database; null unless it is an event. */
   public @Nullable ChangePosition getChangePosition() {
     return changePosition;
@@ -77,6 +83,7 @@ public final class ChangeDecoder {
       Supplier<@Nullable List<Value>> previousRow) {
     changePosition = null;
     hasAddedOldKey = false;
+    isDeletionEvent = false;
     if (value == null) {
       return table.primaryKey().isEmpty() ? null : appendTombstone(key);
     }
@@ -84,12 +91,16 @@ public final class ChangeDecoder {
     if (debezium != null) {
       DebeziumDecoder.Event event = DebeziumDecoder.parseEvent(readText(value, jsonConverter));
       changePosition = event.getPosition();
+      isDeletionEvent = event.isDeletion();
       if (event.isTruncate()) {
         return new TruncateRows();
       } else if (isTruncated.test(changePosition)) {
         return null;
       }
-      if (keyUpdates.recordEvent(debezium, event, key)) {
+      boolean removesKey = keyUpdates.recordEvent(debezium, event, key);
+      if (isDeletionEvent && !removesKey) {
+        return null;
+      } else if (removesKey && !isDeletionEvent) {
         debezium.appendOldKey(event);
         hasAddedOldKey = true;
       }

@@ -42,12 +42,12 @@ public final class KeyChangeParser {
     debezium = new DebeziumDecoder(table, rows);
   }
 
-  /** Returns null for a truncate, a snapshot's row, and a malformed event. */
+  /** Returns null for a truncate, and for a malformed event. */
   public @Nullable KeyEvent parseEvent(ByteBuffer value) {
     try {
       DebeziumDecoder.Event event =
           DebeziumDecoder.parseEvent(ChangeDecoder.readText(value, jsonConverter));
-      if (event.isTruncate() || event.operation().equals("r")) {
+      if (event.isTruncate()) {
         return null;
       }
       List<Integer> omittedColumns = new ArrayList<>();

@@ -1,5 +1,6 @@
 package io.termflow.frontend.copy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.termflow.dataflow.value.Utf8;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
@@ -8,41 +9,44 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the Debezium updates that change the table's key. If one statement swaps or shifts keys,
- * another row can have moved to an update's old key already, and must not be deleted.
+ * Finds the Debezium events that remove a key. If the table's key is not the source's, two rows can
+ * share it within a source transaction. The row that came last must then not be deleted.
  */
 final class KeyUpdateTracker {
   private static final int MAX_KEY_COUNT = 30_000;
 
-  /** For the digest of each key to which a row has recently moved, that of the row's identity. */
+  /** By the digest of a source transaction and a key, that of the identity of the key's row. */
   private final SequencedMap<UUID, UUID> rowsByKey = new LinkedHashMap<>();
 
-  /** Returns whether {@code event} is an update whose old key must be deleted. */
+  /** Returns whether the key that the row had before {@code event} must be deleted. */
   boolean recordEvent(
       DebeziumDecoder decoder, DebeziumDecoder.Event event, @Nullable ByteBuffer recordKey) {
     String oldKey = decoder.findKey(event, "before");
-    if (oldKey == null && rowsByKey.isEmpty()) {
-      return false;
+    String newKey = event.isDeletion() ? null : decoder.findKey(event, "after");
+    boolean removesKey =
+        event.isDeletion()
+            || (event.operation().equals("u")
+                && oldKey != null
+                && newKey != null
+                && !oldKey.equals(newKey));
+    JsonNode source = event.payload().path("source");
+    boolean hasTransactionId = source.hasNonNull("txId");
+    if (event.operation().equals("r")
+        || (recordKey == null && !hasTransactionId && !source.hasNonNull("row"))) {
+      return removesKey;
     }
-    String newKey = decoder.findKey(event, "after");
-    if (newKey == null) {
-      return false;
-    }
-    // Values identify a row only within a transaction, because ALTER TABLE changes them.
-    String scope = recordKey == null ? Long.toString(event.getPosition().timeMillis()) : "";
-    if (oldKey == null || oldKey.equals(newKey) || !event.operation().equals("u")) {
-      if (!rowsByKey.isEmpty()) {
-        rowsByKey.computeIfPresent(
-            digestText(scope + newKey), (_, _) -> identifyRow(event, "after", recordKey));
+    // Between transactions, ALTER TABLE can change the identity of a row.
+    String scope = source.path(hasTransactionId ? "txId" : "ts_ms").asText();
+    UUID currentRow =
+        removesKey && oldKey != null ? rowsByKey.get(digestText(scope + oldKey)) : null;
+    if (newKey != null) {
+      rowsByKey.putLast(digestText(scope + newKey), identifyRow(event, "after", recordKey));
+      if (rowsByKey.size() > MAX_KEY_COUNT) {
+        rowsByKey.pollFirstEntry();
       }
-      return false;
     }
-    UUID currentRow = rowsByKey.get(digestText(scope + oldKey));
-    rowsByKey.putLast(digestText(scope + newKey), identifyRow(event, "after", recordKey));
-    if (rowsByKey.size() > MAX_KEY_COUNT) {
-      rowsByKey.pollFirstEntry();
-    }
-    return currentRow == null || currentRow.equals(identifyRow(event, "before", recordKey));
+    return removesKey
+        && (currentRow == null || currentRow.equals(identifyRow(event, "before", recordKey)));
   }
 
   /** The events of a source table without a key have all of its old values. */

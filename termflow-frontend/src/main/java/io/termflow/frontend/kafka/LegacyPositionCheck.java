@@ -83,7 +83,7 @@ final class LegacyPositionCheck {
         (partition, writer) -> {
           var record = records.get(partition);
           if (unreadOffsets.containsKey(partition)
-              || (record != null && !(writer.hasLegacyPosition() && isStored(record)))) {
+              || (record != null && !(writer.hasLegacyPosition() && isStored(writer, record)))) {
             writer.storePositionError(createError(writer));
           }
         });
@@ -151,7 +151,7 @@ final class LegacyPositionCheck {
   }
 
   /** A record of the partition's first leader epoch cannot have replaced a lost one. */
-  private boolean isStored(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
+  private boolean isStored(PartitionWriter writer, ConsumerRecord<ByteBuffer, ByteBuffer> record) {
     if (record.leaderEpoch().orElse(ReadPosition.NO_EPOCH) == 0) {
       return true;
     }
@@ -163,7 +163,7 @@ final class LegacyPositionCheck {
           new ChangeDecoder(table, rows, connection.createJsonConverter())
               .appendRecord(record.key(), record.value(), _ -> false, () -> null);
     } catch (TermflowException _) {
-      return false;
+      return writer.getErrorEndOffset() == record.offset() + 1;
     }
     if (!(change instanceof MergeRows merge)) {
       return false;

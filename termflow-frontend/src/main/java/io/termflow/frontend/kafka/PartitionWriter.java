@@ -164,6 +164,11 @@ final class PartitionWriter {
     errorCount.incrementAndGet();
   }
 
+  /** Returns the offset after the latest record that was reported as malformed. */
+  long getErrorEndOffset() {
+    return submittedErrorOffset;
+  }
+
   long getStoredOffset() {
     return storedOffset;
   }

@@ -27,7 +27,7 @@ final class ReadPosition {
   long rewindOffset;
   KeyChangeHistory creations = new KeyChangeHistory(null);
   KeyChangeHistory deletions = new KeyChangeHistory(null);
-  boolean isLatestEventRepeated;
+  long deletionKeyHash;
   long compactedEndOffset;
 
   /** For some offsets of this session, the {@link #latestChange} of the records below them. */
@@ -49,7 +49,7 @@ final class ReadPosition {
       rewindOffset = position.rewindOffset();
       creations = new KeyChangeHistory(position.creations());
       deletions = new KeyChangeHistory(position.deletions());
-      isLatestEventRepeated = position.isLatestEventRepeated();
+      deletionKeyHash = position.deletionKeyHash();
       compactedEndOffset = position.compactedEndOffset();
     } else if (stored != null && stored.sequence() > 0) {
       // Earlier releases stored only the offset, as the sequence.
@@ -75,7 +75,8 @@ final class ReadPosition {
         rewindOffset,
         creations.createSnapshot(sourceMillis),
         deletions.createSnapshot(sourceMillis),
-        isLatestEventRepeated, compactedEndOffset);
+        deletionKeyHash,
+        compactedEndOffset);
   }
 
   /** After a truncate has deleted their rows, key changes that are read again must apply again. */

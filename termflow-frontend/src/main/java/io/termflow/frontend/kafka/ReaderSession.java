@@ -358,7 +358,7 @@ final class ReaderSession {
       position.recordEpoch(record.leaderEpoch().orElse(ReadPosition.NO_EPOCH), record.offset());
       boolean followsGap = record.offset() > expectedOffset;
       expectedOffset = record.offset() + 1;
-      if (record.value() == null && repeats.checkTombstone(position, followsGap)) {
+      if (source.isDebezium() && repeats.checkTombstone(position, record, followsGap)) {
         continue;
       }
       if (source.isDebezium()
@@ -389,6 +389,9 @@ final class ReaderSession {
         }
       }
       position.hasTextKeys = changeDecoder.hasTextKeys();
+      if (changeDecoder.isDeletionEvent()) {
+        position.deletionKeyHash = RepeatFilter.hashKey(record.key());
+      }
       ChangePosition changePosition = changeDecoder.getChangePosition();
       if (changePosition != null && MergeRows.DELETE.equals(change)) {
         latestDeletions.merge(

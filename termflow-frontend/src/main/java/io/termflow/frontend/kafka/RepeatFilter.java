@@ -1,10 +1,14 @@
 package io.termflow.frontend.kafka;
 
+import io.termflow.core.batch.Value;
 import io.termflow.frontend.copy.KeyChangeParser;
 import io.termflow.frontend.copy.KeyChangeParser.KeyEvent;
 import io.termflow.protocol.model.KafkaPosition.ChangePosition;
 import io.termflow.protocol.model.KafkaPosition.HistoryEntry;
 import java.nio.ByteBuffer;
+import java.util.List;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
 
 /**
  * After a crash, Debezium repeats its latest events. Most can be applied again, but not a creation
@@ -21,7 +25,6 @@ final class RepeatFilter {
 
   /** Returns whether to skip the row event {@code value} at {@code change}. */
   boolean checkEvent(ReadPosition position, ByteBuffer value, ChangePosition change) {
-    position.isLatestEventRepeated = false;
     KeyEvent event = position.creations.isEntirelyBefore(change) ? null : parser.parseEvent(value);
     HistoryEntry creation =
         event == null
@@ -32,7 +35,6 @@ final class RepeatFilter {
     }
     if (change.isStrictlyBefore(creation.position())
         || (event.isPartialCreation() && change.equals(creation.position()))) {
-      position.isLatestEventRepeated = event.isDeletion();
       return true;
     }
     if (!creation.position().isStrictlyBefore(change)) {
@@ -42,14 +44,29 @@ final class RepeatFilter {
     return false;
   }
 
-  /** Returns whether to skip a tombstone. If it {@code followsGap}, its deletion is unknown. */
-  boolean checkTombstone(ReadPosition position, boolean followsGap) {
-    if (followsGap) {
+  /**
+   * Precedes each record. Returns whether it is a tombstone that only repeats the deletion before
+   * it. If a tombstone {@code followsGap}, its deletion is unknown.
+   */
+  boolean checkTombstone(
+      ReadPosition position, ConsumerRecord<ByteBuffer, ByteBuffer> record, boolean followsGap) {
+    long deletionKeyHash = position.deletionKeyHash;
+    position.deletionKeyHash = 0;
+    if (record.value() != null) {
+      return false;
+    } else if (followsGap) {
       position.creations.evictAllEntries();
+      return false;
     }
-    boolean isRepeated = position.isLatestEventRepeated && !followsGap;
-    position.isLatestEventRepeated = false;
-    return isRepeated;
+    return deletionKeyHash != 0 && deletionKeyHash == hashKey(record.key());
+  }
+
+  static long hashKey(@Nullable ByteBuffer key) {
+    byte[] bytes = new byte[key == null ? 0 : key.remaining()];
+    if (key != null) {
+      key.get(key.position(), bytes);
+    }
+    return KeyChangeHistory.hashValues(List.of(Value.of(bytes)));
   }
 
   /** Returns false if the partial creation {@code value} can be a repeat, and so must not copy. */

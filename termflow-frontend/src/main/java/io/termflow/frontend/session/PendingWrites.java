@@ -1,7 +1,5 @@
 package io.termflow.frontend.session;
 
-import io.termflow.protocol.message.LogMessage.RecordWriteId;
-import io.termflow.protocol.model.PartitionRange;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.SqlState;
@@ -21,12 +19,14 @@ import io.termflow.protocol.message.LogMessage.Mutation;
 import io.termflow.protocol.message.LogMessage.MutationSequence;
 import io.termflow.protocol.message.LogMessage.MutationStep;
 import io.termflow.protocol.message.LogMessage.ProducerPosition;
+import io.termflow.protocol.message.LogMessage.RecordWriteId;
 import io.termflow.protocol.message.LogMessage.ReturnRows;
 import io.termflow.protocol.message.LogMessage.ReturnedRows;
 import io.termflow.protocol.message.LogMessage.StatementOutcome;
 import io.termflow.protocol.message.LogMessage.StepReport;
 import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.message.LogMessage.WriteResult;
+import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -489,8 +489,8 @@ final class PendingWrites {
   }
 
   /**
-   * Returns whether this repeats a write to a table without a primary key, whose rows {@code ranges}
-   * already contain.
+   * Returns whether this repeats a write to a table without a primary key, whose rows {@code
+   * ranges} already contain.
    */
   boolean isOriginalWithin(List<PartitionRange> ranges) {
     Relation.Table target = requireNonNull(table);
@@ -630,7 +630,12 @@ final class PendingWrites {
         steps != null
             && statementCount > 0
             && withoutRows.isSameUpsert(steps.getStep(statementCount - 1).request().mutation());
-    long encodedBytes = isPlainInsert ? 0 : repeatsUpsert ? REPEATED_UPSERT_BYTES : RecordCodec.encode(Mutation.class, withoutRows).length;
+    long encodedBytes =
+        isPlainInsert
+            ? 0
+            : repeatsUpsert
+                ? REPEATED_UPSERT_BYTES
+                : RecordCodec.encode(Mutation.class, withoutRows).length;
     long inputBytes = input.stream().mapToLong(Batch::estimateBytes).sum();
     checkLimit(
         stepBytes + encodedBytes,
@@ -656,7 +661,9 @@ final class PendingWrites {
       steps.addStep(
           new WriteStep(
               new MutationStep(
-                  repeatsUpsert ? steps.getStep(statementCount - 2).request().mutation() : withoutRows,
+                  repeatsUpsert
+                      ? steps.getStep(statementCount - 2).request().mutation()
+                      : withoutRows,
                   inputRowCount,
                   affectsAllRows ? inputRowCount : CheckedMutation.DRY_RUN),
               rowOffset));

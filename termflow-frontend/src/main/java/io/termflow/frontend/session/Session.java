@@ -291,7 +291,10 @@ public final class Session implements AutoCloseable {
       finishEarlierWrites(node, execution.plan.binding().statement());
       try {
         return UnknownOutcomes.applyStatement(
-            node, () -> StatementDispatcher.dispatchOrDefer(execution, () -> binder.createExecution(statement, parameters, memory)));
+            node,
+            () ->
+                StatementDispatcher.dispatchOrDefer(
+                    execution, () -> binder.createExecution(statement, parameters, memory)));
       } catch (TermflowException failure) {
         if (failure.getSqlState() != SqlState.STALE_CATALOG
             || statement.readsClientData()

@@ -1,8 +1,7 @@
 package io.termflow.frontend.session;
 
-import io.termflow.core.TermflowException;
 import io.termflow.core.SqlState;
-import java.util.function.Supplier;
+import io.termflow.core.TermflowException;
 import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.message.CatalogMessage.ResetView;
 import io.termflow.protocol.message.CatalogMessage.SetPartitionCount;
@@ -10,12 +9,16 @@ import io.termflow.protocol.message.CatalogMessage.SetRetention;
 import io.termflow.protocol.model.Relation;
 import io.termflow.sql.binder.BoundStatement;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Passes a bound statement to its executor. */
 final class StatementDispatcher {
   private StatementDispatcher() {}
 
-  /** Inside a transaction block, a definition is deferred until COMMIT. {@code rebinder} binds the statement to the latest catalog. */
+  /**
+   * Inside a transaction block, a definition is deferred until COMMIT. {@code rebinder} binds the
+   * statement to the latest catalog.
+   */
   static Result dispatchOrDefer(Execution execution, Supplier<Execution> rebinder) {
     Session session = execution.session;
     Transaction transaction = session.transaction;

@@ -1,7 +1,5 @@
 package io.termflow.log.client;
 
-import io.termflow.protocol.message.LogMessage.MutationStep;
-import io.termflow.protocol.message.LogMessage.PreviousMutation;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.SqlState;
@@ -22,9 +20,11 @@ import io.termflow.protocol.message.LogMessage.LogOffsets;
 import io.termflow.protocol.message.LogMessage.LogPositions;
 import io.termflow.protocol.message.LogMessage.Mutation;
 import io.termflow.protocol.message.LogMessage.MutationSequence;
+import io.termflow.protocol.message.LogMessage.MutationStep;
 import io.termflow.protocol.message.LogMessage.PartitionData;
 import io.termflow.protocol.message.LogMessage.PartitionRead;
 import io.termflow.protocol.message.LogMessage.PauseWrites;
+import io.termflow.protocol.message.LogMessage.PreviousMutation;
 import io.termflow.protocol.message.LogMessage.ProducerHandover;
 import io.termflow.protocol.message.LogMessage.ProducerPosition;
 import io.termflow.protocol.message.LogMessage.RetainRows;
@@ -155,7 +155,11 @@ public final class RemoteLogClient implements LogClient {
       case InsertRows insert -> new InsertRows(List.of(), insert.onConflict(), insert.timeZone());
       case InsertEncodedRows insert -> new InsertRows(List.of(), null, insert.timeZone());
       case MutationSequence sequence ->
-          new MutationSequence(List.of(), abbreviateUpserts(sequence.steps()), sequence.outcomes(), sequence.report());
+          new MutationSequence(
+              List.of(),
+              abbreviateUpserts(sequence.steps()),
+              sequence.outcomes(),
+              sequence.report());
       case CheckedMutation checked ->
           new CheckedMutation(removeRows(checked.mutation()), checked.expectedRowCount());
       default -> mutation;

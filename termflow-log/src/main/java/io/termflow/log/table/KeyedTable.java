@@ -1,6 +1,5 @@
 package io.termflow.log.table;
 
-import io.termflow.protocol.message.LogMessage.PreviousMutation;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
@@ -25,6 +24,7 @@ import io.termflow.protocol.message.LogMessage.MergeRows;
 import io.termflow.protocol.message.LogMessage.Mutation;
 import io.termflow.protocol.message.LogMessage.MutationSequence;
 import io.termflow.protocol.message.LogMessage.MutationStep;
+import io.termflow.protocol.message.LogMessage.PreviousMutation;
 import io.termflow.protocol.message.LogMessage.RecordWriteId;
 import io.termflow.protocol.message.LogMessage.ReturnRows;
 import io.termflow.protocol.message.LogMessage.ReturnedRows;
@@ -454,7 +454,9 @@ public final class KeyedTable {
         total.addChanges(latest);
         latest = computeChanges(mutation, input, step.inputRowCount(), memory);
         latest.checkRowCount(step.expectedRowCount());
-        latest.checkDigest(new MutationStep(mutation, step.inputRowCount(), step.expectedRowCount(), step.expectedDigest()));
+        latest.checkDigest(
+            new MutationStep(
+                mutation, step.inputRowCount(), step.expectedRowCount(), step.expectedDigest()));
         if (sequence.report() != StepReport.NONE) {
           report.add(
               List.of(

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param rewindOffset no change below it is after the pending {@code truncate}
  * @param creations the latest Debezium creations that omitted values, by the hash of their key
  * @param deletions the latest deletions of key changes that were stored before their creation
- * @param isLatestEventRepeated whether the latest record was skipped as a repeated deletion
+ * @param deletionKeyHash of the latest record's key if that is a Debezium deletion, or else 0
  * @param compactedEndOffset a record below it can have superseded one that was never read
  */
 public record KafkaPosition(
@@ -35,8 +35,8 @@ public record KafkaPosition(
     long rewindOffset,
     @Nullable StoredHistory creations,
     @Nullable StoredHistory deletions,
-    boolean isLatestEventRepeated,
- long compactedEndOffset) {
+    long deletionKeyHash,
+    long compactedEndOffset) {
 
   /** Every event that {@code entries} no longer has is at or before {@code evictedBound}. */
   public record StoredHistory(List<HistoryEntry> entries, @Nullable ChangePosition evictedBound) {}

@@ -1,0 +1,38 @@
+# Expected failure: LOSS-16
+"""Exits 1 if records are skipped after a Kafka broker lost its log's tail during an upgrade. Needs TERMFLOW_SECOND_RELEASE."""
+import json
+from operator_support import *
+from clients_support import KafkaBroker, wait_for_offset
+
+
+def has_bug():
+    cluster = UpgradableCluster("truncation_during_upgrade", 17450, workers=1)
+    cluster.checkout = check_setup(os.environ.get("TERMFLOW_SECOND_RELEASE"), "set TERMFLOW_SECOND_RELEASE to a checkout of commit 6d0b823e")
+    with KafkaBroker(17458) as broker, cluster:
+        def send_ids(ids):
+            broker.send_records("gps", [json.dumps({"id": record_id}) for record_id in ids])
+
+        broker.run_command("create", "gps", 1)
+        cluster.run_sql(f"CREATE TABLE gps (id int) WITH ({broker.format_options('gps')})")
+        send_ids(range(100))
+        segment = f"{broker.directory}/data/gps-0/{0:020}.log"
+        synced_bytes = os.path.getsize(segment)
+        send_ids(range(100, 150))
+        wait_for_offset(cluster, "gps", 150)
+
+        cluster.run_command("stop")
+        broker.kill_broker()
+        if not IS_CONTROL:
+            os.truncate(segment, synced_bytes)
+        broker.run_command("close")
+        broker.start_broker()
+        send_ids(range(1000, 1080))
+        cluster.upgrade()
+
+        check_setup(wait_until(lambda: cluster.run_sql("SELECT 1 FROM gps WHERE id = 1079"), 60), "the reader did not resume")
+        row_count = cluster.run_sql("SELECT count(*) FROM gps WHERE id >= 1000")[0][0]
+        print(f"expected: 80 new rows; actual: {row_count} rows")
+        return row_count != 80
+
+
+run_main(has_bug)
