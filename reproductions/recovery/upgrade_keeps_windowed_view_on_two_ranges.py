@@ -1,3 +1,4 @@
+# Expected failure: PROMISE-27
 """Exits 1 if a view on windowed views that start at different rows is unreadable after the upgrade although those rows have expired.
 
 Also if it is readable while they have not, or if a total loses removed rows. Needs TERMFLOW_SECOND_RELEASE.

@@ -74,13 +74,11 @@ public final class DefectiveViews {
   }
 
   /** A view reports its failing rows with the first commit of each term and leader. */
-  void recordErrors(CatalogVersion catalog, ClusterProgress progress) {
+  void recordErrors(ClusterProgress progress) {
     for (int index = 0; index < progress.views().size(); index++) {
       long viewId = progress.status().views().get(index).viewId();
       ViewProgress view = progress.views().get(index);
-      if (view.commitMicros() > 0
-          && catalog.findRelation(viewId) instanceof Relation.View relation
-          && !listDefects(catalog, relation).isEmpty()) {
+      if (view.commitMicros() > 0 && defectsByViewId.containsKey(viewId)) {
         errorsByViewId.put(viewId, classifyErrors(view.failedRows()));
       }
     }

@@ -278,16 +278,9 @@ final class QueryExecutor {
     for (Relation.View view : execution.views.views()) {
       ViewEpoch epoch = execution.getEpoch(view);
       if (epoch.errorState() == SqlState.INPUT_RANGES_DIFFER) {
-        TermflowException conflict =
-            new TermflowException(
-                epoch.errorState(),
-                "materialized view \"" + view.name() + "\" cannot be read: " + epoch.lastError());
-        throw ViewRepair.awaitExpansion(
-            session.services,
-            execution.plan.catalog().getCommitted(),
-            view,
-            conflict,
-            execution.cancellation);
+        throw new TermflowException(
+            epoch.errorState(),
+            "materialized view \"" + view.name() + "\" cannot be read: " + epoch.lastError());
       }
       if (epoch.state() == ViewState.SUSPENDED) {
         session.client.sendWarning(

@@ -2,18 +2,14 @@ package io.termflow.frontend.session;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
-import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.cluster.CatalogVersion;
-import io.termflow.protocol.message.CatalogMessage.Epochs;
-import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
 import io.termflow.protocol.message.MembershipMessage;
 import io.termflow.protocol.message.MembershipMessage.NodeState;
 import io.termflow.protocol.message.StatusMessage.ClusterProgress;
 import io.termflow.protocol.message.StatusMessage.GetClusterProgress;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.Role;
-import io.termflow.protocol.read.EpochClient;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,7 +41,7 @@ public final class ViewRepair {
     this.services = services;
   }
 
-  /** Starts a thread that ends when no view has a plan of an earlier release. */
+  /** Starts a thread that ends when no view has a defect. */
   public static void startThread(Services services) {
     Thread.ofVirtual().name("view-repair").start(new ViewRepair(services)::repairUntilDone);
   }
@@ -62,7 +58,7 @@ public final class ViewRepair {
     while (true) {
       ClusterProgress progress =
           services.cluster().callCoordinator(new GetClusterProgress(), cancellation);
-      views.recordErrors(catalog, progress);
+      views.recordErrors(progress);
       DefectiveViews.Defect defect = views.findDefect(catalog, view.id());
       if (defect != null || suspects.stream().allMatch(views::hasReportedErrors)) {
         return defect;
@@ -110,31 +106,6 @@ public final class ViewRepair {
               + "; run CREATE OR REPLACE MATERIALIZED VIEW for it, which is not automatic because "
               + failure.getMessage());
     }
-    return awaitReplacement(services, defect, cancellation);
-  }
-
-  /** Like {@link #awaitRepair}, for a reader that has got the error {@code conflict}. */
-  static TermflowException awaitExpansion(
-      Services services,
-      CatalogVersion catalog,
-      Relation.View view,
-      TermflowException conflict,
-      Cancellation cancellation) {
-    Relation.View origin = new RangeConflicts(services, catalog, cancellation).findOrigin(view);
-    try {
-      new ViewReplacement(services, catalog, cancellation, _ -> {}, /* allowsRemovedRows= */ true)
-          .checkExpandable(origin);
-    } catch (TermflowException failure) {
-      if (services.catalogCache().getCurrent(cancellation).findRelation(origin.id()) != null) {
-        return failure.getSqlState() == SqlState.INPUT_RANGES_DIFFER ? conflict : failure;
-      }
-    }
-    return awaitReplacement(
-        services, new DefectiveViews.Defect(origin, conflict.getMessage()), cancellation);
-  }
-
-  private static TermflowException awaitReplacement(
-      Services services, DefectiveViews.Defect defect, Cancellation cancellation) {
     long deadlineMillis = services.cluster().getMonotonicMillis() + READ_TIMEOUT_MILLIS;
     while (services.catalogCache().getCurrent(cancellation).findRelation(defect.view().id())
         != null) {
@@ -154,27 +125,16 @@ public final class ViewRepair {
   private void repairUntilDone() {
     while (true) {
       try {
-        CatalogVersion catalog = getCatalog();
-        List<Relation.View> views = listOldViews(catalog);
+        List<Relation.View> views = listDefectiveViews(getCatalog());
         if (views.isEmpty()) {
           return;
         }
         services
             .defectiveViews()
             .recordErrors(
-                catalog,
                 services.cluster().callCoordinator(new GetClusterProgress(), cancellation));
         if (isResponsibleFrontend()) {
-          Epochs epochs =
-              services.cluster().getEpochs(views.stream().map(Relation::id).toList(), cancellation);
-          for (Relation.View view : views) {
-            boolean hasConflict =
-                EpochClient.findView(epochs, view.id()) instanceof ViewEpoch epoch
-                    && epoch.errorState() == SqlState.INPUT_RANGES_DIFFER;
-            if (hasConflict || services.defectiveViews().needsReplacement(catalog, view)) {
-              repairView(view.id(), hasConflict);
-            }
-          }
+          views.forEach(view -> repairView(view.name()));
         }
       } catch (TermflowException failure) {
         LOGGER.warn("could not check the stored plans: {}", failure.getMessage());
@@ -183,15 +143,16 @@ public final class ViewRepair {
     }
   }
 
-  private List<Relation.View> listOldViews(CatalogVersion catalog) {
+  private List<Relation.View> listDefectiveViews(CatalogVersion catalog) {
     return catalog.getRelations().stream()
         .filter(Relation.View.class::isInstance)
         .map(Relation.View.class::cast)
-        .filter(
-            view ->
-                !view.isReplacement()
-                    && view.plan().plannerVersion() < DataflowPlan.PLANNER_VERSION)
+        .filter(view -> !view.isReplacement() && hasDefect(catalog, view))
         .toList();
+  }
+
+  private boolean hasDefect(CatalogVersion catalog, Relation.View view) {
+    return !services.defectiveViews().listDefects(catalog, view).isEmpty();
   }
 
   private boolean isResponsibleFrontend() {
@@ -208,31 +169,27 @@ public final class ViewRepair {
                     && status.node().nodeId().compareTo(nodeId) < 0);
   }
 
-  private void repairView(long viewId, boolean hasConflict) {
-    Retry retry = retriesByViewId.getOrDefault(viewId, new Retry(MIN_RETRY_MILLIS, Long.MIN_VALUE));
+  private void repairView(String name) {
+    // The repair of an input also replaces its dependents.
+    CatalogVersion catalog = getCatalog();
+    if (!(catalog.findRelation(name) instanceof Relation.View view)
+        || !services.defectiveViews().needsReplacement(catalog, view)) {
+      return;
+    }
+    Retry retry =
+        retriesByViewId.getOrDefault(view.id(), new Retry(MIN_RETRY_MILLIS, Long.MIN_VALUE));
     if (services.cluster().getMonotonicMillis() < retry.dueMillis()) {
       return;
     }
-    // The repair of an input also replaces its dependents.
-    CatalogVersion catalog = getCatalog();
-    if (!(catalog.findRelation(viewId) instanceof Relation.View view)) {
-      return;
-    }
-    String name = view.name();
     if (catalog.findRelation(name + Relation.REPLACEMENT_SUFFIX) instanceof Relation.View pending
         && !pending.query().equals(view.query())) {
       // A client is replacing the view.
       return;
     }
     try {
-      ViewReplacement replacement =
-          new ViewReplacement(
-              services, catalog, cancellation, LOGGER::info, /* allowsRemovedRows= */ hasConflict);
-      if (hasConflict) {
-        replacement.expandView(view);
-      } else {
-        replacement.replanView(view);
-      }
+      new ViewReplacement(
+              services, catalog, cancellation, LOGGER::info, /* allowsRemovedRows= */ false)
+          .replanView(view);
       LOGGER.info("replaced the defective plan of materialized view {}", name);
     } catch (TermflowException failure) {
       long delayMillis = Math.min(2 * retry.delayMillis(), MAX_RETRY_MILLIS);

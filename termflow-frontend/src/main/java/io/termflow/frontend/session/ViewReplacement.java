@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
-import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.cluster.CatalogCache;
 import io.termflow.frontend.cluster.CatalogVersion;
@@ -61,11 +60,6 @@ final class ViewReplacement {
   /** The committed input of each replacement, by the id of the view that it replaces. */
   private final Map<Long, List<PartitionRange>> readRanges = new LinkedHashMap<>();
 
-  /** The old views whose replacements expand the queries of their input views. */
-  private final List<Relation.View> expandedViews = new ArrayList<>();
-
-  private final RangeConflicts conflicts;
-
   ViewReplacement(
       Services services,
       CatalogVersion oldCatalog,
@@ -78,7 +72,6 @@ final class ViewReplacement {
     this.allowsRemovedRows = allowsRemovedRows;
     cluster = services.cluster();
     catalogCache = services.catalogCache();
-    conflicts = new RangeConflicts(services, oldCatalog, cancellation);
   }
 
   /**
@@ -105,41 +98,6 @@ final class ViewReplacement {
   void replanView(Relation.View view) {
     replaceWithDependents(
         view, (Relation.View) bindStoredView(view), 0, List.of(ViewProperty.values()));
-  }
-
-  /** Replaces a view that has one of the {@link RangeConflicts}, if that keeps its rows. */
-  void expandView(Relation.View view) {
-    checkExpandable(view);
-    replanView(view);
-  }
-
-  /** Throws unless {@link #expandView} keeps the rows of {@code view} and its dependents. */
-  void checkExpandable(Relation.View view) {
-    // A dependent that combines several inputs could have a conflict with the replacement.
-    for (Relation relation : listWithDependents(view)) {
-      if (relation instanceof Relation.View old
-          && (old.id() == view.id()
-              || old.plan().sources().stream()
-                      .map(DataflowPlan.Source::relationId)
-                      .distinct()
-                      .count()
-                  > 1)) {
-        expandedViews.add(old);
-      }
-    }
-    checkExpandedRows();
-  }
-
-  private void checkExpandedRows() {
-    for (Relation.View view : expandedViews) {
-      if (!conflicts.isExpandable(view)) {
-        throw new TermflowException(
-            SqlState.INPUT_RANGES_DIFFER,
-            "the retained rows of its tables do not determine materialized view \""
-                + view.name()
-                + "\"");
-      }
-    }
   }
 
   /** Throws if {@link #replanView} would fail for a reason that does not go away by itself. */
@@ -205,11 +163,6 @@ final class ViewReplacement {
             properties.put(
                 id, id == replaced.id() ? keptProperties : List.of(ViewProperty.values()));
           });
-      if (!expandedViews.isEmpty()) {
-        // Retention can have removed further rows before the replacements started.
-        awaitReplacements();
-        checkExpandedRows();
-      }
       switchViews(
           new CatalogMessage.ReplaceViews(ids, properties, /* requiresCatchUp= */ true), replaced);
     } catch (TermflowException failure) {
@@ -389,9 +342,6 @@ final class ViewReplacement {
    */
   private Relation bindStoredView(Relation view) {
     checkBinding(view);
-    if (view instanceof Relation.View original && expandedViews.contains(original)) {
-      return conflicts.createExpansion(original);
-    }
     SessionCatalog names =
         SessionCatalog.createForStoredViews(
             oldCatalog.createProvisional(

@@ -1,5 +1,6 @@
 package io.termflow.sql.binder;
 
+import java.util.HashSet;
 import static io.termflow.sql.binder.Errors.createError;
 import static io.termflow.sql.binder.Errors.createSyntaxError;
 import static io.termflow.sql.binder.Errors.quoteName;
@@ -185,8 +186,7 @@ final class BindContext {
 
   /** Returns the user relations that the statement names, also through plain views. */
   List<Long> getDependencyIds() {
-    return Stream.concat(relations.keySet().stream(), viewQueries.keySet().stream())
-        .filter(id -> id > 0)
+    return Stream.concat(relations.keySet().stream(), viewQueries.keySet().stream()).filter(id -> id > 0)
         .sorted()
         .toList();
   }
@@ -269,9 +269,7 @@ final class BindContext {
           .findFirst()
           .orElse(text);
     }
-    if (storedNames == null
-        && findRelation(name) instanceof Relation relation
-        && relation.id() > 0) {
+    if (storedNames == null && findRelation(name) instanceof Relation relation && relation.id() > 0) {
       constantRelations.put(relation.id(), relation);
     }
     return text;

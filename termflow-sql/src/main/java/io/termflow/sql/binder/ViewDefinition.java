@@ -5,7 +5,6 @@ import io.termflow.protocol.model.InputBinding;
 import io.termflow.protocol.model.Relation;
 import io.termflow.sql.ast.QualifiedName;
 import io.termflow.sql.ast.StatementNode;
-import io.termflow.sql.logical.LogicalPlan;
 import io.termflow.sql.optimizer.PlanDefect;
 import io.termflow.sql.optimizer.Planner;
 import io.termflow.sql.parser.SqlParser;
@@ -120,11 +119,6 @@ public record ViewDefinition(
           .forEach(source -> positions.addAll(source.scan().columns()));
     }
     return positions;
-  }
-
-  /** Returns the query of a materialized view. */
-  public LogicalPlan bindQuery(Catalog catalog) {
-    return ((BoundStatement.CreateView) bindMaterializedView(catalog).statement()).query().plan();
   }
 
   /** Returns the defects of an older planner that can affect the rows of {@code view}. */
