@@ -15,7 +15,7 @@ together. `VALUES` and `UNION ALL` have positions too. Stored plans are replaced
 
 Identical rows of a table without a key are numbered by a window, so they yield `a,b,a,b`. Below a `LIMIT` that would store every row,
 and above a join it would block conditions. There the window numbers the copies of each element instead, directly below the operator that needs
-the order. For `LIMIT n`, a top-N first keeps the rows with the first n distinct positions. The order after a further join with several matches
+the order. For `LIMIT n`, a top-N first keeps the rows with the first n distinct positions. A sorted `LATERAL` subquery numbers its own rows first (`lateral_limit_interleaves_identical_rows.sql`). The order after a further join with several matches
 depends on PostgreSQL's plan, and is not imitated.
 
 ## Tests and cost

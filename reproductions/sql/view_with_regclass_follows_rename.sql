@@ -11,3 +11,6 @@ DROP TABLE trips;
 ALTER TABLE old_trips ADD COLUMN hours integer;
 ALTER TABLE old_trips DROP COLUMN id;
 SELECT * FROM trip_columns;
+ALTER TABLE old_trips RENAME TO "Old.""trips""";
+SELECT * FROM trip_names;
+SELECT relname::text FROM pg_class WHERE oid = '"Old.""trips"""'::regclass;

@@ -7,7 +7,19 @@ import org.jspecify.annotations.Nullable;
 public record QualifiedName(List<String> parts) {
   /** Parses the text of a regclass constant. */
   public static QualifiedName parseConstant(String text) {
-    return new QualifiedName(List.of(text.replace("\"", "").split("\\.", 2)));
+    int dotIndex = text.indexOf('.', text.startsWith("\"") ? Math.max(0, text.indexOf('"', 1)) : 0);
+    boolean hasQualifier =
+        dotIndex >= 0
+            && text.substring(0, dotIndex).chars().filter(symbol -> symbol == '"').count() % 2 == 0;
+    return hasQualifier
+        ? of(removeQuotes(text.substring(0, dotIndex)), removeQuotes(text.substring(dotIndex + 1)))
+        : of(removeQuotes(text));
+  }
+
+  private static String removeQuotes(String part) {
+    return part.length() > 1 && part.startsWith("\"") && part.endsWith("\"")
+        ? part.substring(1, part.length() - 1).replace("\"\"", "\"")
+        : part;
   }
 
   public static QualifiedName of(String... parts) {

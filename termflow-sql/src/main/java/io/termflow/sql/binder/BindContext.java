@@ -1,6 +1,5 @@
 package io.termflow.sql.binder;
 
-import java.util.HashSet;
 import static io.termflow.sql.binder.Errors.createError;
 import static io.termflow.sql.binder.Errors.createSyntaxError;
 import static io.termflow.sql.binder.Errors.quoteName;
@@ -186,7 +185,8 @@ final class BindContext {
 
   /** Returns the user relations that the statement names, also through plain views. */
   List<Long> getDependencyIds() {
-    return Stream.concat(relations.keySet().stream(), viewQueries.keySet().stream()).filter(id -> id > 0)
+    return Stream.concat(relations.keySet().stream(), viewQueries.keySet().stream())
+        .filter(id -> id > 0)
         .sorted()
         .toList();
   }
@@ -265,11 +265,15 @@ final class BindContext {
     if (findInputBinding(name) instanceof InputBinding binding) {
       return catalog.listRelations().stream()
           .filter(relation -> relation.id() == binding.relationId())
-          .map(relation -> Catalog.USER_SCHEMA + "." + relation.name())
+          .map(
+              relation ->
+                  Catalog.USER_SCHEMA + ".\"" + relation.name().replace("\"", "\"\"") + "\"")
           .findFirst()
           .orElse(text);
     }
-    if (storedNames == null && findRelation(name) instanceof Relation relation && relation.id() > 0) {
+    if (storedNames == null
+        && findRelation(name) instanceof Relation relation
+        && relation.id() > 0) {
       constantRelations.put(relation.id(), relation);
     }
     return text;

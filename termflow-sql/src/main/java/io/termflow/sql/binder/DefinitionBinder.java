@@ -136,7 +136,8 @@ final class DefinitionBinder {
             query.getColumns(),
             create.queryText(),
             context.getZone().getId(),
-            context.getDependencyIds(), context.listConstantBindings(),
+            context.getDependencyIds(),
+            context.listConstantBindings(),
             null);
     Relation existing =
         create.isReplace() ? context.getCatalog().findRelation(Catalog.USER_SCHEMA, name) : null;

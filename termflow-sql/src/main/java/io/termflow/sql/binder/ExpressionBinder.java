@@ -1,6 +1,5 @@
 package io.termflow.sql.binder;
 
-import io.termflow.core.batch.Value;
 import static io.termflow.sql.binder.Errors.createSyntaxError;
 
 import io.termflow.core.TermflowException;
@@ -190,7 +189,8 @@ final class ExpressionBinder {
         context.getParameters().markInlined(number);
       }
       Expression operand = bindExpression(cast.operand());
-      if (cast.type().name().equals("regclass") && cast.operand() instanceof StringConstant
+      if (cast.type().name().equals("regclass")
+          && cast.operand() instanceof StringConstant
           && operand instanceof Expression.Literal(Value.BytesValue name, _)) {
         operand = Expressions.createText(context.bindRelationConstant(name.getString()));
       }

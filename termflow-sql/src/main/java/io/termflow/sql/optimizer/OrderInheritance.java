@@ -402,6 +402,16 @@ final class OrderInheritance {
     if (inner == null) {
       return keepLeftOrder(outer, createJoin.apply(outer.plan(), right), Expressions.TRUE);
     }
+    if (!outer.copyKeys().isEmpty() && !inner.isStrict() && hasSortedRows(right)) {
+      // Its ties could not be told from the copies of an outer row.
+      WindowFunction position = createRanking("row_number");
+      inner =
+          new Ordered(
+              new Window(inner.plan(), List.of(), inner.order(), List.of(position)),
+              createOrder(List.of(position.column())),
+              List.of(),
+              true);
+    }
     return new Ordered(
         createJoin.apply(outer.plan(), inner.plan()),
         Lists.concatenate(outer.order(), inner.order()),
@@ -411,6 +421,15 @@ final class OrderInheritance {
                 Lists.mapList(inner.copyKeys(), key -> key.shiftIndexes(outer.order().size(), -1)))
             : List.of(),
         inner.isStrict());
+  }
+
+  /** Returns whether {@code plan} is a sorted subquery that can have several rows. */
+  private static boolean hasSortedRows(LogicalPlan plan) {
+    return plan instanceof Project || plan instanceof Filter
+        ? hasSortedRows(Plans.getInputs(plan).getFirst())
+        : plan instanceof Sort sort
+            && !sort.order().isEmpty()
+            && !Expressions.createBigint(1).equals(sort.limit());
   }
 
   /** Several matches of one left row tie, although they come from no identical rows. */

@@ -17,6 +17,7 @@ final class PlanDefectTest {
   enum Effect {
     KEPT,
     REPLACED,
+    UNREADABLE_IF_SKIPPING_OVERFLOW,
     UNREADABLE_IF_SKIPPING,
     UNREADABLE
   }
@@ -59,7 +60,7 @@ UNREADABLE | SELECT k FROM e GROUP BY k HAVING sum(f) >= ALL (SELECT sum(f) FROM
 UNREADABLE | SELECT (SELECT x FROM unnest(a) x LIMIT 1) FROM e
 UNREADABLE | SELECT regexp_match(s, '.*?([0-9]+)') FROM e
 UNREADABLE | SELECT regexp_replace(s, '[^[:print:]]', '') FROM e
-UNREADABLE_IF_SKIPPING | SELECT count(DISTINCT k * k), count(DISTINCT s) FROM e
+UNREADABLE_IF_SKIPPING_OVERFLOW | SELECT count(DISTINCT k * k), count(DISTINCT s) FROM e
 UNREADABLE_IF_SKIPPING | SELECT CASE WHEN k > 0 THEN (SELECT sum(i.k / e.k) FROM e i) END FROM e
 REPLACED | SELECT n FROM e UNION ALL SELECT r FROM e UNION ALL SELECT f FROM e
 REPLACED | SELECT k FROM e WHERE k > 0 GROUP BY k HAVING sum(f) > (SELECT sum(f) / 10 FROM e)
@@ -96,8 +97,14 @@ REPLACED | SELECT regexp_match(s, '^(.*?)-(.*)$'), regexp_match(s, '\\*?([0-9]+)
             : Effect.KEPT;
     if (defects.stream().anyMatch(defect -> defect.preventsReads(RowErrors.NONE))) {
       actual = Effect.UNREADABLE;
-    } else if (defects.stream().anyMatch(defect -> defect.preventsReads(RowErrors.WITH_OVERFLOW))) {
+    } else if (defects.stream()
+        .anyMatch(
+            defect ->
+                defect.preventsReads(RowErrors.WITHOUT_OVERFLOW)
+                    && defect.preventsReads(RowErrors.WITH_OVERFLOW))) {
       actual = Effect.UNREADABLE_IF_SKIPPING;
+    } else if (defects.stream().anyMatch(defect -> defect.preventsReads(RowErrors.WITH_OVERFLOW))) {
+      actual = Effect.UNREADABLE_IF_SKIPPING_OVERFLOW;
     }
     return actual;
   }
