@@ -21,7 +21,9 @@ rejected, because reads and spilling would then see a state in the middle of a c
 With four evaluation threads, four long calls delayed all other slow calls. Each evaluation now has its own thread, and
 `EvaluationScheduler` lets four run at a time, in slices of 50 ms.
 
-**Limits.** A preempted evaluation keeps its memory, so none is preempted while the live heap exceeds three quarters. The
+**Limits.** A preempted evaluation keeps its memory, so none is preempted while the live heap exceeds three quarters, or if the
+preempted ones [could retain over an eighth of the heap](hang-30-preempted-evaluations.md). Four long calls then still delay other
+slow calls (`long_calls_on_large_values_are_not_preempted.py`, an expected failure). The
 results of large aggregates, such as a running `string_agg`, are not sliced by time.
 
 **Cost.** A filter with over 1,024 calls transfers more rows. A keyed write with a costly function changes threads. A row function

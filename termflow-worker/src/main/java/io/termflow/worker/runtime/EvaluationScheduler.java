@@ -1,6 +1,8 @@
 package io.termflow.worker.runtime;
 
+import com.sun.management.ThreadMXBean;
 import io.termflow.protocol.runtime.NodeEnvironment;
+import java.lang.management.ManagementFactory;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
@@ -15,17 +17,23 @@ public final class EvaluationScheduler {
   private static final int MAX_RUNNING_COUNT = 4;
   private static final long SLICE_NANOS = 50_000_000;
 
+  /** Eight values of the maximum size. Further allocations of an evaluation count as garbage. */
+  private static final long MAX_RETAINED_BYTES = 128L << 20;
+
   private final Semaphore permits = new Semaphore(MAX_RUNNING_COUNT, true);
   private final Executor threads;
   private final BooleanSupplier hasFreeMemory;
+  private final long maxPreemptedBytes;
+  private long preemptedBytes;
 
   /**
    * A preempted evaluation retains its intermediate values, so none is preempted while {@code
-   * hasFreeMemory} is false.
+   * hasFreeMemory} is false, or if all preempted ones could then exceed {@code maxPreemptedBytes}.
    */
-  private EvaluationScheduler(Executor threads, BooleanSupplier hasFreeMemory) {
+  private EvaluationScheduler(Executor threads, BooleanSupplier hasFreeMemory, long maxPreemptedBytes) {
     this.threads = threads;
     this.hasFreeMemory = hasFreeMemory;
+    this.maxPreemptedBytes = maxPreemptedBytes;
   }
 
   /** Returns null if {@code environment} has no threads for evaluations. */
@@ -34,7 +42,7 @@ public final class EvaluationScheduler {
     long maxLiveBytes = HeapPressure.getMaxLiveBytes(environment.getMemoryBytes());
     return threads == null
         ? null
-        : new EvaluationScheduler(threads, () -> environment.getLiveHeapBytes() <= maxLiveBytes);
+        : new EvaluationScheduler(threads, () -> environment.getLiveHeapBytes() <= maxLiveBytes, environment.getMemoryBytes() / 8);
   }
 
   /** {@code evaluation} must call its argument often, which blocks between two time slices. */
@@ -50,15 +58,38 @@ public final class EvaluationScheduler {
         });
   }
 
+  private void preemptIfWithinLimit(long retainedBytes) {
+    if (tryReserveBytes(retainedBytes)) {
+      permits.release();
+      permits.acquireUninterruptibly();
+      releaseBytes(retainedBytes);
+    }
+  }
+
+  private synchronized boolean tryReserveBytes(long byteCount) {
+    if (preemptedBytes + byteCount > maxPreemptedBytes) {
+      return false;
+    }
+    preemptedBytes += byteCount;
+    return true;
+  }
+
+  private synchronized void releaseBytes(long byteCount) {
+    preemptedBytes -= byteCount;
+  }
+
   private final class PreemptionCheck implements Runnable {
+    private static final ThreadMXBean THREAD_BEAN = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+    private final long startAllocatedBytes = THREAD_BEAN.getCurrentThreadAllocatedBytes();
     private long sliceStartNanos = System.nanoTime();
 
     @Override
     public void run() {
       if (System.nanoTime() - sliceStartNanos >= SLICE_NANOS) {
         if (permits.hasQueuedThreads() && hasFreeMemory.getAsBoolean()) {
-          permits.release();
-          permits.acquireUninterruptibly();
+          long allocatedBytes = THREAD_BEAN.getCurrentThreadAllocatedBytes() - startAllocatedBytes;
+          preemptIfWithinLimit(Math.min(allocatedBytes, MAX_RETAINED_BYTES));
         }
         sliceStartNanos = System.nanoTime();
       }
