@@ -173,7 +173,7 @@ final class ClientConnection implements Runnable {
             new Session(
                 server.getServices(),
                 Settings.fromStartup(role, parameters),
-                new WireChannel(reader, writer),
+                new WireChannel(socket, reader, writer),
                 responses,
                 cancellation);
         QueryProtocol protocol = new QueryProtocol(reader, writer, session, responses)) {

@@ -62,6 +62,25 @@ final class MessageReader {
         || (buffer[position] == 'H' && afterFlush < end && buffer[afterFlush] == 'S');
   }
 
+  /**
+   * Reads ahead without consuming a message. Returns true at the end of the stream, and false once
+   * the buffer is full. The reader remains usable after a socket timeout.
+   */
+  boolean bufferRemainingInput() throws IOException {
+    System.arraycopy(buffer, position, buffer, 0, end - position);
+    end -= position;
+    position = 0;
+    while (end < buffer.length) {
+      int length = input.read(buffer, end, buffer.length - end);
+      if (length < 0) {
+        return true;
+      }
+      receiveCount++;
+      end += length;
+    }
+    return false;
+  }
+
   private void skipBody() {
     while (remainingBytes > 0) {
       fillBuffer();

@@ -106,6 +106,23 @@ final class MessageWriter {
     flush();
   }
 
+  /** Sends an unchanged ParameterStatus ahead of all buffered and withheld messages. */
+  void sendProbe() throws IOException {
+    MessageWriter probe = new MessageWriter(output);
+    probe.beginMessage('S').writeString("server_encoding").writeString("UTF8").finishMessage();
+    try {
+      writeOutput(probe.buffer.getBuffer(), 0, probe.finishedLength);
+    } finally {
+      isWriting = false;
+    }
+  }
+
+  private void writeOutput(byte[] bytes, int offset, int length) throws IOException {
+    writeStartNanos = System.nanoTime();
+    isWriting = true;
+    output.write(bytes, offset, length);
+  }
+
   void sendNotice(String severity, String code, String message) {
     writeReport('N', severity, code, message).writeByte(0).finishMessage();
   }
@@ -222,9 +239,7 @@ final class MessageWriter {
     }
     try {
       for (int start = 0; start < finishedLength; start += 2 * FLUSH_BYTES) {
-        writeStartNanos = System.nanoTime();
-        isWriting = true;
-        output.write(buffer.getBuffer(), start, Math.min(2 * FLUSH_BYTES, finishedLength - start));
+        writeOutput(buffer.getBuffer(), start, Math.min(2 * FLUSH_BYTES, finishedLength - start));
       }
     } catch (IOException failure) {
       throw new FatalException(

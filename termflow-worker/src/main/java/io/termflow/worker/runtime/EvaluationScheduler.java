@@ -30,7 +30,8 @@ public final class EvaluationScheduler {
    * A preempted evaluation retains its intermediate values, so none is preempted while {@code
    * hasFreeMemory} is false, or if all preempted ones could then exceed {@code maxPreemptedBytes}.
    */
-  private EvaluationScheduler(Executor threads, BooleanSupplier hasFreeMemory, long maxPreemptedBytes) {
+  private EvaluationScheduler(
+      Executor threads, BooleanSupplier hasFreeMemory, long maxPreemptedBytes) {
     this.threads = threads;
     this.hasFreeMemory = hasFreeMemory;
     this.maxPreemptedBytes = maxPreemptedBytes;
@@ -42,7 +43,10 @@ public final class EvaluationScheduler {
     long maxLiveBytes = HeapPressure.getMaxLiveBytes(environment.getMemoryBytes());
     return threads == null
         ? null
-        : new EvaluationScheduler(threads, () -> environment.getLiveHeapBytes() <= maxLiveBytes, environment.getMemoryBytes() / 8);
+        : new EvaluationScheduler(
+            threads,
+            () -> environment.getLiveHeapBytes() <= maxLiveBytes,
+            environment.getMemoryBytes() / 8);
   }
 
   /** {@code evaluation} must call its argument often, which blocks between two time slices. */
@@ -79,7 +83,8 @@ public final class EvaluationScheduler {
   }
 
   private final class PreemptionCheck implements Runnable {
-    private static final ThreadMXBean THREAD_BEAN = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    private static final ThreadMXBean THREAD_BEAN =
+        (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
     private final long startAllocatedBytes = THREAD_BEAN.getCurrentThreadAllocatedBytes();
     private long sliceStartNanos = System.nanoTime();
