@@ -7,7 +7,9 @@ The sum was 9 or 11 instead of 10 in 200 of 216 reads.
 
 A table with pending changes is read by a dry run on the log leader, which sees the latest rows. Each scan had its own.
 
-`SharedScan` reads the union of a statement's scans once, and filters it for each. Cost: with different scans, the dry run
-also returns the columns of their filters.
+One dry run now answers all scans of a statement.
 
-Test: `reproductions/clients/query_after_update_sees_partial_write.py`.
+Failed attempt: the frontend read the columns of all scans for the rows of all scans, and filtered them. An independent tester of
+that fix showed that one wide row beside `count(*)` then read the whole table, and failed with `54000`.
+
+Tests: `query_after_update_sees_partial_write.py` and `shared_scan_reads_whole_table.py` in `reproductions/clients/`.

@@ -128,7 +128,9 @@ class KeyedTableTest {
     log.insertRows(TABLE, 0, 1);
     Function<Expression, CompletableFuture<WriteResult>> deleteRows =
         check -> {
-          var step = new ReturnRows(new DeleteRows(null, "UTC"), List.of(0), null, List.of(check));
+          var step =
+              new ReturnRows(
+                  new DeleteRows(null, "UTC"), List.of(0), null, List.of(check), List.of());
           return log.client.write(
               TABLE, new MutationSequence(List.of(), List.of(new MutationStep(step, 0, -1))), null);
         };

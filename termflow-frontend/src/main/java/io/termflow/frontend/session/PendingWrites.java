@@ -7,6 +7,8 @@ import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Value;
 import io.termflow.core.codec.RecordCodec;
+import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.cluster.CatalogVersion;
@@ -32,6 +34,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -425,14 +428,24 @@ final class PendingWrites {
   }
 
   /**
-   * Returns the rows of {@code scan} after the writes: those that a DELETE would return. From now
-   * on, the commit requires that the statements which this read depends on write the same rows.
+   * Returns the rows of each of {@code scans} after the writes, from one dry run of a DELETE. From
+   * now on, the commit requires that the statements which this read depends on write the same rows.
    */
-  List<Batch> readRows(ScanSpec scan, MemoryPool.Reservation statementMemory) {
+  Map<ScanSpec, List<Batch>> readRows(
+      List<ScanSpec> scans, MemoryPool.Reservation statementMemory) {
     checkIsCommitted();
     KeySteps keySteps = requireNonNull(steps);
+    List<Expression> filters =
+        scans.stream().map(ScanSpec::filter).filter(Objects::nonNull).toList();
     Mutation read =
-        new ReturnRows(new DeleteRows(scan.filter(), scan.timeZone()), scan.columns(), null);
+        new ReturnRows(
+            new DeleteRows(
+                filters.size() < scans.size() ? null : Expressions.joinDisjuncts(filters),
+                scans.getFirst().timeZone()),
+            List.of(),
+            null,
+            List.of(),
+            scans);
     keySteps.addStep(
         new WriteStep(new MutationStep(read, 0, CheckedMutation.DRY_RUN), rows.getRowCount()));
     try {
@@ -449,14 +462,26 @@ final class PendingWrites {
                   .withDigest(dryRun.returned().get(rowCount + index).getFirst().getString()));
         }
       }
-      List<Batch> batches =
-          new ReturnedRows(dryRun.returned().subList(0, rowCount))
-              .toBatches(
-                  scan.columns().stream()
-                      .map(requireNonNull(table).getColumnTypes()::get)
-                      .toList());
-      batches.forEach(batch -> statementMemory.reserveBytes(batch.estimateBytes()));
-      return batches;
+      Map<ScanSpec, List<Batch>> batchesByScan = new HashMap<>();
+      int position = 0;
+      for (int scanIndex = 0; scanIndex < scans.size(); scanIndex++) {
+        List<List<Value>> scanRows = new ArrayList<>();
+        while (position < rowCount
+            && dryRun.returned().get(position).getFirst().getLong() == scanIndex) {
+          List<Value> row = dryRun.returned().get(position++);
+          scanRows.add(row.subList(1, row.size()));
+        }
+        ScanSpec scan = scans.get(scanIndex);
+        List<Batch> batches =
+            new ReturnedRows(scanRows)
+                .toBatches(
+                    scan.columns().stream()
+                        .map(requireNonNull(table).getColumnTypes()::get)
+                        .toList());
+        batches.forEach(batch -> statementMemory.reserveBytes(batch.estimateBytes()));
+        batchesByScan.put(scan, batches);
+      }
+      return batchesByScan;
     } catch (TermflowException failure) {
       throw failure.getSqlState() == SqlState.PROGRAM_LIMIT_EXCEEDED
               || failure.getSqlState() == SqlState.OUT_OF_MEMORY

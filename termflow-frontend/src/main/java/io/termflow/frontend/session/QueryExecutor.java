@@ -12,7 +12,6 @@ import io.termflow.frontend.cluster.ClusterGateway;
 import io.termflow.frontend.copy.CopyEncoder;
 import io.termflow.frontend.query.BatchSource;
 import io.termflow.frontend.query.QueryRunner;
-import io.termflow.frontend.query.SharedScan;
 import io.termflow.frontend.query.TableSource;
 import io.termflow.frontend.read.CachedEpoch;
 import io.termflow.frontend.read.ResultKey;
@@ -302,7 +301,7 @@ final class QueryExecutor {
   private List<BatchSource> openSources(List<DataflowPlan.Source> sources) {
     Map<Long, List<PartitionRange>> tableRanges =
         session.transaction != null ? session.transaction.pinnedTables : new HashMap<>();
-    SharedScan changedRows = null;
+    Map<ScanSpec, List<Batch>> changedRows = null;
     List<BatchSource> opened = new ArrayList<>(sources.size());
     for (DataflowPlan.Source source : sources) {
       long id = source.relationId();
@@ -313,7 +312,7 @@ final class QueryExecutor {
         if (writes != null && writes.hasChangedRows()) {
           // A transaction writes to one table.
           changedRows = changedRows != null ? changedRows : readChangedRows(table, writes, sources);
-          opened.add(changedRows.openSource(source.scan()));
+          opened.add(BatchSource.fromBatches(requireNonNull(changedRows.get(source.scan()))));
         } else {
           opened.add(openTable(table, writes, source.scan(), tableRanges));
         }
@@ -340,17 +339,18 @@ final class QueryExecutor {
   }
 
   /** Each dry run sees the latest rows, so all scans of {@code table} share one. */
-  private SharedScan readChangedRows(
+  private Map<ScanSpec, List<Batch>> readChangedRows(
       Relation.Table table, PendingWrites writes, List<DataflowPlan.Source> sources) {
     if (session.transaction != null) {
       session.transaction.checkChangesAreReadable(table, session.getSettings());
     }
-    return new SharedScan(
+    return writes.readRows(
         sources.stream()
             .filter(source -> source.relationId() == table.id())
             .map(DataflowPlan.Source::scan)
+            .distinct()
             .toList(),
-        scan -> writes.readRows(scan, execution.memory));
+        execution.memory);
   }
 
   private BatchSource openTable(

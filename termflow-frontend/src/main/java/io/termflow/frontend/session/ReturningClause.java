@@ -152,7 +152,7 @@ final class ReturningClause {
         columns.stream().map(column -> execution.substituteValues(column.value())).toList();
     var step =
         new MutationStep(
-            new ReturnRows(mutation, readColumns, null, checks),
+            new ReturnRows(mutation, readColumns, null, checks, List.of()),
             rows.stream().mapToLong(Batch::rowCount).sum(),
             -1);
     execution.cancellation.throwIfCanceled();

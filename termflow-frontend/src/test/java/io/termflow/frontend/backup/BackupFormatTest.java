@@ -61,7 +61,8 @@ final class BackupFormatTest {
     for (BackupRecord record :
         List.of(
             new BackupRecord.SavedTable(
-                new Relation.Table(1, "events", columns, List.of(0), 1, -1, kafka)),
+                new Relation.Table(
+                    1, "events", columns, List.of(0), 1, -1, kafka, null, 0, 0, 0, false)),
             new BackupRecord.SavedRows(
                 1,
                 Batch.fromRows(

@@ -11,6 +11,7 @@ import io.termflow.dataflow.expression.CompiledPredicate;
 import io.termflow.dataflow.expression.ExpressionCompiler;
 import io.termflow.dataflow.expression.SlicedProjection;
 import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.dataflow.value.ValueFormat;
 import io.termflow.log.limits.LogLimits;
 import io.termflow.log.limits.StatementMemory;
@@ -34,6 +35,7 @@ import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Computes and validates what one statement removes and adds, without changing the table. */
@@ -51,6 +53,7 @@ final class ChangeSet {
   private final NavigableSet<Value[]> removed;
   private final NavigableSet<Value[]> added;
   private long affectedRowCount;
+  private long returnedBytes;
 
   /** The inserted, updated or deleted rows, in an order that does not depend on their storage. */
   private final List<Value[]> affectedRows = new ArrayList<>();
@@ -240,21 +243,24 @@ final class ChangeSet {
 
   void collectReturnedRows(ReturnRows step) {
     List<List<Value>> values = new ArrayList<>();
-    long byteCount = 0;
-    for (Value[] row : affectedRows) {
-      Value[] selected = step.columns().stream().map(column -> row[column]).toArray(Value[]::new);
-      memory.reserveBytes(RETURNED_COPY_COUNT * KeyedRows.estimateBytes(selected));
-      byteCount += KeyedRows.estimateBytes(selected);
-      if (byteCount > MAX_RETURNED_BYTES) {
-        throw new TermflowException(
-            SqlState.PROGRAM_LIMIT_EXCEEDED,
-            "RETURNING reads more than "
-                + (MAX_RETURNED_BYTES >> 20)
-                + " MiB of table \""
-                + table.name()
-                + "\"; split the statement");
-      }
-      values.add(Arrays.asList(selected));
+    if (step.scans().isEmpty()) {
+      affectedRows.forEach(row -> values.add(selectReturnedRow(List.of(), row, step.columns())));
+    }
+    for (int scanIndex = 0; scanIndex < step.scans().size(); scanIndex++) {
+      ScanSpec scan = step.scans().get(scanIndex);
+      List<Value> prefix = List.of(Value.of(scanIndex));
+      CompiledPredicate predicate = compileFilter(scan.filter());
+      RowBatcher.forEachBatch(
+          table,
+          affectedRows::forEach,
+          (batch, batchRows) -> {
+            int[] selected = IntStream.range(0, batch.rowCount()).toArray();
+            int count =
+                predicate == null ? selected.length : selectRows(predicate, batch, selected);
+            for (int index = 0; index < count; index++) {
+              values.add(selectReturnedRow(prefix, batchRows.get(selected[index]), scan.columns()));
+            }
+          });
     }
     if (!step.checks().isEmpty()) {
       List<CompiledExpression> checks = compileValues(step.checks());
@@ -275,6 +281,25 @@ final class ChangeSet {
               + table.name()
               + "\" due to a concurrent write: RETURNING would now yield other rows");
     }
+  }
+
+  private List<Value> selectReturnedRow(List<Value> prefix, Value[] row, List<Integer> columns) {
+    Value[] selected =
+        Stream.concat(prefix.stream(), columns.stream().map(column -> row[column]))
+            .toArray(Value[]::new);
+    memory.reserveBytes(RETURNED_COPY_COUNT * KeyedRows.estimateBytes(selected));
+    returnedBytes +=
+        KeyedRows.estimateBytes(Arrays.copyOfRange(selected, prefix.size(), selected.length));
+    if (returnedBytes > MAX_RETURNED_BYTES) {
+      throw new TermflowException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "RETURNING reads more than "
+              + (MAX_RETURNED_BYTES >> 20)
+              + " MiB of table \""
+              + table.name()
+              + "\"; split the statement");
+    }
+    return Arrays.asList(selected);
   }
 
   /**

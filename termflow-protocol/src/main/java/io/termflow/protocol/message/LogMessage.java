@@ -211,12 +211,18 @@ public sealed interface LogMessage extends Message {
    * a repeat. With it, the step fails with 40001 unless the values have that digest.
    *
    * @param checks expressions on the table's columns, whose error on an affected row fails the step
+   * @param scans if there are any, they replace {@code columns}: each reads the affected rows, and
+   *     its index precedes the values of each of its rows
    */
   record ReturnRows(
-      Mutation mutation, List<Integer> columns, @Nullable String digest, List<Expression> checks)
+      Mutation mutation,
+      List<Integer> columns,
+      @Nullable String digest,
+      List<Expression> checks,
+      List<ScanSpec> scans)
       implements Mutation {
     public ReturnRows(Mutation mutation, List<Integer> columns, @Nullable String digest) {
-      this(mutation, columns, digest, List.of());
+      this(mutation, columns, digest, List.of(), List.of());
     }
   }
 

@@ -20,6 +20,17 @@ public final class KeyLookup {
     if (filter == null) {
       return null;
     }
+    if (Expressions.isCall(filter, Expressions.OR)) {
+      List<Value[]> union = new ArrayList<>();
+      for (Expression disjunct : Expressions.getArguments(filter)) {
+        List<Value[]> disjunctKeys = findKeys(table, disjunct);
+        if (disjunctKeys == null || union.size() + disjunctKeys.size() > MAX_KEY_COUNT) {
+          return null;
+        }
+        union.addAll(disjunctKeys);
+      }
+      return union;
+    }
     List<Expression> conjuncts = Expressions.splitConjuncts(filter);
     List<Value[]> keys = new ArrayList<>();
     keys.add(new Value[table.columns().size()]);
