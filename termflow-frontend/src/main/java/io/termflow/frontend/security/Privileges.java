@@ -7,6 +7,7 @@ import io.termflow.protocol.model.AccessLevel;
 import io.termflow.protocol.model.SqlRole;
 import io.termflow.sql.ast.StatementNode;
 import io.termflow.sql.ast.UtilityStatement;
+import org.jspecify.annotations.Nullable;
 
 /** The one list of what each access level may run. */
 public final class Privileges {
@@ -32,10 +33,16 @@ public final class Privileges {
     }
   }
 
+  /** Returns null if the role was dropped or disabled after it logged in. */
+  public static @Nullable SqlRole findCurrentRole(SqlRole login, CatalogVersion catalog) {
+    SqlRole role = catalog.findRole(login.name());
+    return role != null && role.id() == login.id() && role.canLogin() ? role : null;
+  }
+
   /** Fails with 42501 if the role was dropped or disabled after it logged in. */
   public static SqlRole getCurrentRole(SqlRole login, CatalogVersion catalog) {
-    SqlRole role = catalog.findRole(login.name());
-    if (role == null || role.id() != login.id() || !role.canLogin()) {
+    SqlRole role = findCurrentRole(login, catalog);
+    if (role == null) {
       throw new TermflowException(
           SqlState.INSUFFICIENT_PRIVILEGE,
           "permission denied: role \"" + login.name() + "\" was dropped or set to NOLOGIN");

@@ -402,6 +402,17 @@ public final class Session implements AutoCloseable {
         settings.getLoginRole(), services.catalogCache().getCached(), node, hasPendingWrite);
   }
 
+  /**
+   * Drivers send BEGIN with the block's first statement, whose check then fails the block. A
+   * refused BEGIN skips that statement, so a refusal requires current roles.
+   */
+  private boolean canDeferRoleCheck(UtilityStatement utility) {
+    return utility instanceof UtilityStatement.Begin
+        && client.hasPipelinedStatement()
+        && Privileges.findCurrentRole(settings.getLoginRole(), services.catalogCache().getCached())
+            != null;
+  }
+
   private void authorizeUtility(UtilityStatement utility) {
     boolean hasPendingWrite =
         utility instanceof UtilityStatement.Commit
@@ -414,8 +425,7 @@ public final class Session implements AutoCloseable {
           || utility instanceof UtilityStatement.Flush) {
         binder.invalidateRoleCheck();
         services.catalogCache().getCurrent(cancellation);
-      } else if (!(utility instanceof UtilityStatement.Begin && client.hasPipelinedStatement())) {
-        // Drivers send BEGIN with the block's first statement, whose check then fails the block.
+      } else if (!canDeferRoleCheck(utility)) {
         binder.refreshRoles();
       }
       authorizeStatement(utility, hasPendingWrite);
