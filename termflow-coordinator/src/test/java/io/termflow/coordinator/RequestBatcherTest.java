@@ -17,12 +17,16 @@ class RequestBatcherTest {
       simulation.addMachine("caller", Role.FRONTEND, "caller").startProcess();
   private int requestCount;
   private int responseCount;
+  private boolean isSenderThrowing;
   private final RequestBatcher<Integer> batcher =
       new RequestBatcher<>(
           loop,
           () -> INTERVAL_MILLIS,
           () -> {
             int requestNumber = ++requestCount;
+            if (isSenderThrowing) {
+              throw new IllegalStateException("request " + requestNumber + " was not sent");
+            }
             return loop.createDelay(1).thenApply(_ -> requestNumber);
           });
 
@@ -53,6 +57,19 @@ class RequestBatcherTest {
     simulation.runFor(1100);
     assertEquals(2000, responseCount);
     assertTrue(requestCount < 2 * 1000 / INTERVAL_MILLIS, requestCount + " requests");
+  }
+
+  @Test
+  void senderExceptionFailsOnlyItsOwnCalls() {
+    loop.execute(
+        () -> {
+          isSenderThrowing = true;
+          assertTrue(batcher.submitCall().isCompletedExceptionally());
+          isSenderThrowing = false;
+          submitCall(() -> {});
+        });
+    simulation.runFor(100);
+    assertEquals(1, responseCount);
   }
 
   @Test

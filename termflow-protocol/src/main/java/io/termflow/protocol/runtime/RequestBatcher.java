@@ -74,7 +74,7 @@ public final class RequestBatcher<T> {
     inFlightCallCount = calls.size();
     lastSendMillis = loop.getMonotonicMillis();
     loop.observe(
-        sender.get(),
+        invokeSender(),
         response -> {
           finishRequest();
           calls.forEach(call -> call.complete(response));
@@ -83,6 +83,14 @@ public final class RequestBatcher<T> {
           finishRequest();
           calls.forEach(call -> call.completeExceptionally(failure));
         });
+  }
+
+  private CompletableFuture<? extends T> invokeSender() {
+    try {
+      return sender.get();
+    } catch (RuntimeException failure) {
+      return CompletableFuture.failedFuture(failure);
+    }
   }
 
   private void finishRequest() {
