@@ -11,14 +11,14 @@ After the limit, a task also went on until a response happened to end with a sta
 sets the target from the time that earlier epochs took to commit. A task's own busy time would miss the work behind an exchange.
 A minimal epoch after every second slow one measures the fixed cost, so that a view with costly epochs does not shrink them until it stalls.
 
-**Limits.** An epoch has at least one stored block and one whole statement of each partition. If rows suddenly cost much more, two epochs
+**Limits.** An epoch has at least one stored block and one whole statement of each partition. If rows suddenly cost much more, [one or two epochs](hang-32-row-limit-of-cheap-rows.md)
 still have the old size. The first epoch of a new view has a row limit only if its one input is append-only. An independent
 tester showed that a limit on some inputs made `CREATE` exceed a state limit, and that a dimension table's load raised the limit too far.
 A view on views takes all changes of its inputs in one epoch, so under overload its commits become rarer
 (`overloaded_dependent_commits_nothing.py`, an expected failure). Stepping through older input epochs was rejected without an
 implementation: beyond the undo log, each step retracts one whole epoch and inserts the next, which costs as much as the present single step.
 
-**Cost.** A new view needs a few more epochs to reach its full epoch size; [a new term does not](promise-2-fixes-delay-views-at-full-load.md). The fetch request has one more field.
+**Cost.** Each term needs a few more epochs to reach its full epoch size. The fetch request has one more field.
 
 **Tests.** `reproductions/guards/overloaded_view_commits_nothing.py`, `overloaded_join_commits_nothing.py`,
 `first_epoch_exceeds_state_limit.py`, `EpochRowLimitTest`.

@@ -7,7 +7,7 @@ and views needed 9 s instead of 1 s to become fresh after overlapping failures. 
 |---|---|---|
 | `BEGIN`, `COMMIT`, `SET` and `SHOW` each asked the leader for the roles, so a read in a block took three round trips | They share a check that followed their arrival, and a pipelined `BEGIN` leaves it to the next statement | `reproductions/guards/pipelined_statements_share_role_check.py` |
 | [Reads](wrong-23-leases-trust-clocks.md) and [log positions](loss-14-older-copy-of-single-node.md) were confirmed back to back | `RequestBatcher` spaces the requests of many callers | `RequestBatcherTest` |
-| The [row limit](hang-14-overloaded-view.md) began at 1,024 in every term. It followed the time until a commit, which on a saturated worker is mostly waiting, and so only doubled in two epochs | Each barrier has a least limit from the view's busy time, which outlasts a term. Idle partitions take no share from a backlog, and a single stall causes no probe | `MinRowLimitTest`, `EpochRowLimitTest` |
+| The [row limit](hang-14-overloaded-view.md) began at 1,024 in every term. It followed the time until a commit, which on a saturated worker is mostly waiting, and so only doubled in two epochs | Each barrier has a least limit from the view's busy time [in the same term](hang-32-row-limit-of-cheap-rows.md). Idle partitions take no share from a backlog, and a single stall causes no probe | `MinRowLimitTest`, `EpochRowLimitTest` |
 
 One run each of `bin/termflow-bench --workers 4 --rate 10000 --seconds 75 --warm-up 45 --readers 128 --read-rate 2000`:
 

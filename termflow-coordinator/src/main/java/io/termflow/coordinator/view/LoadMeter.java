@@ -53,7 +53,6 @@ final class LoadMeter {
   LoadMeter startTerm(int taskCount, long nowMillis) {
     LoadMeter next = new LoadMeter(taskCount, nowMillis, lastEpochMillis, freshMicros);
     Arrays.setAll(next.busyFractions, taskIndex -> getBusyFraction(taskIndex, taskCount));
-    next.minRowLimit = minRowLimit;
     return next;
   }
 
@@ -102,7 +101,8 @@ final class LoadMeter {
 
   /**
    * Returns a row count that costs the view little processing time. A task sees only the time until
-   * a commit, which on saturated workers is mostly waiting, and it starts each term without that.
+   * a commit, which on saturated workers is mostly waiting. It is 0 until the term's first epoch
+   * with rows, because a backlog can cost much more per row than the previous term's last input.
    */
   long getMinRowLimit() {
     return minRowLimit;

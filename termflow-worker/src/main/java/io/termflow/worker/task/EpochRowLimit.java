@@ -14,10 +14,17 @@ final class EpochRowLimit {
   private static final long MIN_SLOW_MILLIS = 5000;
   private static final int FIXED_COST_FACTOR = 4;
 
+  /** An epoch's duration can be a fixed cost, so it always allows this much growth. */
+  private static final int MIN_GROWTH_FACTOR = 2;
+
   private record OpenEpoch(long epoch, long startMillis, long rowCount, boolean isProbe) {}
 
   private final Queue<OpenEpoch> openEpochs = new ArrayDeque<>();
   private long maxRowCount = FIRST_ROW_COUNT;
+
+  /** Caps {@code maxRowCount} by the cost of the latest rows, before their epoch has committed. */
+  private long busyTimeRowLimit = MAX_ROW_COUNT;
+
   private long slowMillis = MIN_SLOW_MILLIS;
   private long startMillis;
   private long commitMillis = Long.MIN_VALUE;
@@ -36,10 +43,16 @@ final class EpochRowLimit {
     startMillis = nowMillis;
     isProbeRunning = isProbeDue;
     isProbeDue = false;
-    return isProbeRunning ? 1 : maxRowCount;
+    return isProbeRunning ? 1 : Math.min(maxRowCount, busyTimeRowLimit);
   }
 
-  void finishEpoch(long epoch, long rowCount) {
+  void finishEpoch(long epoch, long rowCount, long busyMicros) {
+    if (rowCount > 0 && !isProbeRunning) {
+      double factor =
+          Math.max(
+              MIN_GROWTH_FACTOR, 1000 * (double) slowMillis / (double) Math.max(1, busyMicros));
+      busyTimeRowLimit = Math.max(FIRST_ROW_COUNT, (long) (factor * (double) rowCount));
+    }
     openEpochs.add(new OpenEpoch(epoch, startMillis, rowCount, isProbeRunning));
     isProbeRunning = false;
   }
@@ -71,7 +84,8 @@ final class EpochRowLimit {
       }
     } else {
       // Rows beyond the limit, as in the load of a dimension table, may be unusually cheap.
-      double projectedCount = Math.max(2, factor) * (double) Math.min(rowCount, maxRowCount);
+      double projectedCount =
+          Math.max(MIN_GROWTH_FACTOR, factor) * (double) Math.min(rowCount, maxRowCount);
       maxRowCount = Math.clamp((long) projectedCount, maxRowCount, MAX_ROW_COUNT);
     }
   }

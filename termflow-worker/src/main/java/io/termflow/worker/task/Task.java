@@ -439,7 +439,6 @@ final class Task implements Scheduler.Job {
     timeline.recordEpoch();
     List<PartitionRange> offsets = sources.getOffsets();
     viewSources.collectOffsets(offsets);
-    rowLimit.finishEpoch(barrier.epoch(), sources.getFetchedRowCount());
     long rowCount = sources.getRowCountWithinLimit();
     boolean hasBacklog = sources.hasBacklog();
     FailureReport failures = program.getFailureReport();
@@ -447,6 +446,7 @@ final class Task implements Scheduler.Job {
     partialDeltaBytes = 0;
     long epochBusyMicros = busyMicros + evaluator.takeBusyMicros();
     busyMicros = 0;
+    rowLimit.finishEpoch(barrier.epoch(), sources.getFetchedRowCount(), epochBusyMicros);
     checkpoints.writeDelta(
         delta,
         measureCheckpointBytes(program),

@@ -1,5 +1,6 @@
 package io.termflow.worker.task;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.LongSummaryStatistics;
@@ -36,9 +37,20 @@ class EpochRowLimitTest {
 
   @Test
   void singleStallCausesNoProbe() {
-    runEpochs(1, _ -> 20_000);
+    limit.finishEpoch(++epoch, limit.beginEpoch(nowMillis), 1000);
+    nowMillis += 20_000;
+    limit.handleCommit(epoch, nowMillis);
     limit.raiseLimit(100_000);
     assertTrue(limit.beginEpoch(nowMillis) >= 100_000);
+  }
+
+  @Test
+  void expensiveRowsLowerTheLimitBeforeTheirCommit() {
+    runEpochs(5, rowCount -> 10 + rowCount / 1000);
+    limit.beginEpoch(nowMillis);
+    limit.finishEpoch(++epoch, 500, 500_000);
+    limit.raiseLimit(500_000);
+    assertEquals(5000, limit.beginEpoch(nowMillis + 500));
   }
 
   /** Returns the row counts of epochs over an endless backlog. */
@@ -47,8 +59,9 @@ class EpochRowLimitTest {
     for (int index = 0; index < epochCount; index++) {
       long rowCount = limit.beginEpoch(nowMillis);
       rowCounts.accept(rowCount);
-      nowMillis += computeMillis.applyAsLong(rowCount);
-      limit.finishEpoch(++epoch, rowCount);
+      long busyMillis = computeMillis.applyAsLong(rowCount);
+      nowMillis += busyMillis;
+      limit.finishEpoch(++epoch, rowCount, 1000 * busyMillis);
       limit.handleCommit(epoch, nowMillis);
     }
     return rowCounts;
