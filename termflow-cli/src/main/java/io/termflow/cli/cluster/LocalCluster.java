@@ -180,10 +180,15 @@ public final class LocalCluster {
             + directory
             + " is already running; use termflow cluster stop, or termflow cluster start-node for one node");
     layout.nodes().forEach(node -> Ports.checkAvailable(createConfig(node)));
-    DirectoryPermissions.restrictToOwner(directory);
+    DirectoryPermissions.restrictToOwner(directory, "{layout,lock,nodes,runtime}");
     layout.write(directory.resolve("layout"));
     Files.createDirectories(getLogDirectory());
-    Files.createDirectories(directory.resolve("pids"));
+    Path pidDirectory = Files.createDirectories(directory.resolve("pids"));
+    // Other programs can have created these two directories, and have files in them.
+    String nodeGlob = "{coordinator,frontend,log,worker}-[0-9]*";
+    DirectoryPermissions.restrictEntries(getLogDirectory(), nodeGlob + ".log*");
+    DirectoryPermissions.restrictEntries(getLogDirectory(), "{training.log,hs_err_pid*.log,java_pid*.hprof}");
+    DirectoryPermissions.restrictEntries(pidDirectory, nodeGlob + ".pid");
     Path runtime = directory.resolve("runtime");
     Directories.deleteTree(runtime);
     Files.createDirectories(runtime);

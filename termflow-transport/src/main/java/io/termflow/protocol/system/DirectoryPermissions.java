@@ -1,5 +1,6 @@
 package io.termflow.protocol.system;
 
+import io.termflow.protocol.model.Role;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileSystemException;
@@ -15,23 +16,34 @@ public final class DirectoryPermissions {
   private static final int STICKY_BIT = 01000;
   private static final int GROUP_AND_OTHER_BITS = 077;
 
-  /** The entries that a node or a local cluster of any release creates in its directory. */
-  private static final String ENTRY_GLOB =
-      "{checkpoints,coordinator-position*,identity,journal,kafka,layout,lock,logs,nodes,pages,"
-          + "partitions,pids,raft,raft-*,reserve,rows,runtime,spill}";
-
   private DirectoryPermissions() {}
+
+  /** Restricts the data directory of a node, with the entries that any release creates for {@code role}. */
+  static void restrictToOwner(Path directory, Role role) throws IOException {
+    String roleEntries =
+        switch (role) {
+          case COORDINATOR -> ",raft,raft-*";
+          case LOG -> ",raft,raft-*,journal,pages,partitions,reserve,rows";
+          case WORKER -> ",checkpoints,spill";
+          case FRONTEND -> "";
+        };
+    restrictToOwner(directory, "{coordinator-position*,identity,lock" + roleEntries + "}");
+  }
 
   /**
    * Removes the permissions of the group and of other users. A shared directory, such as /tmp or a
-   * volume that another user owns, keeps its mode. Termflow's entries in it are restricted instead,
+   * volume that another user owns, keeps its mode. Its entries that match {@code entryGlob} are restricted instead,
    * and the launcher's umask protects new ones.
    */
-  public static void restrictToOwner(Path directory) throws IOException {
-    if (tryRestrictMode(directory)) {
-      return;
+  public static void restrictToOwner(Path directory, String entryGlob) throws IOException {
+    if (!tryRestrictMode(directory)) {
+      restrictEntries(directory, entryGlob);
     }
-    try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory, ENTRY_GLOB)) {
+  }
+
+  /** Restricts the entries that match {@code entryGlob}; {@code directory} keeps its mode. */
+  public static void restrictEntries(Path directory, String entryGlob) throws IOException {
+    try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory, entryGlob)) {
       for (Path entry : entries) {
         if (!Files.isSymbolicLink(entry) && !tryRestrictMode(entry)) {
           LOGGER.warn("{} has the sticky bit or another owner, and stays open to others", entry);

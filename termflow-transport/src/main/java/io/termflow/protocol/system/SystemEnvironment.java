@@ -74,7 +74,7 @@ public final class SystemEnvironment implements NodeEnvironment, AutoCloseable {
     NodeTls tls = config.security() == null ? null : NodeTls.load(config);
     try {
       FileSystemDisk.createDirectory(config.dataDirectory());
-      DirectoryPermissions.restrictToOwner(config.dataDirectory());
+      DirectoryPermissions.restrictToOwner(config.dataDirectory(), config.role());
       FileChannel lockFile =
           FileChannel.open(
               config.dataDirectory().resolve("lock"),
