@@ -30,6 +30,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 
 /**
@@ -44,6 +45,7 @@ final class ChunkHandover {
   private final ClusterState state;
   private final Proposer proposer;
   private final Membership membership;
+  private final Predicate<NodeRecord> isDiskFull;
   private final WorkerEndpoint source;
   private final Set<Long> finishedViewIds = new HashSet<>();
   private int failureCount;
@@ -55,11 +57,13 @@ final class ChunkHandover {
       ClusterState state,
       Proposer proposer,
       Membership membership,
+      Predicate<NodeRecord> isDiskFull,
       WorkerEndpoint source) {
     this.loop = loop;
     this.state = state;
     this.proposer = proposer;
     this.membership = membership;
+    this.isDiskFull = isDiskFull;
     this.source = source;
   }
 
@@ -147,7 +151,7 @@ final class ChunkHandover {
     }
     // The key changes with each failure, so that a retry can avoid the worker that failed.
     return requireTargets(
-        new HolderSelector(state.getNodes().listWorkers(), membership::isQuarantined, _ -> false)
+        new HolderSelector(state.getNodes().listWorkers(), membership::isQuarantined, isDiskFull)
                 .selectHolders(
                     viewId + failureCount,
                     holderIds.stream().map(state.getNodes()::getNode).toList())

@@ -9,6 +9,7 @@ import io.termflow.protocol.model.WorkerEndpoint;
 import io.termflow.protocol.runtime.EventLoop;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** Reports the progress of drains, and ends each with a {@link ChunkHandover} of its workers. */
 final class DrainRequests {
@@ -36,15 +37,17 @@ final class DrainRequests {
             });
   }
 
-  CatalogMessage.MoveProgress getProgress(String target) {
+  CatalogMessage.MoveProgress getProgress(String target, Predicate<NodeRecord> isDiskFull) {
     removeEndedHandovers();
-    return new DrainTarget(state, target)
+    return new DrainTarget(state, target, isDiskFull)
         .computeProgress(
             worker ->
                 handovers
                     .computeIfAbsent(
                         worker.toEndpoint(),
-                        source -> new ChunkHandover(loop, state, proposer, membership, source))
+                        source ->
+                            new ChunkHandover(
+                                loop, state, proposer, membership, isDiskFull, source))
                     .pollCompletion());
   }
 }

@@ -1,5 +1,6 @@
 package io.termflow.coordinator;
 
+import io.termflow.coordinator.placement.HolderSelector;
 import io.termflow.coordinator.state.ClusterState;
 import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.ViewInputs;
@@ -24,10 +25,12 @@ final class DrainTarget {
   private final ClusterState state;
   private final Set<String> targetIds = new HashSet<>();
   private final Map<String, String> domainsByDestinationId = new HashMap<>();
+  private final List<String> fullDiskWorkerIds = new ArrayList<>();
+  private final int availableDomainCount;
   private final int destinationDomainCount;
   private boolean isDraining = true;
 
-  DrainTarget(ClusterState state, String target) {
+  DrainTarget(ClusterState state, String target, Predicate<NodeRecord> isDiskFull) {
     this.state = state;
     Set<String> knownHosts = new HashSet<>();
     for (NodeRecord worker : state.getNodes().listWorkers()) {
@@ -39,12 +42,20 @@ final class DrainTarget {
         isDraining &= worker.isDraining();
       } else if (worker.isAlive() && !worker.isDraining()) {
         domainsByDestinationId.put(worker.getNodeId(), worker.getHostId());
+        if (isDiskFull.test(worker)) {
+          fullDiskWorkerIds.add(worker.getNodeId());
+        }
       }
     }
     if (knownHosts.size() == 1) {
       domainsByDestinationId.replaceAll((nodeId, _) -> nodeId);
     }
-    destinationDomainCount = Set.copyOf(domainsByDestinationId.values()).size();
+    Set<String> domains = new HashSet<>(domainsByDestinationId.values());
+    int minDomainCount = Math.min(domains.size(), HolderSelector.MIN_DOMAIN_COUNT);
+    // A task can have any worker of a domain as its holder, so one full disk excludes the domain.
+    fullDiskWorkerIds.forEach(nodeId -> domains.remove(domainsByDestinationId.get(nodeId)));
+    availableDomainCount = domains.size();
+    destinationDomainCount = Math.max(availableDomainCount, minDomainCount);
   }
 
   /** {@code hasHandedOver} is asked about each live worker, once no latest epoch needs them. */
@@ -89,6 +100,7 @@ final class DrainTarget {
         movableViewCount,
         suspendedViews,
         destinationDomainCount,
+        availableDomainCount < destinationDomainCount ? fullDiskWorkerIds : List.of(),
         state.isRebalancing());
   }
 

@@ -245,7 +245,7 @@ final class Leader {
       case GetLogServers _ ->
           readState(() -> state.getNodes().getLogLayout().describeLog(state.getCatalog()));
       case CatalogMessage.GetMoveProgress(String target) ->
-          readState(() -> drains.getProgress(target));
+          readState(() -> drains.getProgress(target, views::isDiskFull));
       case ChangeParallelism change ->
           proposer.confirmLeadership().thenCompose(_ -> changeParallelism(change));
       case ChangeMembership command ->

@@ -187,7 +187,8 @@ public final class LocalCluster {
     // Other programs can have created these two directories, and have files in them.
     String nodeGlob = "{coordinator,frontend,log,worker}-[0-9]*";
     DirectoryPermissions.restrictEntries(getLogDirectory(), nodeGlob + ".log*");
-    DirectoryPermissions.restrictEntries(getLogDirectory(), "{training.log,hs_err_pid*.log,java_pid*.hprof}");
+    DirectoryPermissions.restrictEntries(
+        getLogDirectory(), "{training.log,hs_err_pid*.log,java_pid*.hprof}");
     DirectoryPermissions.restrictEntries(pidDirectory, nodeGlob + ".pid");
     Path runtime = directory.resolve("runtime");
     Directories.deleteTree(runtime);

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Chooses the checkpoint holders of tasks, given the workers at one moment. */
 public final class HolderSelector {
+  /** The failure domains that need a copy even if their disks are full. */
+  public static final int MIN_DOMAIN_COUNT = 2;
+
   private static final int SUBSTITUTE_COUNT = 2;
 
   private final Map<String, NodeRecord> liveWorkers = new LinkedHashMap<>();
@@ -162,28 +165,35 @@ public final class HolderSelector {
         ? null
         : liveWorkers.values().stream()
             .filter(worker -> !worker.isDraining() && !domains.contains(getDomain(worker)))
-            .min(
-                Comparator.comparingDouble(
-                    worker -> Rendezvous.computeRank(key, worker.getNodeId()) + getPenalty(worker)))
+            .min(Comparator.comparing(isDiskFull::test).thenComparing(createRankOrder(key)))
             .orElse(null);
   }
 
   /**
    * Returns live workers of distinct domains for all copies, from {@code preferred} if possible.
+   * Workers with a full disk are selected only to reach {@link #MIN_DOMAIN_COUNT}.
    */
   public List<NodeRecord> selectHolders(long key, List<NodeRecord> preferred) {
+    List<NodeRecord> candidates =
+        Stream.concat(
+                preferred.stream(), liveWorkers.values().stream().sorted(createRankOrder(key)))
+            .filter(worker -> worker.isAlive() && !worker.isDraining())
+            .sorted(Comparator.comparing(isDiskFull::test))
+            .toList();
     Set<String> domains = new HashSet<>();
     List<NodeRecord> holders = new ArrayList<>();
-    for (NodeRecord worker : preferred) {
-      if (holders.size() < Checkpoint.COPY_COUNT
-          && worker.isAlive()
-          && !worker.isDraining()
+    for (NodeRecord worker : candidates) {
+      if (holders.size() < (isDiskFull.test(worker) ? MIN_DOMAIN_COUNT : Checkpoint.COPY_COUNT)
           && domains.add(getDomain(worker))) {
         holders.add(worker);
       }
     }
-    holders.addAll(listAdditionalHolders(key, holders));
     return holders;
+  }
+
+  private Comparator<NodeRecord> createRankOrder(long key) {
+    return Comparator.comparingDouble(
+        worker -> Rendezvous.computeRank(key, worker.getNodeId()) + getPenalty(worker));
   }
 
   /** Returns the workers for all further copies of what the live {@code holders} have. */

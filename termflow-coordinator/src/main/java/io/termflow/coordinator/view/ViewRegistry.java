@@ -215,6 +215,11 @@ public final class ViewRegistry implements Membership.Listener {
     }
   }
 
+  /** Returns whether {@code worker} last reported no space above its reserve. */
+  public boolean isDiskFull(NodeRecord worker) {
+    return availableDiskBytes.getOrDefault(worker.getNodeId(), Long.MAX_VALUE) <= 0;
+  }
+
   private void recordAvailableDisk(String nodeId, long byteCount) {
     Long previousBytes = availableDiskBytes.put(nodeId, byteCount);
     if (previousBytes != null && byteCount > 2 * Math.max(0, previousBytes)) {
@@ -478,7 +483,7 @@ public final class ViewRegistry implements Membership.Listener {
             new HolderSelector(
                 context.state().getNodes().listWorkers(),
                 context::isDeprioritized,
-                worker -> availableDiskBytes.getOrDefault(worker.getNodeId(), Long.MAX_VALUE) <= 0);
+                ViewRegistry.this::isDiskFull);
       }
       return holderSelector;
     }

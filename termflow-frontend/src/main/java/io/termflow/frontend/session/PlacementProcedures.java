@@ -20,6 +20,11 @@ import java.util.concurrent.locks.LockSupport;
 final class PlacementProcedures {
   private static final long POLL_INTERVAL_NANOS = 250_000_000;
 
+  /**
+   * A full disk still accepts small views, so a drain fails only after this long without progress.
+   */
+  private static final long FULL_DISK_TIMEOUT_NANOS = 30_000_000_000L;
+
   private final Execution execution;
 
   PlacementProcedures(Execution execution) {
@@ -50,6 +55,7 @@ final class PlacementProcedures {
     }
     applyChange(new SetDraining(target, true));
     String lastReport = "";
+    long stallStartNanos = System.nanoTime();
     for (progress = getProgress(target);
         progress.taskCount() + progress.checkpointCount() > 0;
         progress = getProgress(target)) {
@@ -72,6 +78,15 @@ final class PlacementProcedures {
               + progress.checkpointCount()
               + " checkpoint copies remain"
               + (progress.destinationCount() == 0 ? "; waiting for another worker" : "");
+      if (!report.equals(lastReport) || progress.fullDiskWorkerIds().isEmpty()) {
+        stallStartNanos = System.nanoTime();
+      } else if (System.nanoTime() - stallStartNanos >= FULL_DISK_TIMEOUT_NANOS) {
+        throw createFailure(
+            target,
+            "it stays DRAINING, and the disks of the workers "
+                + progress.fullDiskWorkerIds()
+                + " have no space for its checkpoints; free disk space or add a host, and repeat the drain");
+      }
       if (!report.equals(lastReport)) {
         lastReport = report;
         execution.session.client.sendNotice(report);
@@ -87,7 +102,7 @@ final class PlacementProcedures {
               + progress.destinationCount()
               + " of "
               + Checkpoint.COPY_COUNT
-              + " copies, one per remaining failure domain");
+              + " copies, one per remaining failure domain with disk space");
     }
   }
 

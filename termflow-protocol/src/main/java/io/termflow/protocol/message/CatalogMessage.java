@@ -201,7 +201,9 @@ public sealed interface CatalogMessage extends Message {
    * @param checkpointCount the tasks whose committed checkpoint still needs a copy there
    * @param movableViewCount the views that use the workers and are not suspended
    * @param suspendedViews the names of the other views that use them
-   * @param destinationCount the failure domains with another worker that is alive and not draining
+   * @param destinationCount the failure domains with another worker that is alive and not draining;
+   *     those with a full disk count only up to a total of two
+   * @param fullDiskWorkerIds the other workers with a full disk, if a copy on one is required
    */
   record MoveProgress(
       boolean isDraining,
@@ -210,6 +212,7 @@ public sealed interface CatalogMessage extends Message {
       int movableViewCount,
       List<String> suspendedViews,
       int destinationCount,
+      List<String> fullDiskWorkerIds,
       boolean isRebalancing)
       implements CatalogMessage {}
 

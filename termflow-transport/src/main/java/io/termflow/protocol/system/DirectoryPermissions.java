@@ -18,7 +18,10 @@ public final class DirectoryPermissions {
 
   private DirectoryPermissions() {}
 
-  /** Restricts the data directory of a node, with the entries that any release creates for {@code role}. */
+  /**
+   * Restricts the data directory of a node, with the entries that any release creates for {@code
+   * role}.
+   */
   static void restrictToOwner(Path directory, Role role) throws IOException {
     String roleEntries =
         switch (role) {
@@ -32,8 +35,8 @@ public final class DirectoryPermissions {
 
   /**
    * Removes the permissions of the group and of other users. A shared directory, such as /tmp or a
-   * volume that another user owns, keeps its mode. Its entries that match {@code entryGlob} are restricted instead,
-   * and the launcher's umask protects new ones.
+   * volume that another user owns, keeps its mode. Its entries that match {@code entryGlob} are
+   * restricted instead, and the launcher's umask protects new ones.
    */
   public static void restrictToOwner(Path directory, String entryGlob) throws IOException {
     if (!tryRestrictMode(directory)) {
