@@ -20,17 +20,19 @@ a shorter one is now exempt only if every earlier change has a witness. And a `D
 
 **Changes without a log server.** `DROP` of a relation, a shorter retention, `RESET`, `drain` and `rebalance` do not wait for a log server that
 is down, because they are the remedies for a lost or full log. The workers save their position instead, or without workers the frontends.
-After a restart of the log server, the coordinator waits up to 5 s for those nodes, so that it stops before the log server follows a wrong copy.
+A restarted coordinator waits up to 5 s for those nodes, so that it stops before the log server follows a wrong copy.
+At first it waited only if the log server had restarted too; an independent tester showed that a paused one also misses changes.
 Heartbeats still carry no position then: a worker that had saved that of a wrong directory would later stop the right one.
 A copy can lack the last 2 s of epochs, which the views compute again.
 
 **Cost.** Each write to a single log server waits for a commit of the coordinator. In one run on four busy cores, the
 median of single-row inserts on one connection rose from 2.1 to 3.5 ms. A write in progress no longer finishes while the only
 coordinator is down, and neither does `CREATE TABLE` or a change of roles with one coordinator and no log server.
+If a worker or frontend fails together with the only coordinator and stays down, the coordinator's restart takes 5 s longer.
 
 **Tests.** In `OlderDiskTest`, `copyThatLacksOnlyTheLastChangeIsRefusedAfterAPowerLoss`,
 `writeIsAcknowledgedOnlyAfterTheCoordinatorReturns` and `catalogChangeIsAcknowledgedOnlyAfterTheLogServerReturns`. In
 `reproductions/log/`: `old_log_copy_reuses_offsets.py`, `old_coordinator_copy_reuses_table_id.py`,
 `longer_retention_is_acknowledged_without_witness.py`, `drop_in_block_needs_log_server.py`,
 `log_copy_during_coordinator_outage.py` and `coordinator_copy_during_log_outage.py`.
-For the changes without a log server: `coordinator_copy_restores_dropped_table.py` and `OlderDiskTest.copyFromAnOutageOfTheLogIsRefusedBeforeTheLogServerFollowsIt`.
+For the changes without a log server: `coordinator_copy_restores_dropped_table.py`, `paused_log_server_follows_older_coordinator.py` and `OlderDiskTest.copyFromAnOutageOfTheLogIsRefusedBeforeTheLogServerFollowsIt`.

@@ -105,10 +105,6 @@ final class StorageCheck {
       }
       isAwaitingWitness &= registration.node().role() != Role.LOG;
       awaitedSubstituteIds.remove(registration.node().nodeId());
-      if (registration.node().role() == Role.LOG && registration.incarnation() > 0) {
-        // This server kept running, so no other node had to replace it.
-        awaitedSubstituteIds.clear();
-      }
     }
     if ((isAwaitingWitness || !awaitedSubstituteIds.isEmpty())
         && clock.getMillis() < WITNESS_TIMEOUT_MILLIS) {
