@@ -16,6 +16,10 @@ A node that stays late now also probes the coordinators. It has no session, so `
 which it looks for the leader. Before a handover, all nodes are asked. Asking at the first probe already was rejected: it adds
 traffic to a host that loses packets, and `HostFailureTest` then exceeded its limit.
 
+An independent tester of that fix blocked the followers' connections too, which left the leader no session on which to ask them.
+It now asks a late follower on a connection of its own, again only from the second probe on. Such a follower must have caught up
+and reach a majority of the coordinators, because it could not win the election otherwise.
+
 While all workers are late, `Membership` closes their sessions but keeps their incarnations, and `GracePeriod` awaits
 them as after an election. Closing the sessions also avoids TCP's backoff after a long partition.
 
@@ -24,4 +28,4 @@ of the others reset 8 s after the first return. The views of a few workers that 
 the handover. A one-way firewall is detected a second later than a partition.
 
 **Tests.** `PartialPartitionTest`, and `views_stall_when_leader_cannot_reach_workers.py`,
-`firewall_blocks_connections_to_leader.py` and `isolated_coordinators_reset_all_views.py` in `reproductions/history`.
+`firewall_blocks_connections_to_leader.py`, `firewall_blocks_all_connections_to_leader.py` and `isolated_coordinators_reset_all_views.py` in `reproductions/history`.

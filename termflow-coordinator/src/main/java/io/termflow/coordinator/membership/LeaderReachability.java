@@ -1,5 +1,6 @@
 package io.termflow.coordinator.membership;
 
+import io.termflow.coordinator.membership.NodeProbes.ProbeChannel;
 import io.termflow.coordinator.state.LeaderLoggers;
 import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.NodeTable;
@@ -87,7 +88,7 @@ public final class LeaderReachability {
             .filter(
                 node ->
                     node.info().role() != Role.COORDINATOR
-                        && membership.isLate(node.getNodeId())
+                        && isLate(node)
                         && getDueMillis(node) <= clock.getMillis())
             .sorted(Comparator.comparingLong(this::getDueMillis))
             .limit(MAX_SUSPECT_COUNT)
@@ -100,10 +101,15 @@ public final class LeaderReachability {
     List<NodeRecord> repeatedSuspects =
         suspects.stream().filter(node -> schedules.containsKey(node.getNodeId())).toList();
     suspects.forEach(this::postponeProbe);
+    List<NodeRecord> candidates =
+        followers.stream().filter(node -> !repeatedSuspects.isEmpty() || !isLate(node)).toList();
+    if (candidates.isEmpty()) {
+      return;
+    }
     isProbing = true;
     long timeoutMillis = CoordinatorTiming.PARTITION_TIMEOUT.getMillis();
     loop.observe(
-        findSuccessors(followers, suspects, repeatedSuspects, timeoutMillis / 2)
+        findSuccessors(candidates, suspects, repeatedSuspects, timeoutMillis / 2)
             .thenCompose(
                 successors -> {
                   if (successors.isEmpty()) {
@@ -119,7 +125,9 @@ public final class LeaderReachability {
                 }),
         successors -> {
           successors.stream()
-              .min(Comparator.comparingInt(Successor::unreachableCount))
+              .min(
+                  Comparator.comparingInt(Successor::unreachableCount)
+                      .thenComparing(successor -> isLate(successor.node())))
               .ifPresent(this::transferLeadership);
           loop.schedule(timeoutMillis / 2, () -> isProbing = false);
         },
@@ -147,9 +155,32 @@ public final class LeaderReachability {
             node ->
                 node.info().role() == Role.COORDINATOR
                     && !node.getNodeId().equals(ownNodeId)
-                    && !membership.isLate(node.getNodeId())
                     && !membership.isRecovering(node.getNodeId()))
         .toList();
+  }
+
+  private boolean isLate(NodeRecord node) {
+    return membership.isLate(node.getNodeId());
+  }
+
+  /** A firewall at this node also blocks its followers' sessions, but not its own connections. */
+  private @Nullable ProbeChannel findChannel(NodeRecord coordinator) {
+    return isLate(coordinator)
+        ? new ProbeChannel(
+            connections.getConnection(coordinator.info().address()),
+            CoordinatorTiming.LATE_NODE.getMillis())
+        : NodeProbes.findSessionChannel(membership, coordinator.getNodeId());
+  }
+
+  /** A follower wins an election only if it can connect to a majority of the coordinators. */
+  private boolean reachesMajority(Set<String> unreachableIds) {
+    List<String> coordinatorIds =
+        nodes.getNodes().stream()
+            .filter(node -> node.info().role() == Role.COORDINATOR)
+            .map(NodeRecord::getNodeId)
+            .toList();
+    return 2 * coordinatorIds.stream().filter(unreachableIds::contains).count()
+        < coordinatorIds.size();
   }
 
   /**
@@ -170,14 +201,14 @@ public final class LeaderReachability {
     List<NodeRecord> coordinators =
         Stream.concat(Stream.ofNullable(nodes.findNode(ownNodeId)), followers.stream()).toList();
     CompletableFuture<Map<String, Set<String>>> blocked =
-        NodeProbes.findBlockedIds(membership, sources, coordinators, timeoutMillis);
+        NodeProbes.findBlockedIds(this::findChannel, sources, coordinators, timeoutMillis);
     List<CompletableFuture<?>> probes = new ArrayList<>(List.of(own, blocked));
     for (NodeRecord follower : followers) {
       probes.add(
-          NodeProbes.findUnreachableIds(membership, follower.getNodeId(), targets, timeoutMillis)
+          NodeProbes.findUnreachableIds(findChannel(follower), targets, timeoutMillis)
               .thenAccept(
                   nodeIds -> {
-                    if (nodeIds != null) {
+                    if (nodeIds != null && (!isLate(follower) || reachesMajority(nodeIds))) {
                       unreachableIds.put(follower, nodeIds);
                     }
                   }));

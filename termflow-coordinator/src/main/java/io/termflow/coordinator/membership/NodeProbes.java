@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,21 +25,36 @@ import org.jspecify.annotations.Nullable;
  * connection, so such a process counts as reachable.
  */
 public final class NodeProbes {
+  /**
+   * A connection to a probing node, which may answer {@code graceMillis} after a probe's timeout.
+   */
+  record ProbeChannel(Connection connection, long graceMillis) {}
+
   private NodeProbes() {}
+
+  static @Nullable ProbeChannel findSessionChannel(Membership membership, String nodeId) {
+    Connection session = membership.findConnection(nodeId);
+    return session == null
+        ? null
+        : new ProbeChannel(session, CoordinatorTiming.PING_TIMEOUT.getMillis());
+  }
 
   /** Completes with the ids of the unreachable {@code targets}, or null if the source fails. */
   public static CompletableFuture<@Nullable Set<String>> findUnreachableIds(
       Membership membership, String sourceId, Collection<NodeRecord> targets, long timeoutMillis) {
+    return findUnreachableIds(findSessionChannel(membership, sourceId), targets, timeoutMillis);
+  }
+
+  static CompletableFuture<@Nullable Set<String>> findUnreachableIds(
+      @Nullable ProbeChannel source, Collection<NodeRecord> targets, long timeoutMillis) {
     CompletableFuture<@Nullable Set<String>> result = new CompletableFuture<>();
-    Connection session = membership.findConnection(sourceId);
-    if (session == null) {
+    if (source == null) {
       result.complete(null);
     } else {
       var _ =
-          session
-              .call(
-                  createRequest(targets, timeoutMillis),
-                  CoordinatorTiming.PING_TIMEOUT.getMillis() + timeoutMillis)
+          source
+              .connection()
+              .call(createRequest(targets, timeoutMillis), source.graceMillis() + timeoutMillis)
               .whenComplete(
                   (silent, failure) ->
                       result.complete(failure == null ? Set.copyOf(silent.nodeIds()) : null));
@@ -51,7 +67,7 @@ public final class NodeProbes {
    * coordinator, by its id. Each of {@code coordinators} asks those that are connected to it.
    */
   static CompletableFuture<Map<String, Set<String>>> findBlockedIds(
-      Membership membership,
+      Function<NodeRecord, @Nullable ProbeChannel> channelFinder,
       List<NodeRecord> sources,
       List<NodeRecord> coordinators,
       long timeoutMillis) {
@@ -67,11 +83,12 @@ public final class NodeProbes {
                 .forEach(id -> blockedIds.computeIfAbsent(id, _ -> new TreeSet<>()).add(sourceId));
     List<CompletableFuture<?>> calls = new ArrayList<>();
     for (NodeRecord coordinator : coordinators) {
-      Connection session = membership.findConnection(coordinator.getNodeId());
-      if (session != null && !sources.isEmpty()) {
+      ProbeChannel channel = channelFinder.apply(coordinator);
+      if (channel != null && !sources.isEmpty()) {
         calls.add(
-            session
-                .call(request, CoordinatorTiming.PING_TIMEOUT.getMillis() + timeoutMillis)
+            channel
+                .connection()
+                .call(request, channel.graceMillis() + timeoutMillis)
                 .thenAccept(relayed -> relayed.resultsByNodeId().forEach(addResult)));
       }
     }

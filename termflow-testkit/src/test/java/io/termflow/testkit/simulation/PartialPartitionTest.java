@@ -127,6 +127,24 @@ final class PartialPartitionTest {
   }
 
   @ParameterizedTest
+  @ValueSource(longs = {1800, 4000, 10_000})
+  void leaderStaysIfAFollowerAndAllWorkersStall(long stallMillis) {
+    startCluster(stallMillis, 2);
+    String leaderId = findLeader(Role.COORDINATOR);
+    List<String> stalledIds = new ArrayList<>(listNodeIds(Role.COORDINATOR));
+    stalledIds.remove(leaderId);
+    stalledIds.removeFirst();
+    stalledIds.addAll(listNodeIds(Role.WORKER));
+    for (int stallIndex = 0; stallIndex < 3; stallIndex++) {
+      stalledIds.forEach(nodeId -> cluster.world.getMachine(nodeId).setPaused(true));
+      cluster.world.runFor(stallMillis);
+      stalledIds.forEach(nodeId -> cluster.world.getMachine(nodeId).setPaused(false));
+      cluster.world.runFor(3000);
+      assertEquals(leaderId, findLeader(Role.COORDINATOR));
+    }
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {1, 2, 4})
   void viewsLeaveAWorkerWithoutTheLog(int parallelism) {
     startCluster(parallelism, parallelism);
