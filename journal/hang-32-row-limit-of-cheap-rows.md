@@ -17,5 +17,5 @@ A view with a fixed cost of seconds for each epoch needs more epochs for a sudde
 **Limits.** The first epoch of costly rows in a running term still has the old limit, which matters if a large backlog appears between
 two barriers. If the cost is in another task, so has the second. `ALTER ... RESET` ends such an epoch.
 
-**Tests.** `reproductions/recovery/reset_inherits_row_limit.py`, `reproductions/guards/costly_rows_follow_cheap_rows.py`,
+**Tests.** `reproductions/recovery/reset_inherits_row_limit.py`,
 `MinRowLimitTest`, `EpochRowLimitTest`.
