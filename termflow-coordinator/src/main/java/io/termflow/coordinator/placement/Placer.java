@@ -336,7 +336,10 @@ public final class Placer {
             > candidate.node.info().memoryBytes() / 2) {
       cost += FULL_PENALTY;
     }
-    return isDeprioritized(candidate, request) ? cost + DEPRIORITIZED_PENALTY : cost;
+    if (candidate.node.isDraining() && request.avoidedIds().contains(nodeId)) {
+// A drain prefers even a quarantined worker to the one that it empties.
+cost += DEPRIORITIZED_PENALTY; }
+return isDeprioritized(candidate, request) ? cost + DEPRIORITIZED_PENALTY : cost;
   }
 
   private static double estimateRecoveryMillis(Candidate candidate, PlacementRequest.Task task) {
