@@ -337,9 +337,10 @@ public final class Placer {
       cost += FULL_PENALTY;
     }
     if (candidate.node.isDraining() && request.avoidedIds().contains(nodeId)) {
-// A drain prefers even a quarantined worker to the one that it empties.
-cost += DEPRIORITIZED_PENALTY; }
-return isDeprioritized(candidate, request) ? cost + DEPRIORITIZED_PENALTY : cost;
+      // A drain prefers even a quarantined worker to the one that it empties.
+      cost += DEPRIORITIZED_PENALTY;
+    }
+    return isDeprioritized(candidate, request) ? cost + DEPRIORITIZED_PENALTY : cost;
   }
 
   private static double estimateRecoveryMillis(Candidate candidate, PlacementRequest.Task task) {

@@ -137,11 +137,15 @@ final class TaskMover {
   }
 
   /** A quarantine for past failures can last minutes, so it does not exclude {@code worker}. */
-private boolean canReceiveDrainedTasks(NodeRecord worker) {
- return !worker.isDraining() && context.membership().hasSession(worker.getNodeId()) && !context.isSuspected(worker) && !context.membership().getDegradedWorkers().isDegraded(worker.getNodeId());
-}
+  private boolean canReceiveDrainedTasks(NodeRecord worker) {
+    return !worker.isDraining()
+        && context.membership().hasSession(worker.getNodeId())
+        && !context.isSuspected(worker)
+        && !context.membership().getDegradedWorkers().isDegraded(worker.getNodeId());
+  }
 
-private void drainWorkers(List<ViewSupervisor> runningViews) { if (context.state().getNodes().listWorkers().stream().noneMatch(this::canReceiveDrainedTasks)) {
+  private void drainWorkers(List<ViewSupervisor> runningViews) {
+    if (context.state().getNodes().listWorkers().stream().noneMatch(this::canReceiveDrainedTasks)) {
       return;
     }
     for (ViewSupervisor supervisor : runningViews) {

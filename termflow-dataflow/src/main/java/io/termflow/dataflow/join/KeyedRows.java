@@ -12,6 +12,7 @@ import io.termflow.dataflow.operator.OperatorContext;
 import io.termflow.dataflow.paging.PagedLongArray;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.state.ChainWalker;
+import io.termflow.dataflow.state.GatherLimit;
 import io.termflow.dataflow.state.IntList;
 import io.termflow.dataflow.state.StateTable;
 import io.termflow.dataflow.state.TableSpec;
@@ -188,11 +189,16 @@ public final class KeyedRows implements JoinSide {
       return -1;
     }
     int count = 0;
-    for (int end = Math.min(passLimit, passIndex + rows.length); passIndex < end; passIndex++) {
+    GatherLimit limit = new GatherLimit(table);
+    for (int end = Math.min(passLimit, passIndex + rows.length);
+        passIndex < end && !limit.isReached();
+        passIndex++) {
       long delta = touchStates.getWord(2 * passIndex);
       rows[count] = touchedRows.get(passIndex);
       deltas[count] = delta;
-      count += (isRetractionPass ? delta < 0 : delta > 0) ? 1 : 0;
+      if (isRetractionPass ? delta < 0 : delta > 0) {
+        limit.addRow(table, rows[count++]);
+      }
     }
     table.prefetchRows(rows, count);
     for (int index = 0; index < count; index++) {
@@ -269,7 +275,13 @@ public final class KeyedRows implements JoinSide {
 
   /** Removes up to a batch of rows from the touched ones, and returns their number. */
   public int takeTouchedRows(int[] rows) {
-    int count = Math.min(touchedRows.size(), Batch.TARGET_ROW_COUNT);
+    GatherLimit limit = new GatherLimit(table);
+    int count = 0;
+    for (int maxCount = Math.min(touchedRows.size(), Batch.TARGET_ROW_COUNT);
+        count < maxCount && !limit.isReached();
+        count++) {
+      limit.addRow(table, touchedRows.get(touchedRows.size() - 1 - count));
+    }
     for (int index = count - 1; index >= 0; index--) {
       rows[index] = touchedRows.removeLast();
     }

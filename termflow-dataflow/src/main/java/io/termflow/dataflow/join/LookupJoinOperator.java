@@ -22,11 +22,13 @@ import io.termflow.dataflow.plan.JoinKind;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.state.IntList;
 import java.time.ZoneId;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +49,15 @@ public final class LookupJoinOperator implements Operator {
   private record Matches(
       Candidates candidates, LongVector marks, Map<Integer, TermflowException> failures) {}
 
+  /** The two versions of the same left rows, of which one may be absent. */
+  private record Difference(@Nullable Batch oldRows, @Nullable Batch newRows) {
+    Difference slice(int startRow, int endRow) {
+      return new Difference(
+          oldRows == null ? null : oldRows.slice(startRow, endRow),
+          newRows == null ? null : newRows.slice(startRow, endRow));
+    }
+  }
+
   private final OperatorContext context;
   private final PlanNode.LookupJoin join;
   private final VersionedInput left;
@@ -59,6 +70,9 @@ public final class LookupJoinOperator implements Operator {
 
   /** If a right row affects the output only through inequalities, those; otherwise none. */
   private final Set<ValueRange.Condition> thresholds = new LinkedHashSet<>();
+
+  /** The left rows whose right rows exceeded the byte limit of their step. */
+  private final Queue<Difference> deferredDifferences = new ArrayDeque<>();
 
   private boolean isFinishing;
 
@@ -137,6 +151,10 @@ public final class LookupJoinOperator implements Operator {
 
   @Override
   public void runStep() {
+    if (deferredDifferences.poll() instanceof Difference deferred) {
+      emitDifference(deferred.oldRows(), deferred.newRows());
+      return;
+    }
     if (right.indexChanges() || left.readChanges(this::emitDifference)) {
       return;
     }
@@ -194,12 +212,19 @@ public final class LookupJoinOperator implements Operator {
     Batch keys =
         requireNonNull(newRows == null ? oldRows : newRows).selectColumns(join.left().keys());
     right.findRows(keys, join.areNullsEqual(), oldRows != null);
-    List<Candidates> versions = new ArrayList<>();
-    if (oldRows != null) {
-      versions.add(readCandidates(oldRows.negateWeights(), keys, true));
+    Difference difference = new Difference(oldRows, newRows);
+    int count = right.limitKeyCount(keys.rowCount());
+    if (count < keys.rowCount()) {
+      deferredDifferences.add(difference.slice(count, keys.rowCount()));
+      difference = difference.slice(0, count);
+      keys = keys.slice(0, count);
     }
-    if (newRows != null) {
-      versions.add(readCandidates(newRows, keys, false));
+    List<Candidates> versions = new ArrayList<>();
+    if (difference.oldRows() instanceof Batch rows) {
+      versions.add(readCandidates(rows.negateWeights(), keys, true));
+    }
+    if (difference.newRows() instanceof Batch rows) {
+      versions.add(readCandidates(rows, keys, false));
     }
     context
         .evaluations()

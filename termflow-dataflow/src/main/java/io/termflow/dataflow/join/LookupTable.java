@@ -8,6 +8,7 @@ import io.termflow.core.type.DataType;
 import io.termflow.dataflow.operator.SharedTable;
 import io.termflow.dataflow.plan.ColumnLists;
 import io.termflow.dataflow.plan.PlanNode;
+import io.termflow.dataflow.state.GatherLimit;
 import io.termflow.dataflow.state.IntList;
 import io.termflow.dataflow.state.StateStore;
 import io.termflow.dataflow.state.StateTable;
@@ -64,7 +65,10 @@ final class LookupTable {
     }
     IntList images = new IntList();
     long[] imageWords = new long[end - indexedChangeCount];
-    for (; indexedChangeCount < end; indexedChangeCount++) {
+    for (GatherLimit limit = new GatherLimit(rows.table);
+        indexedChangeCount < end && !limit.isReached();
+        indexedChangeCount++) {
+      rows.countChange(limit, indexedChangeCount);
       int image = rows.oldImages.get(indexedChangeCount);
       if (image != SharedTable.ABSENT) {
         imageWords[images.size()] = image;
@@ -79,7 +83,7 @@ final class LookupTable {
   /** Returns more of the distinct keys that have changed, possibly none; null at their end. */
   @Nullable Batch readChangedKeys() {
     if (readOldKeyCount < oldKeys.getRowCount()) {
-      int count = oldKeys.scanRows(readOldKeyCount, foundKeys);
+      int count = oldKeys.scanRowsWithinLimit(readOldKeyCount, foundKeys);
       readOldKeyCount += count;
       return oldKeys.gatherRows(keyColumns.size(), foundKeys, count, null);
     }
@@ -88,7 +92,10 @@ final class LookupTable {
       return null;
     }
     IntList insertedRows = new IntList();
-    for (; readChangeCount < end; readChangeCount++) {
+    for (GatherLimit limit = new GatherLimit(rows.table);
+        readChangeCount < end && !limit.isReached();
+        readChangeCount++) {
+      rows.countChange(limit, readChangeCount);
       if (rows.oldImages.get(readChangeCount) == SharedTable.ABSENT) {
         insertedRows.add(rows.newRows.get(readChangeCount));
       }
@@ -119,6 +126,23 @@ final class LookupTable {
         }
       }
     }
+  }
+
+  /**
+   * Returns for how many of the {@code keyCount} keys of {@link #findRows} a step may read rows.
+   */
+  int limitKeyCount(int keyCount) {
+    GatherLimit limit = new GatherLimit(rows.table);
+    int count = 0;
+    for (; count < keyCount && !limit.isReached(); count++) {
+      rows.countVersions(
+          limit,
+          foundKeys[count] < 0
+              ? SharedTable.ABSENT
+              : (int) oldKeys.getWord(foundKeys[count], keyColumns.size()),
+          foundRows[count]);
+    }
+    return count;
   }
 
   /**

@@ -4,7 +4,9 @@ import io.termflow.core.batch.Batch;
 import io.termflow.dataflow.operator.SharedTable;
 import io.termflow.dataflow.plan.ColumnLists;
 import io.termflow.dataflow.state.ChainWalker;
+import io.termflow.dataflow.state.GatherLimit;
 import io.termflow.dataflow.state.IntList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,8 @@ final class TableInput implements VersionedInput {
    */
   private int lookupCursor = -1;
 
+  private int nextProbe;
+
   TableInput(SharedTable rows, int columnCount) {
     this.rows = rows;
     columns = ColumnLists.createRange(columnCount);
@@ -47,7 +51,10 @@ final class TableInput implements VersionedInput {
     IntList updatedImages = new IntList();
     IntList updatedRows = new IntList();
     IntList insertedRows = new IntList();
-    for (; nextChange < end; nextChange++) {
+    for (GatherLimit limit = new GatherLimit(rows.table);
+        nextChange < end && !limit.isReached();
+        nextChange++) {
+      rows.countChange(limit, nextChange);
       int image = rows.oldImages.get(nextChange);
       int row = rows.newRows.get(nextChange);
       if (image != SharedTable.ABSENT) {
@@ -72,6 +79,7 @@ final class TableInput implements VersionedInput {
   @Override
   public void startLookup(Batch keys, List<ValueRange> newRanges) {
     ranges = newRanges;
+    nextProbe = 0;
     isScan = keys.columns().isEmpty() && keys.rowCount() > 0;
     rows.findRows(keys, walker.cursors);
     if (rows.table.hasChains() && !isScan) {
@@ -93,7 +101,7 @@ final class TableInput implements VersionedInput {
       int row = candidates[pair];
       candidates[count] = row;
       probes[count] = probes[pair];
-      count += row >= 0 && !rows.isChanged(row) && rows.hasOutput(row) ? 1 : 0;
+      count += !rows.isChanged(row) && rows.hasOutput(row) ? 1 : 0;
     }
     for (ValueRange range : ranges) {
       int candidateCount = count;
@@ -111,12 +119,23 @@ final class TableInput implements VersionedInput {
     if (walker.hasRows()) {
       return walker.collectPairs(rows.table, -1);
     }
-    int count = isScan ? rows.table.scanRows(lookupCursor, walker.pairRows) : lookupCursor;
-    lookupCursor = isScan && count > 0 ? walker.pairRows[count - 1] + 1 : -1;
-    for (int pair = 0; pair < count; pair++) {
-      walker.pairProbes[pair] = isScan ? 0 : pair;
-      walker.pairRows[pair] = isScan ? walker.pairRows[pair] : walker.cursors[pair];
+    if (isScan) {
+      int count = rows.table.scanRowsWithinLimit(lookupCursor, walker.pairRows);
+      lookupCursor = count > 0 ? walker.pairRows[count - 1] + 1 : -1;
+      Arrays.fill(walker.pairProbes, 0, count, 0);
+      return count;
     }
+    GatherLimit limit = new GatherLimit(rows.table);
+    int count = 0;
+    for (; nextProbe < lookupCursor && !limit.isReached(); nextProbe++) {
+      int row = walker.cursors[nextProbe];
+      if (row >= 0) {
+        limit.addRow(rows.table, row);
+        walker.pairProbes[count] = nextProbe;
+        walker.pairRows[count++] = row;
+      }
+    }
+    lookupCursor = nextProbe < lookupCursor ? lookupCursor : -1;
     return count;
   }
 }

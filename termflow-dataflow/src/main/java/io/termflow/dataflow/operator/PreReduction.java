@@ -74,7 +74,7 @@ public abstract class PreReduction implements Operator {
 
   @Override
   public final void runStep() {
-    int count = table.scanRows(nextEmittedRow, rows);
+    int count = table.scanRowsWithinLimit(nextEmittedRow, rows);
     nextEmittedRow += count;
     Batch reduced = readReducedRows(count);
     outputRowCount += reduced.rowCount();

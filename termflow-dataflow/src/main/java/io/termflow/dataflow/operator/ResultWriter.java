@@ -181,7 +181,7 @@ public final class ResultWriter implements Operator {
 
   /** Applies some deferred changes with the sign {@code sign}; returns true if none is left. */
   private boolean applyDeferredChanges(int sign) {
-    int count = deferredChanges.scanRows(nextDeferredRow, rows);
+    int count = deferredChanges.scanRowsWithinLimit(nextDeferredRow, rows);
     if (count == 0) {
       nextDeferredRow = 0;
       return true;

@@ -2,6 +2,7 @@ package io.termflow.dataflow.operator;
 
 import io.termflow.core.batch.Batch;
 import io.termflow.dataflow.plan.ColumnLists;
+import io.termflow.dataflow.state.GatherLimit;
 import io.termflow.dataflow.state.IntList;
 import io.termflow.dataflow.state.RowReader;
 import io.termflow.dataflow.state.RowStore;
@@ -112,6 +113,21 @@ public final class SharedTable {
       oldImages.add(isUpdate ? image : ABSENT);
       newRows.add(row);
       changedRows.set(row);
+    }
+  }
+
+  /** Adds the old and the new row at index {@code change} to {@code limit}. */
+  public void countChange(GatherLimit limit, int change) {
+    countVersions(limit, oldImages.get(change), newRows.get(change));
+  }
+
+  /** Adds {@code image} and {@code row} to {@code limit}, unless they are {@link #ABSENT}. */
+  public void countVersions(GatherLimit limit, int image, int row) {
+    if (image != ABSENT) {
+      limit.addRow(table.getUndoLog().getImages(), image);
+    }
+    if (row != ABSENT) {
+      limit.addRow(table, row);
     }
   }
 }

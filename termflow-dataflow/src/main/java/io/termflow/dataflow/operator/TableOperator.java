@@ -10,6 +10,7 @@ import io.termflow.dataflow.plan.ColumnLists;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.result.ResultTable;
+import io.termflow.dataflow.state.GatherLimit;
 import io.termflow.dataflow.state.IntList;
 import io.termflow.dataflow.state.RowReader;
 import io.termflow.dataflow.state.RowStore;
@@ -189,11 +190,20 @@ public abstract class TableOperator implements Operator {
       return;
     }
     UndoLog undoLog = table.getUndoLog();
-    int endChange = Math.min(undoLog.getChangeCount(), nextChange + rows.length);
+    int maxEndChange = Math.min(undoLog.getChangeCount(), nextChange + rows.length);
+    GatherLimit limit = new GatherLimit(table);
+    int endChange = nextChange;
     int liveCount = 0;
-    for (int change = nextChange; change < endChange; change++) {
-      rows[liveCount] = undoLog.getRow(undoLog.getImage(change));
-      liveCount += table.isLive(rows[liveCount]) ? 1 : 0;
+    for (; endChange < maxEndChange && !limit.isReached(); endChange++) {
+      int image = undoLog.getImage(endChange);
+      int row = undoLog.getRow(image);
+      if (undoLog.isLive(image)) {
+        limit.addRow(undoLog.getImages(), image);
+      }
+      if (table.isLive(row)) {
+        limit.addRow(table, row);
+        rows[liveCount++] = row;
+      }
     }
     table.prefetchRows(rows, liveCount);
     finishRows(liveCount);
@@ -210,13 +220,17 @@ public abstract class TableOperator implements Operator {
 
   /** Visits the changes in the order of their row ids, and leaves the undo log untouched. */
   private void checkChangedRows() {
-    int count = table.scanChangedRows(nextChange, rows);
-    nextChange = count < rows.length ? -1 : rows[count - 1] + 1;
+    int scannedCount = table.scanChangedRows(nextChange, rows);
+    GatherLimit limit = new GatherLimit(table);
+    int count = 0;
     int liveCount = 0;
-    for (int index = 0; index < count; index++) {
-      rows[liveCount] = rows[index];
-      liveCount += table.isLive(rows[index]) ? 1 : 0;
+    for (; count < scannedCount && !limit.isReached(); count++) {
+      if (table.isLive(rows[count])) {
+        limit.addRow(table, rows[count]);
+        rows[liveCount++] = rows[count];
+      }
     }
+    nextChange = count == scannedCount && count < rows.length ? -1 : rows[count - 1] + 1;
     recordResultFailures(table, rows, liveCount, 1);
   }
 

@@ -25,7 +25,7 @@ public final class BufferPool {
 
   final BlockFile file;
   final BlockCache cache;
-  private final long limitBytes;
+  final long limitBytes;
 
   /** Pages are spilled above this size, so that the cache can grow during the next step. */
   private final long spillThresholdBytes;

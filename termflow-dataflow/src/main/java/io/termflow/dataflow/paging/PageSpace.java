@@ -103,6 +103,11 @@ public final class PageSpace {
     }
   }
 
+  /** Returns the memory limit of the buffer pool, or 0 if this space has none. */
+  public long getPoolLimitBytes() {
+    return pool == null ? 0 : pool.limitBytes;
+  }
+
   BufferPool getPool() {
     return requireNonNull(pool);
   }

@@ -73,7 +73,7 @@ public final class NetChanges {
       return null;
     }
     state.enforceMemoryLimit();
-    int count = table.scanRows(nextRow, rows);
+    int count = table.scanRowsWithinLimit(nextRow, rows);
     if (count == 0) {
       sign = sign < 0 ? 1 : 0;
     }

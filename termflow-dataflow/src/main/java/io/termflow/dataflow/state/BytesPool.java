@@ -31,7 +31,7 @@ public final class BytesPool {
   private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   /** A collision in the cache of codes copies a value again, unless it is longer than this. */
-  private static final int MAX_REPEATED_VALUE_BYTES = 256;
+  static final int MAX_REPEATED_VALUE_BYTES = 256;
 
   private static final int MAX_RECENT_DICTIONARY_COUNT = 16;
   private static final int MAX_RECENT_DICTIONARY_BYTES = 256 << 10;

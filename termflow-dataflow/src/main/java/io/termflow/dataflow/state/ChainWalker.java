@@ -35,8 +35,10 @@ public final class ChainWalker {
    * their number. All chains advance by one row per round, so that their cache misses overlap.
    */
   public int collectPairs(StateTable table, int weightColumn) {
+    GatherLimit limit = new GatherLimit(table);
     int pairCount = 0;
-    for (int visitedCount = 0; activeCount > 0 && visitedCount + activeCount <= BATCH_SIZE; ) {
+    for (int visitedCount = 0;
+        activeCount > 0 && visitedCount + activeCount <= BATCH_SIZE && !limit.isReached(); ) {
       visitedCount += activeCount;
       int remainingCount = 0;
       for (int index = 0; activeCount > 1 && index < activeCount && !table.isResident(); index++) {
@@ -44,7 +46,12 @@ public final class ChainWalker {
       }
       for (int index = 0; index < activeCount; index++) {
         int probe = activeProbes[index];
+        if (limit.isReached()) {
+          activeProbes[remainingCount++] = probe;
+          continue;
+        }
         int row = cursors[probe];
+        limit.addRow(table, row);
         pairProbes[pairCount] = probe;
         pairRows[pairCount] = row;
         pairCount += weightColumn < 0 || table.getWord(row, weightColumn) > 0 ? 1 : 0;

@@ -56,8 +56,9 @@ public abstract class DerivedIndex implements OverwriteListener {
   /**
    * Links some rows, using {@code rows} as scratch space; returns true when the index is current.
    */
-  final boolean updateIndex(int[] rows) {
-    int count = pendingRows.collectRows(nextPendingRow, rows);
+  final boolean updateIndex(StateTable table, int[] rows) {
+    int count =
+        GatherLimit.limitRowCount(table, rows, pendingRows.collectRows(nextPendingRow, rows));
     if (count == 0) {
       pendingRows.clear();
       return finishLinks();

@@ -57,15 +57,17 @@ final class ExpiryIndex {
       }
     }
     table.prefetchRows(rows, entryCount);
+    GatherLimit limit = new GatherLimit(table);
     int count = 0;
     for (int index = 0; index < entryCount; index++) {
       int row = rows[index];
       if (!table.isLive(row) || polledRows.contains(row)) {
         continue;
       }
-      if (table.getWord(row, column) > second) {
+      if (table.getWord(row, column) > second || limit.isReached()) {
         scheduleRow(row);
       } else {
+        limit.addRow(table, row);
         polledRows.add(row);
         rows[count++] = row;
       }

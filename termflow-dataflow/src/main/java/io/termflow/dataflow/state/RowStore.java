@@ -453,6 +453,16 @@ public sealed class RowStore permits StateTable {
     }
   }
 
+  /** Returns an upper bound of the total length of one row's BYTES values. */
+  final long getMaxValueBytes() {
+    return (long) Math.max(Long.BYTES, pool.getMaxLength()) * bytesColumns.length;
+  }
+
+  /** Returns the length of the value for the {@code word} of a BYTES column; 0 for NULL. */
+  final int getValueLength(long word) {
+    return word == NULL_WORD ? 0 : pool.getLength(word);
+  }
+
   final void retainValues(int row) {
     for (int column : bytesColumns) {
       pool.retainId(getWord(row, column));

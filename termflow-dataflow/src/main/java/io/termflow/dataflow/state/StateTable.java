@@ -155,6 +155,11 @@ public final class StateTable extends RowStore {
     return liveRows.collectRows(startRow, rows);
   }
 
+  /** Like {@link #scanRows}, but ends at the {@link GatherLimit}. */
+  public int scanRowsWithinLimit(int startRow, int[] rows) {
+    return GatherLimit.limitRowCount(this, rows, scanRows(startRow, rows));
+  }
+
   /** Stores the row, or -1, whose key equals the first columns of each row of {@code batch}. */
   public void findRows(Batch batch, int[] rows) {
     keys.loadBatch(batch, spec.keyCount, pool, false);
@@ -481,7 +486,7 @@ public final class StateTable extends RowStore {
 
   /** Does a part of updating the derived index; returns true when it is current. */
   boolean updateDerivedIndex(int[] rows) {
-    return derivedIndex == null || derivedIndex.updateIndex(rows);
+    return derivedIndex == null || derivedIndex.updateIndex(this, rows);
   }
 
   void finishEpoch() {

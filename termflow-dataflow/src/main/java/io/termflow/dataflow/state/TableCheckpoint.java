@@ -115,13 +115,13 @@ final class TableCheckpoint {
         continue;
       }
       count = Math.clamp(MAX_SECTION_VALUE_WORD_COUNT / (table.valueWordCount + 1), 1, count);
-      nextRow = rows[count - 1] + 1;
+      SectionKind kind = SectionKind.ALL.get(pendingKindIndex);
+      count = takeSectionRows(kind, rows, count);
       for (int index = 0;
           writtenRows != null && pendingKindIndex == SectionKind.ROWS.ordinal() && index < count;
           index++) {
         writtenRows.add(rows[index]);
       }
-      SectionKind kind = SectionKind.ALL.get(pendingKindIndex);
       kind.writeHeader(output, tableIndex, rows, count, words);
       if (kind != SectionKind.DELETIONS) {
         table.prefetchRows(rows, count);
@@ -200,6 +200,16 @@ final class TableCheckpoint {
       overwriter = new RowOverwriter(table);
     }
     return overwriter;
+  }
+
+  /** Selects among the pending {@code rows[0..count)}, and leaves the others to later sections. */
+  private int takeSectionRows(SectionKind kind, int[] rows, int count) {
+    int selectedCount = SectionRows.selectRows(table, kind.getFirstColumn(table.spec), rows, count);
+    nextRow = rows[selectedCount == count ? count - 1 : 0] + 1;
+    for (int index = 0; selectedCount < count && index < selectedCount; index++) {
+      pendingRows.get(kind.ordinal()).remove(rows[index]);
+    }
+    return selectedCount;
   }
 
   private void loadRows(SectionKind kind, ByteReader input, int[] rows, int count, long[] words) {

@@ -8,8 +8,10 @@ import io.termflow.core.batch.Vector;
 import io.termflow.core.batch.VectorBuilder;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.operator.FailureSite;
+import io.termflow.dataflow.plan.ColumnLists;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.plan.WindowCall;
+import io.termflow.dataflow.state.GatherLimit;
 import io.termflow.dataflow.state.IntList;
 import io.termflow.dataflow.state.Thresholds;
 import java.util.ArrayDeque;
@@ -30,6 +32,7 @@ final class GroupDifference {
 
   private final PlanNode.Window window;
   private final @Nullable ObjIntConsumer<GroupPrefix> prefixConsumer;
+  private final SliceRows sliceRows;
   private final Batch batch;
   private final FailureSite failures;
   private final List<DataType> types;
@@ -39,17 +42,18 @@ final class GroupDifference {
   private final List<VectorBuilder> results = new ArrayList<>();
   private LongVectorBuilder weights = new LongVectorBuilder(0);
 
-  /** {@code batch} holds the sorted, distinct input rows of all groups that will be added. */
+  /** {@code sliceRows} holds the sorted, distinct input rows of all groups that will be added. */
   GroupDifference(
       PlanNode.Window window,
-      Batch batch,
+      SliceRows sliceRows,
       List<DataType> types,
       FailureSite failures,
       @Nullable ObjIntConsumer<GroupPrefix> prefixConsumer) {
     this.prefixConsumer = prefixConsumer;
     this.failures = failures;
     this.window = window;
-    this.batch = batch;
+    this.sliceRows = sliceRows;
+    batch = sliceRows.createLazyBatch();
     this.types = types;
     peerOrder = new RowOrder(batch, types, window.order());
   }
@@ -62,7 +66,7 @@ final class GroupDifference {
 
   /** Records {@code weight} failures of the batch's {@code row}, or of its group. */
   void addFailure(int row, long weight, TermflowException error) {
-    failures.addRow(selectOutputColumns(), row, weight, error);
+    failures.addRow(gatherOutputColumns(new int[] {row}, 1), 0, weight, error);
   }
 
   boolean isFinished() {
@@ -77,15 +81,21 @@ final class GroupDifference {
     window
         .calls()
         .forEach(call -> results.add(VectorBuilder.create(call.type(), Batch.TARGET_ROW_COUNT)));
-    for (int count = 0; count < Batch.TARGET_ROW_COUNT && !groups.isEmpty(); count++) {
+    GatherLimit limit = new GatherLimit(sliceRows.store());
+    for (int count = 0;
+        count < Batch.TARGET_ROW_COUNT && !limit.isReached() && !groups.isEmpty();
+        count++) {
+      int firstOutput = outputRows.size();
       if (!groups.element().evaluateRow()) {
         groups.remove();
+      }
+      for (int output = firstOutput; output < outputRows.size(); output++) {
+        limit.addRow(sliceRows.store(), sliceRows.rowIds().get(outputRows.get(output)));
       }
     }
 
     List<Vector> columns =
-        new ArrayList<>(
-            selectOutputColumns().gather(outputRows.getArray(), outputRows.size()).columns());
+        new ArrayList<>(gatherOutputColumns(outputRows.getArray(), outputRows.size()).columns());
     results.forEach(result -> columns.add(result.build()));
     return new Batch(outputRows.size(), columns, weights.build().values());
   }
@@ -153,8 +163,11 @@ final class GroupDifference {
     }
   }
 
-  private Batch selectOutputColumns() {
-    return window.isRowPerGroup() ? batch.selectColumns(window.groupKeys()) : batch;
+  private Batch gatherOutputColumns(int[] indexes, int count) {
+    return sliceRows.gatherRows(
+        window.isRowPerGroup() ? window.groupKeys() : ColumnLists.createRange(types.size()),
+        indexes,
+        count);
   }
 
   /** Returns null, and records the batch's {@code row} with {@code weight}, if a call fails. */

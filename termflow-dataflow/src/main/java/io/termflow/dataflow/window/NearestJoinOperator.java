@@ -13,6 +13,7 @@ import io.termflow.dataflow.operator.Operator;
 import io.termflow.dataflow.operator.OperatorContext;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.plan.SortKey;
+import io.termflow.dataflow.state.GatherLimit;
 import io.termflow.dataflow.state.IntList;
 import io.termflow.dataflow.value.ValueOrder;
 import java.util.ArrayList;
@@ -193,7 +194,10 @@ public final class NearestJoinOperator implements Operator {
 
   private void emitChanges() {
     IntList batch = new IntList();
-    for (int count = 0; count < Batch.TARGET_ROW_COUNT / 4 && hasProbesToEmit(); count++) {
+    GatherLimit probeLimit = new GatherLimit(probes.rows.getStore());
+    for (int count = 0;
+        count < Batch.TARGET_ROW_COUNT / 4 && !probeLimit.isReached() && hasProbesToEmit();
+        count++) {
       int probe =
           nextProbeIndex < affectedProbes.size()
               ? affectedProbes.get(nextProbeIndex++)
@@ -201,31 +205,36 @@ public final class NearestJoinOperator implements Operator {
       if (!emittedProbes.get(probe)) {
         emittedProbes.set(probe);
         batch.add(probe);
+        probeLimit.addRow(probes.rows.getStore(), probe);
       }
     }
     int[] groups = new int[batch.size()];
     candidates.tree.findGroups(probes.rows.gatherKeys(batch.getArray(), batch.size()), groups);
+    GatherLimit candidateLimit = new GatherLimit(candidates.rows.getStore());
     for (int index = 0; index < groups.length; index++) {
-      if (groups[index] != NONE) {
-        joinProbe(batch.get(index), groups[index]);
+      if (candidateLimit.isReached()) {
+        emittedProbes.clear(batch.get(index));
+        changedProbes.add(batch.get(index));
+      } else if (groups[index] != NONE) {
+        joinProbe(batch.get(index), groups[index], candidateLimit);
       }
     }
     emitPairs();
   }
 
-  private void joinProbe(int probe, int candidateGroup) {
+  private void joinProbe(int probe, int candidateGroup, GatherLimit candidateLimit) {
     int lastMatch = candidates.tree.findLastRow(candidateGroup, row -> isMatch(row, probe));
     int oldNearest = probes.rows.getWeight(probe) == 0 ? NONE : oldSearch.findPresentRow(lastMatch);
     int newNearest =
         probes.rows.getNewWeight(probe) == 0 ? NONE : newSearch.findPresentRow(lastMatch);
-    addPairs(probe, oldNearest, false);
-    addPairs(probe, newNearest, true);
+    addPairs(probe, oldNearest, false, candidateLimit);
+    addPairs(probe, newNearest, true, candidateLimit);
   }
 
   /**
    * Retracts the old pairs, or inserts the new ones, of {@code nearest} and its peers before it.
    */
-  private void addPairs(int probe, int nearest, boolean isNew) {
+  private void addPairs(int probe, int nearest, boolean isNew, GatherLimit candidateLimit) {
     for (int row = nearest;
         row != NONE && arePeers(row, nearest);
         row = candidates.tree.getPrevious(row)) {
@@ -236,6 +245,7 @@ public final class NearestJoinOperator implements Operator {
       }
       probeRows[pairCount] = probe;
       candidateRows[pairCount] = row;
+      candidateLimit.addRow(candidates.rows.getStore(), row);
       pairWeights[pairCount] =
           limiter.computeWeight(pairCount, isNew ? 0 : weight, isNew ? weight : 0, probeWeight);
       if (++pairCount == pairWeights.length) {

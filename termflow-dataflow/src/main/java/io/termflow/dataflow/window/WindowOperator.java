@@ -9,6 +9,7 @@ import io.termflow.dataflow.operator.FailureSite;
 import io.termflow.dataflow.operator.Operator;
 import io.termflow.dataflow.operator.OperatorContext;
 import io.termflow.dataflow.plan.PlanNode;
+import io.termflow.dataflow.state.GatherLimit;
 import io.termflow.dataflow.state.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -107,8 +108,15 @@ public final class WindowOperator implements Operator {
     IntList storedRows = new IntList();
     IntList sliceEnds = new IntList();
     List<GroupPrefix> prefixes = new ArrayList<>();
-    while (storedRows.size() < Batch.TARGET_ROW_COUNT && slicer.hasUnreadSlices()) {
+    GatherLimit limit = new GatherLimit(input.getStore());
+    while (storedRows.size() < Batch.TARGET_ROW_COUNT
+        && !limit.isReached()
+        && slicer.hasUnreadSlices()) {
+      int sliceStart = storedRows.size();
       GroupPrefix prefix = slicer.appendNextSlice(storedRows);
+      for (int position = sliceStart; position < storedRows.size(); position++) {
+        limit.addRow(input.getStore(), storedRows.get(position));
+      }
       if (prefix != null) {
         sliceEnds.add(storedRows.size());
         prefixes.add(prefix);
@@ -118,7 +126,7 @@ public final class WindowOperator implements Operator {
     GroupDifference difference =
         new GroupDifference(
             window,
-            input.gatherRows(storedRows.getArray(), storedRows.size()),
+            new SliceRows(input.getStore(), inputTypes.size(), storedRows),
             inputTypes,
             failures,
             consumer == null

@@ -11,6 +11,7 @@ import io.termflow.dataflow.operator.OutputFailures;
 import io.termflow.dataflow.plan.ColumnLists;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.state.ChainWalker;
+import io.termflow.dataflow.state.GatherLimit;
 import io.termflow.dataflow.state.IntList;
 import io.termflow.dataflow.state.RowStore;
 import io.termflow.dataflow.state.StateTable;
@@ -150,10 +151,15 @@ public final class AdditiveJoinOperator implements Operator {
   private void flushGroups() {
     UndoLog undoLog = table.getUndoLog();
     RowStore imageStore = undoLog.getImages();
-    int changeCount = Math.min(undoLog.getChangeCount() - nextChange, rows.length);
-    for (int index = 0; index < changeCount; index++) {
-      images[index] = undoLog.getImage(nextChange++);
-      rows[index] = undoLog.getRow(images[index]);
+    int maxChangeCount = Math.min(undoLog.getChangeCount() - nextChange, rows.length);
+    GatherLimit limit = new GatherLimit(table);
+    int changeCount = 0;
+    for (; changeCount < maxChangeCount && !limit.isReached(); changeCount++) {
+      images[changeCount] = undoLog.getImage(nextChange++);
+      rows[changeCount] = undoLog.getRow(images[changeCount]);
+      if (table.isLive(rows[changeCount])) {
+        limit.addRow(table, rows[changeCount]);
+      }
     }
     table.prefetchRows(rows, changeCount);
     IntList newRows = new IntList();

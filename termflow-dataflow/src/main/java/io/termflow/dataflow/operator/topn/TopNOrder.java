@@ -221,7 +221,12 @@ final class TopNOrder extends DerivedIndex {
 
   /** Does a part of the merge; {@code output} receives the rows whose positions change. */
   void mergeGroups(@Nullable TopNOutput output) {
-    for (int budget = Batch.TARGET_ROW_COUNT; budget > 0 && merge != Merge.NONE; budget--) {
+    if (output != null) {
+      output.beginStep();
+    }
+    for (int budget = Batch.TARGET_ROW_COUNT;
+        budget > 0 && merge != Merge.NONE && (output == null || !output.isLimitReached());
+        budget--) {
       if (mergedGroup >= 0) {
         mergeRow(output);
       } else if (nextGroupIndex < groups.changedGroups.size()) {

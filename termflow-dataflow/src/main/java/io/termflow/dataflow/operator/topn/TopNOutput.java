@@ -3,6 +3,7 @@ package io.termflow.dataflow.operator.topn;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Batches;
 import io.termflow.dataflow.operator.OperatorContext;
+import io.termflow.dataflow.state.GatherLimit;
 import io.termflow.dataflow.state.StateTable;
 import java.util.Arrays;
 
@@ -17,6 +18,7 @@ final class TopNOutput {
   private final int[] rows = new int[Batch.TARGET_ROW_COUNT];
   private final long[] weights = new long[Batch.TARGET_ROW_COUNT];
   private final long[] rowNumbers = new long[Batch.TARGET_ROW_COUNT];
+  private GatherLimit limit;
   private int count;
 
   TopNOutput(
@@ -28,6 +30,7 @@ final class TopNOutput {
       boolean dropsRetractions) {
     this.context = context;
     this.table = table;
+    limit = new GatherLimit(table);
     this.layout = layout;
     this.offset = offset;
     this.hasRowNumber = hasRowNumber;
@@ -53,6 +56,15 @@ final class TopNOutput {
     }
   }
 
+  /** Returns whether the step must end because of the size of its rows. */
+  boolean isLimitReached() {
+    return limit.isReached();
+  }
+
+  void beginStep() {
+    limit = new GatherLimit(table);
+  }
+
   /** Emits the recorded changes; their rows must not have been deleted yet. */
   void emitRows() {
     if (count > 0) {
@@ -74,6 +86,7 @@ final class TopNOutput {
   }
 
   private void addRow(int row, long weight, long rowNumber) {
+    limit.addRow(table, row);
     rows[count] = row;
     weights[count] = weight;
     rowNumbers[count++] = rowNumber;
