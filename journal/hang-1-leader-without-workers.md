@@ -17,8 +17,9 @@ which it looks for the leader. Before a handover, all nodes are asked. Asking at
 traffic to a host that loses packets, and `HostFailureTest` then exceeded its limit.
 
 An independent tester of that fix blocked the followers' connections too, which left the leader no session on which to ask them.
-It now asks a late follower on a connection of its own, again only from the second probe on. Such a follower must have caught up
-and reach a majority of the coordinators, because it could not win the election otherwise.
+It now asks them on connections of its own, and late ones only from the second probe on. A late follower must have caught up
+and reach a majority of the coordinators, because it could not win the election otherwise. Using the session until the follower
+was late delayed the handover by that call's timeout of 8 s.
 
 While all workers are late, `Membership` closes their sessions but keeps their incarnations, and `GracePeriod` awaits
 them as after an election. Closing the sessions also avoids TCP's backoff after a long partition.

@@ -114,13 +114,6 @@ public final class CoordinatorNode {
           public boolean isRecovering() {
             return node.isRecovering();
           }
-
-          @Override
-          public CompletableFuture<? extends Message> handleRequest(Request<?> request) {
-            return request instanceof RelayProbe relay
-                ? node.probeRelay.relayProbe(relay)
-                : NodeSession.Listener.super.handleRequest(request);
-          }
         });
     node.loop.execute(
         () ->

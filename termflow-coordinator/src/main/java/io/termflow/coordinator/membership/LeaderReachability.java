@@ -164,12 +164,11 @@ public final class LeaderReachability {
   }
 
   /** A firewall at this node also blocks its followers' sessions, but not its own connections. */
-  private @Nullable ProbeChannel findChannel(NodeRecord coordinator) {
-    return isLate(coordinator)
-        ? new ProbeChannel(
-            connections.getConnection(coordinator.info().address()),
-            CoordinatorTiming.LATE_NODE.getMillis())
-        : NodeProbes.findSessionChannel(membership, coordinator.getNodeId());
+  private ProbeChannel openChannel(NodeRecord coordinator) {
+    return new ProbeChannel(
+        connections.getConnection(coordinator.info().address()),
+        (isLate(coordinator) ? CoordinatorTiming.LATE_NODE : CoordinatorTiming.PING_TIMEOUT)
+            .getMillis());
   }
 
   /** A follower wins an election only if it can connect to a majority of the coordinators. */
@@ -201,11 +200,11 @@ public final class LeaderReachability {
     List<NodeRecord> coordinators =
         Stream.concat(Stream.ofNullable(nodes.findNode(ownNodeId)), followers.stream()).toList();
     CompletableFuture<Map<String, Set<String>>> blocked =
-        NodeProbes.findBlockedIds(this::findChannel, sources, coordinators, timeoutMillis);
+        NodeProbes.findBlockedIds(this::openChannel, sources, coordinators, timeoutMillis);
     List<CompletableFuture<?>> probes = new ArrayList<>(List.of(own, blocked));
     for (NodeRecord follower : followers) {
       probes.add(
-          NodeProbes.findUnreachableIds(findChannel(follower), targets, timeoutMillis)
+          NodeProbes.findUnreachableIds(openChannel(follower), targets, timeoutMillis)
               .thenAccept(
                   nodeIds -> {
                     if (nodeIds != null && (!isLate(follower) || reachesMajority(nodeIds))) {

@@ -32,33 +32,28 @@ public final class NodeProbes {
 
   private NodeProbes() {}
 
-  static @Nullable ProbeChannel findSessionChannel(Membership membership, String nodeId) {
-    Connection session = membership.findConnection(nodeId);
-    return session == null
-        ? null
-        : new ProbeChannel(session, CoordinatorTiming.PING_TIMEOUT.getMillis());
-  }
-
   /** Completes with the ids of the unreachable {@code targets}, or null if the source fails. */
   public static CompletableFuture<@Nullable Set<String>> findUnreachableIds(
       Membership membership, String sourceId, Collection<NodeRecord> targets, long timeoutMillis) {
-    return findUnreachableIds(findSessionChannel(membership, sourceId), targets, timeoutMillis);
+    Connection session = membership.findConnection(sourceId);
+    return session == null
+        ? CompletableFuture.<@Nullable Set<String>>completedFuture(null)
+        : findUnreachableIds(
+            new ProbeChannel(session, CoordinatorTiming.PING_TIMEOUT.getMillis()),
+            targets,
+            timeoutMillis);
   }
 
   static CompletableFuture<@Nullable Set<String>> findUnreachableIds(
-      @Nullable ProbeChannel source, Collection<NodeRecord> targets, long timeoutMillis) {
+      ProbeChannel source, Collection<NodeRecord> targets, long timeoutMillis) {
     CompletableFuture<@Nullable Set<String>> result = new CompletableFuture<>();
-    if (source == null) {
-      result.complete(null);
-    } else {
-      var _ =
-          source
-              .connection()
-              .call(createRequest(targets, timeoutMillis), source.graceMillis() + timeoutMillis)
-              .whenComplete(
-                  (silent, failure) ->
-                      result.complete(failure == null ? Set.copyOf(silent.nodeIds()) : null));
-    }
+    var _ =
+        source
+            .connection()
+            .call(createRequest(targets, timeoutMillis), source.graceMillis() + timeoutMillis)
+            .whenComplete(
+                (silent, failure) ->
+                    result.complete(failure == null ? Set.copyOf(silent.nodeIds()) : null));
     return result;
   }
 
@@ -67,7 +62,7 @@ public final class NodeProbes {
    * coordinator, by its id. Each of {@code coordinators} asks those that are connected to it.
    */
   static CompletableFuture<Map<String, Set<String>>> findBlockedIds(
-      Function<NodeRecord, @Nullable ProbeChannel> channelFinder,
+      Function<NodeRecord, ProbeChannel> channelFactory,
       List<NodeRecord> sources,
       List<NodeRecord> coordinators,
       long timeoutMillis) {
@@ -83,8 +78,8 @@ public final class NodeProbes {
                 .forEach(id -> blockedIds.computeIfAbsent(id, _ -> new TreeSet<>()).add(sourceId));
     List<CompletableFuture<?>> calls = new ArrayList<>();
     for (NodeRecord coordinator : coordinators) {
-      ProbeChannel channel = channelFinder.apply(coordinator);
-      if (channel != null && !sources.isEmpty()) {
+      if (!sources.isEmpty()) {
+        ProbeChannel channel = channelFactory.apply(coordinator);
         calls.add(
             channel
                 .connection()
