@@ -9,3 +9,6 @@ An independent tester of recovery found it.
 **Fix.** `COMMIT` binds it again, provided that its relation still has the same name and columns.
 
 **Test.** `TransactionTest.deferredAlterConflictsOnlyWithRelatedDefinitions`.
+
+**Regression.** An independent tester of the fix showed that the second binding used the time zone at `COMMIT`. It now has the statement's
+settings, and must yield the same columns: `reproductions/clients/deferred_alter_uses_later_time_zone.py`.

@@ -16,6 +16,7 @@ import io.termflow.sql.ast.UtilityStatement;
 import io.termflow.sql.binder.BoundStatement;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -274,6 +275,21 @@ public final class Session implements AutoCloseable {
         .toList();
   }
 
+  /** The result binds {@code statement} with the present settings, also after a later SET. */
+  private Supplier<Execution> createRebinder(
+      PreparedStatement statement, List<RawParameter> parameters, MemoryPool.Reservation memory) {
+    Settings.Savepoint original = settings.createSavepoint();
+    return () -> {
+      Settings.Savepoint current = settings.createSavepoint();
+      settings.restoreSavepoint(original);
+      try {
+        return binder.createExecution(statement, parameters, memory);
+      } finally {
+        settings.restoreSavepoint(current);
+      }
+    };
+  }
+
   /** Repeats a statement that a concurrent catalog change has failed before it had any effect. */
   private Result bindAndDispatch(
       PreparedStatement statement, List<RawParameter> parameters, MemoryPool.Reservation memory) {
@@ -294,7 +310,7 @@ public final class Session implements AutoCloseable {
             node,
             () ->
                 StatementDispatcher.dispatchOrDefer(
-                    execution, () -> binder.createExecution(statement, parameters, memory)));
+                    execution, createRebinder(statement, parameters, memory)));
       } catch (TermflowException failure) {
         if (failure.getSqlState() != SqlState.STALE_CATALOG
             || statement.readsClientData()

@@ -80,7 +80,8 @@ final class StatementDispatcher {
             || !current.name().equals(seen.name())
             || !current.columns().equals(seen.columns())
             || !(execution.plan.binding().statement() instanceof BoundStatement.AlterSchema rebound
-                && rebound.relation().id() == seen.id())) {
+                && rebound.relation().id() == seen.id()
+                && rebound.relation().columns().equals(alter.relation().columns()))) {
           throw conflict;
         }
       }

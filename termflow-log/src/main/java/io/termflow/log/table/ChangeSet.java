@@ -43,6 +43,9 @@ final class ChangeSet {
   private static final int MAX_SHOWN_LENGTH = 100;
   private static final long MAX_RETURNED_BYTES = 32 << 20;
 
+  /** Each scan has its own limit, but all of them must fit in one message. */
+  private static final long MAX_RESPONSE_BYTES = 4 * MAX_RETURNED_BYTES;
+
   /** The values, the growing buffer of their response, and its copy in the socket. */
   private static final int RETURNED_COPY_COUNT = 5;
 
@@ -54,6 +57,9 @@ final class ChangeSet {
   private final NavigableSet<Value[]> added;
   private long affectedRowCount;
   private long returnedBytes;
+
+  /** The value of {@code returnedBytes} before the current scan. */
+  private long earlierScanBytes;
 
   /** The inserted, updated or deleted rows, in an order that does not depend on their storage. */
   private final List<Value[]> affectedRows = new ArrayList<>();
@@ -247,6 +253,7 @@ final class ChangeSet {
       affectedRows.forEach(row -> values.add(selectReturnedRow(List.of(), row, step.columns())));
     }
     for (int scanIndex = 0; scanIndex < step.scans().size(); scanIndex++) {
+      earlierScanBytes = returnedBytes;
       ScanSpec scan = step.scans().get(scanIndex);
       List<Value> prefix = List.of(Value.of(scanIndex));
       CompiledPredicate predicate = compileFilter(scan.filter());
@@ -290,7 +297,8 @@ final class ChangeSet {
     memory.reserveBytes(RETURNED_COPY_COUNT * KeyedRows.estimateBytes(selected));
     returnedBytes +=
         KeyedRows.estimateBytes(Arrays.copyOfRange(selected, prefix.size(), selected.length));
-    if (returnedBytes > MAX_RETURNED_BYTES) {
+    if (returnedBytes - earlierScanBytes > MAX_RETURNED_BYTES
+        || returnedBytes > MAX_RESPONSE_BYTES) {
       throw new TermflowException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "RETURNING reads more than "
