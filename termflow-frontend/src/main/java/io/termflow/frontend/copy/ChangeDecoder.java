@@ -27,7 +27,7 @@ public final class ChangeDecoder {
   private final @Nullable DebeziumDecoder debezium;
   private final RecordDecoder rows;
   private final @Nullable UnaryOperator<byte[]> jsonConverter;
-  private final KeyUpdateTracker keyUpdates = new KeyUpdateTracker();
+  private final KeyUpdateTracker keyUpdates;
   private boolean hasTextKeys;
   private boolean hasAddedOldKey;
   private boolean isDeletionEvent;
@@ -39,6 +39,7 @@ public final class ChangeDecoder {
     this.table = table;
     this.rows = rows;
     this.jsonConverter = jsonConverter;
+    keyUpdates = new KeyUpdateTracker(jsonConverter != null);
     debezium = requireNonNull(table.kafka()).isDebezium() ? new DebeziumDecoder(table, rows) : null;
   }
 

@@ -301,7 +301,7 @@ final class DebeziumDecoder {
     return event.path(name);
   }
 
-  private static JsonNode parseRecord(byte[] text) {
+  static JsonNode parseRecord(byte[] text) {
     Utf8.validate(text, 0, text.length);
     try (JsonParser parser = JSON.createParser(Utf8.decode(text, 0, text.length))) {
       JsonNode record = parser.nextToken() == null ? MissingNode.getInstance() : readNode(parser);
