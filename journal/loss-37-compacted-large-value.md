@@ -7,7 +7,8 @@ An independent tester of the clients found it.
 **Cause.** Compacted offsets counted as harmless for a table with a primary key, which holds only for events with whole rows.
 
 **Fix.** At a gap in a compacted topic, the position stores the partition's current end. Each event before that end that omits a value is reported as `UNVERIFIED`.
+So is the deletion of a key change whose creation copies values, which a second tester found unreported.
 
 **Limits.** The topic no longer has the value, so it cannot be recovered. Nor is the removed event's key known, so correct rows are reported too.
 
-**Test.** `reproductions/clients/debezium_compaction_keeps_outdated_value.py`.
+**Tests.** `debezium_compacted_key_change_copies_outdated_value.py` and `reproductions/clients/debezium_compaction_keeps_outdated_value.py`.

@@ -44,11 +44,13 @@ final class KeyUpdateTracker {
       return removesKey;
     }
     // ALTER TABLE changes the identity of a row, and cannot run while two rows share a unique key.
-    String scope = source.path(hasTransactionId ? "txId" : "ts_ms").asText()
-        + (recordKey == null ? ":" + event.schema().hashCode() : describeKeySchema(recordKey));
+    String scope =
+        source.path(hasTransactionId ? "txId" : "ts_ms").asText()
+            + (recordKey == null ? ":" + event.schema().hashCode() : describeKeySchema(recordKey));
     UUID currentRow =
         removesKey && oldKey != null
-            ? rowsByKey.get(digestText(scope + describeColumns(event, "before", recordKey) + oldKey))
+            ? rowsByKey.get(
+                digestText(scope + describeColumns(event, "before", recordKey) + oldKey))
             : null;
     if (newKey != null) {
       UUID keyDigest = digestText(scope + describeColumns(event, "after", recordKey) + newKey);
@@ -76,7 +78,10 @@ final class KeyUpdateTracker {
       JsonNode key = DebeziumDecoder.parseRecord(bytes);
       return key.has("payload") && key.path("schema").isObject()
           ? key.path("schema").toString()
-          : key.properties().stream().map(field -> field.getKey() + ":" + field.getValue().isTextual()).toList().toString();
+          : key.properties().stream()
+              .map(field -> field.getKey() + ":" + field.getValue().isTextual())
+              .toList()
+              .toString();
     } catch (TermflowException _) {
       return "";
     }

@@ -254,10 +254,14 @@ final class KeyChangeSequencer {
 
   private void tryDeletion(RecordQueue queue, KeyChange deletion) {
     ChangeId id = deletion.id();
+    ConsumerRecord<ByteBuffer, ByteBuffer> record = queue.records.getFirst();
     if (unmatchedCreationCounts.containsKey(id) || isCreationDecoded(id)) {
       unmatchedCreationCounts.computeIfPresent(id, (_, count) -> count == 1 ? null : count - 1);
       boolean isCorrected = correctUnverifiedRow(queue, id);
       decodeRecords(queue, 1, null);
+      if (isCreationDecoded(id)) {
+        getWriter(queue.partition).reportCompactedValues(record);
+      }
       if (isCorrected) {
         storeRecords();
       }
@@ -271,6 +275,9 @@ final class KeyChangeSequencer {
       List<Value> oldRow =
           next.event().isPartialCreation() ? findOldRow(queue.partition, id) : null;
       decodeRecords(queue, index + 1, () -> oldRow);
+      if (oldRow != null) {
+        getWriter(queue.partition).reportCompactedValues(record);
+      }
     } else if (findDeletion(queue.partition, id) != null) {
       decodeRecords(queue, 1, null);
     }
@@ -377,7 +384,11 @@ final class KeyChangeSequencer {
         writer.position.deletions.addEntry(
             new HistoryEntry(id.hashDeletion(), id.position(), deleted), getHistoryLimit());
       }
+      ConsumerRecord<ByteBuffer, ByteBuffer> record = queue.records.getFirst();
       decodeRecords(queue, 1, null);
+      if (oldRow != null) {
+        writer.reportCompactedValues(record);
+      }
       return;
     }
     if (oldRow != null) {

@@ -452,4 +452,15 @@ final class PartitionWriter {
     batches = new ArrayList<>();
     errors = new ArrayList<>();
   }
+
+  /** Reports {@code record}, whose row's stored values are reused, if they can be outdated. */
+  void reportCompactedValues(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
+    if (record.offset() < position.compactedEndOffset) {
+      addError(
+          createError(
+              KafkaError.Kind.UNVERIFIED,
+              record,
+              "the update omits unchanged large values, and compaction may have removed the event that changed them, so the row can have outdated ones; set REPLICA IDENTITY FULL on the source table"));
+    }
+  }
 }

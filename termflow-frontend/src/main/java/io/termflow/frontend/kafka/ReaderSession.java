@@ -63,8 +63,6 @@ final class ReaderSession {
   private static final Duration OFFSET_TIMEOUT = Duration.ofSeconds(10);
   private static final String MISSING_ROW_MESSAGE =
       "the event omits unchanged large values, and the table lacks its row; set REPLICA IDENTITY FULL on the source table";
-  private static final String COMPACTED_VALUE_MESSAGE =
-      "the event omits unchanged large values, and compaction may have removed the event that changed them, so the row can have outdated ones; set REPLICA IDENTITY FULL on the source table";
   private static final String UNORDERED_TRUNCATE_MESSAGE =
       "the truncate event is not applied, because its member \"source\" has no log position that orders it with the records of the topic's other partitions";
 
@@ -73,7 +71,9 @@ final class ReaderSession {
    * an earlier change of the same write can have replaced the row.
    */
   private record Deletion(
-      ByteBuffer event, ChangePosition position, @Nullable CompletableFuture<Long> tableOffset) {}
+      ConsumerRecord<ByteBuffer, ByteBuffer> event,
+      ChangePosition position,
+      @Nullable CompletableFuture<Long> tableOffset) {}
 
   private final ClusterGateway cluster;
   private final Relation.Table table;
@@ -397,12 +397,12 @@ final class ReaderSession {
         latestDeletions.merge(
             partition,
             new Deletion(
-                record.value(),
+                record,
                 changePosition,
                 writer.getChangeCount() == 0 ? writer.getTableOffset() : null),
             (first, second) ->
                 first.position().equals(second.position())
-                        && keyChanges.isSameEvent(first.event(), second.event())
+                        && keyChanges.isSameEvent(first.event().value(), second.event().value())
                     ? first
                     : second);
       } else if (changePosition != null) {
@@ -412,9 +412,8 @@ final class ReaderSession {
         writer.addChange(
             merge,
             merge.keptColumns().isEmpty() ? null : createMalformed(record, MISSING_ROW_MESSAGE));
-        if (!merge.keptColumns().isEmpty() && record.offset() < position.compactedEndOffset) {
-          writer.addError(
-              writer.createError(KafkaError.Kind.UNVERIFIED, record, COMPACTED_VALUE_MESSAGE));
+        if (!merge.keptColumns().isEmpty()) {
+          writer.reportCompactedValues(record);
         }
         if (changePosition != null) {
           position.recordChange(changePosition);
@@ -456,9 +455,10 @@ final class ReaderSession {
     }
     try {
       return keyChanges.findDeletedRow(
-          deletion.event(),
+          deletion.event().value(),
           creation.value(),
           key -> {
+            getWriter(partition).reportCompactedValues(deletion.event());
             getWriter(partition).addRows(decoder.finishBatch(), creation.offset());
             decoder.beginBatch(1);
             List<Value> row =
