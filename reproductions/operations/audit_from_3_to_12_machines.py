@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from operator_support import *
 
 # The audit must outlast the changes, because it cannot date a move that follows its load.
-AUDIT_SECONDS, SILENCE_SECONDS = 340, 3
+AUDIT_SECONDS, SILENCE_SECONDS = 420, 3
 # The audit counts a node as failed for 10 s after its fault, and excuses delays while two members are.
 FAULT_INTERVAL_SECONDS = 10.5
 CORES = sorted(os.sched_getaffinity(0))
