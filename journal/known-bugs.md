@@ -20,7 +20,7 @@ the [README](../README.md#known-issues) says what remains.
 | LOSS-11 | Fixed | [a corrupt length cut off acknowledged Raft entries](loss-11-corrupt-raft-length.md) |
 | LOSS-12 | **Open** | [a member with an older directory voted without its entries](loss-12-older-member-votes.md) |
 | LOSS-13 | Fixed | [a restored replica became ALIVE without some rows](loss-13-restored-member-lacks-rows.md) |
-| LOSS-14 | **Open** | [a single coordinator or log server accepted an older copy](loss-14-older-copy-of-single-node.md) |
+| LOSS-14 | Fixed | [a single coordinator or log server accepted an older copy](loss-14-older-copy-of-single-node.md) |
 | LOSS-15 | **Open** | [a wrong clock let retention remove new rows](loss-15-wrong-clock.md) |
 | LOSS-16 | **Open** | [records were skipped after a broker lost its tail](loss-16-kafka-truncation.md) |
 | LOSS-17 | **Open** | [another topic of the same name went unreported](loss-17-kafka-topic-id.md) |
@@ -40,8 +40,11 @@ the [README](../README.md#known-issues) says what remains.
 | LOSS-30 | Fixed | [a backup omitted correct window views of an earlier release](loss-30-backup-omits-window-view.md) |
 | LOSS-31 | Fixed | [a Debezium truncate removed later changes without a report](loss-31-debezium-truncate-order.md) |
 | LOSS-32 | Fixed | [`now()` advanced within a query or pipeline](loss-32-time-and-settings-of-a-batch.md) |
-| LOSS-33 | **Open** | [rows with late stamps expired early under the next log leader](loss-33-late-stamps-after-leader-change.md) |
+| LOSS-33 | Fixed | [rows with late stamps expired early under the next log leader](loss-33-late-stamps-after-leader-change.md) |
 | LOSS-34 | Fixed | [a reader applied Debezium key changes out of order](loss-34-key-changes-out-of-order.md) |
+| LOSS-35 | Fixed | [a drain left all copies of a pinned epoch on one host](loss-35-handover-to-one-host.md) |
+| LOSS-36 | Fixed | [the removal of a log group lost updates of keyed tables](loss-36-log-group-removal.md) |
+| LOSS-37 | Fixed | [compaction left an outdated large value without a report](loss-37-compacted-large-value.md) |
 
 ## Wrong answers
 
@@ -57,7 +60,7 @@ the [README](../README.md#known-issues) says what remains.
 | WRONG-8 | Fixed | [CREATE OR REPLACE reverted acknowledged changes](wrong-8-replacement-reverts-changes.md) |
 | WRONG-9 | Fixed | [during a replacement, FLUSH returned early and a snapshot went backwards](wrong-9-flush-during-replacement.md) |
 | WRONG-10 | Fixed | [after retention, a view on views read two ranges of one table](wrong-10-two-ranges-of-one-table.md) |
-| WRONG-11 | **Open** | [skipped rows displaced good rows, or were counted](wrong-11-skipped-rows.md) |
+| WRONG-11 | Fixed | [skipped rows displaced good rows, or were counted](wrong-11-skipped-rows.md) |
 | WRONG-12 | Fixed | [plans that lost or invented rows](wrong-12-unsound-plans.md) |
 | WRONG-13 | Fixed | [wrong types and values](wrong-13-types-and-values.md) |
 | WRONG-14 | Fixed | [Kafka keys and values were misread](wrong-14-kafka-values.md) |
@@ -66,14 +69,14 @@ the [README](../README.md#known-issues) says what remains.
 | WRONG-17 | Fixed | [duplicate keys and cursors under savepoints](wrong-17-savepoints.md) |
 | WRONG-18 | **Open** | [a defective stored plan kept serving wrong rows](wrong-18-defective-plan-serves-rows.md) |
 | WRONG-19, HANG-3 | Fixed | [patterns matched other text than in PostgreSQL, or never returned](wrong-19-regular-expressions.md) |
-| WRONG-20 | **Open** | [LIMIT and aggregates sorted the elements of an array](wrong-20-element-order.md) |
+| WRONG-20 | Fixed | [LIMIT and aggregates sorted the elements of an array](wrong-20-element-order.md) |
 | WRONG-21 | Fixed | [row counts near 2^63 wrapped](wrong-21-wrapped-row-counts.md) |
-| WRONG-22 | **Open** | [a producer's writes out of order, and one backup instant per group](wrong-22-producer-order.md) |
+| WRONG-22 | Fixed | [a producer's writes out of order, and one backup instant per group](wrong-22-producer-order.md) |
 | WRONG-23 | Fixed | [a lease served a superseded epoch after a hidden pause](wrong-23-leases-trust-clocks.md) |
 | WRONG-24 | **Open** | [the last bit of a power, and zones before 1970](wrong-24-last-bits-and-zones.md) |
 | WRONG-26 | Fixed | [an applied write reported 53200](wrong-26-applied-write-refused.md) |
-| WRONG-27 | **Open** | [a worker's directory from a previous cluster was accepted](wrong-27-directory-of-previous-cluster.md) |
-| WRONG-28 | **Open** | [a restore on top of a previous cluster's log duplicated every row](wrong-28-restore-over-old-log.md) |
+| WRONG-27 | Fixed | [a worker's directory from a previous cluster was accepted](wrong-27-directory-of-previous-cluster.md) |
+| WRONG-28 | Fixed | [a restore on top of a previous cluster's log duplicated every row](wrong-28-restore-over-old-log.md) |
 | WRONG-29 | Fixed | [a JSON member left its column NULL](wrong-29-member-names.md) |
 | WRONG-30 | Fixed | [statement_timestamp() did not advance in a block, and two more session errors](wrong-30-statement-timestamp.md) |
 | WRONG-31 | Fixed | [a statement that was bound again lost its write id](wrong-31-rebound-statement-loses-write-id.md) |
@@ -81,14 +84,23 @@ the [README](../README.md#known-issues) says what remains.
 | WRONG-33 | Fixed | [an upgraded view with a case-insensitive pattern counted deleted rows](wrong-33-changed-case-folding.md) |
 | WRONG-34 | Fixed | [a block lost its pin when another relation took the name](wrong-34-pin-of-reused-name.md) |
 | WRONG-35 | Fixed | [UNION ALL and windows lost the order of their inputs](wrong-35-order-of-union-inputs.md) |
-| WRONG-36 | **Open** | [a subscription resumed in a restored cluster](wrong-36-subscription-after-restore.md) |
+| WRONG-36 | Fixed | [a subscription resumed in a restored cluster](wrong-36-subscription-after-restore.md) |
 | WRONG-37 | Fixed | [a query read a dropped table as empty](wrong-37-dropped-table-reads-as-empty.md) |
 | WRONG-38 | Fixed | [a tombstone kept a row whose key is no text](wrong-38-tombstone-with-non-text-key.md) |
 | WRONG-39 | Fixed | [a block read the old definition of a replaced plain view](wrong-39-replaced-plain-view-in-block.md) |
 | WRONG-40 | Fixed | [a view definition succeeded with an incomplete result](wrong-40-incomplete-view-without-notice.md) |
-| WRONG-41 | **Open** | [a repeated Debezium key change copies the value of another row](wrong-41-repeated-key-change.md) |
+| WRONG-41 | Fixed | [a repeated Debezium key change copied the value of another row](wrong-41-repeated-key-change.md) |
 | WRONG-42 | Fixed | [a plain view read another column of a pinned view](wrong-42-pinned-column-after-rename.md) |
-| WRONG-43 | **Open** | [a view created after a restore accepts an epoch of the source cluster](wrong-43-view-created-after-restore.md) |
+| WRONG-43 | Fixed | [a view created after a restore accepts an epoch of the source cluster](wrong-43-view-created-after-restore.md) |
+| WRONG-44 | Fixed | [a regclass constant in a plain view did not follow a rename](wrong-44-regclass-after-rename.md) |
+| WRONG-45 | **Open** | [a Debezium update of the table's key kept the old row](wrong-45-debezium-update-of-key.md) |
+| WRONG-46 | Fixed | [a tombstone missed its row if the key was a jsonb object](wrong-46-jsonb-tombstone.md) |
+| WRONG-47 | Fixed | [a repeated write reported the row count of its whole batch](wrong-47-row-count-of-repeat.md) |
+| WRONG-48 | Fixed | [a cursor saw writes that followed its opening](wrong-48-cursor-sees-later-writes.md) |
+| WRONG-49 | Fixed | [a query after an UPDATE saw part of a concurrent write](wrong-49-scans-of-changed-table.md) |
+| WRONG-50 | Fixed | [the repeat of a block read its inserted rows twice](wrong-50-repeated-block-reads-rows-twice.md) |
+| WRONG-51 | Fixed | [an emptied log server brought a previous cluster's rows into a new one](wrong-51-emptied-member-copies-previous-cluster.md) |
+| WRONG-52 | Fixed | [a Debezium timestamp(3) beside a timestamp(6) was stored in 1970](wrong-52-mixed-timestamp-precisions.md) |
 
 ## Security
 
@@ -110,6 +122,7 @@ the [README](../README.md#known-issues) says what remains.
 | CRASH-7 | Fixed | [coordinators grew under load](crash-7-coordinator-growth.md) |
 | CRASH-8 | Fixed | [the epochs that were retained for subscribers ended the coordinator](crash-8-subscription-history.md) |
 | CRASH-9 | Fixed | [one reader of large rows ended a small log server](crash-9-reads-of-large-rows.md) |
+| CRASH-10 | **Open** | [views over wide rows ended healthy workers](crash-10-wide-rows.md) |
 
 ## Hangs
 
@@ -119,14 +132,14 @@ the [README](../README.md#known-issues) says what remains.
 | HANG-2 | **Open** | [one slow expression stalled other views](hang-2-slow-expressions.md) |
 | HANG-3 | Fixed | [a case-insensitive pattern hung every worker in turn](hang-3-case-insensitive-pattern.md) |
 | HANG-4 | Fixed | [a worker without the log, and leaders without the frontends](hang-4-partial-partitions.md) |
-| HANG-5 | Fixed | [full log disks never recovered](hang-5-full-log-disks.md) |
+| HANG-5 | **Open** | [full log disks never recovered](hang-5-full-log-disks.md) |
 | HANG-6, HANG-17 | Fixed | [the log grew until writes stopped](hang-6-compaction.md) |
 | HANG-7 | Fixed | [old versions made a keyed table unreadable](hang-7-unreadable-table.md) |
 | HANG-8 | Fixed | [one corrupt bit stopped writes or retention](hang-8-corrupt-replica.md) |
 | HANG-9 | Fixed | [a change of members left a group leaderless or stuck](hang-9-membership-changes.md) |
 | HANG-10 | Fixed | [`cluster start` and the conversion of a log server after a membership command](hang-10-launcher-and-conversion.md) |
 | HANG-11 | **Open** | [errors that PostgreSQL does not raise suspended views](hang-11-needless-errors.md) |
-| HANG-12 | **Open** | [a view stayed suspended after its rows were corrected or deleted](hang-12-suspension-outlasts-rows.md) |
+| HANG-12 | Fixed | [a view stayed suspended after its rows were corrected or deleted](hang-12-suspension-outlasts-rows.md) |
 | HANG-13 | Fixed | [statement_timeout and cancel ended neither planning nor an expensive expression](hang-13-cancel-planning-and-expressions.md) |
 | HANG-14 | **Open** | [a view that could not keep up committed nothing](hang-14-overloaded-view.md) |
 | HANG-15 | **Open** | [large rows and large sorted reads](hang-15-large-rows-and-sorted-reads.md) |
@@ -134,7 +147,7 @@ the [README](../README.md#known-issues) says what remains.
 | HANG-16 | Fixed | [a backlog of changes to large rows stopped a Kafka reader](hang-16-kafka-write-size.md) |
 | HANG-18 | Fixed | [a canceled move kept its partial copy](hang-18-canceled-move.md) |
 | HANG-19 | Fixed | [a corrupt spill block that was read at a reset suspended the view](hang-19-corrupt-spill-at-reset.md) |
-| HANG-20 | **Open** | [one leftover node kept replicated coordinators leaderless](hang-20-leftover-node.md) |
+| HANG-20 | Fixed | [one leftover node kept replicated coordinators leaderless](hang-20-leftover-node.md) |
 | HANG-21 | Fixed | [a log server that had not registered led its group, and refused every client](hang-21-unregistered-log-leader.md) |
 | HANG-22 | Fixed | [a view stalled on a worker that reached only an isolated log follower](hang-22-isolated-log-follower.md) |
 | HANG-23 | Fixed | [a log leader that reached no coordinator failed every write](hang-23-log-leader-without-coordinator.md) |
@@ -143,15 +156,24 @@ the [README](../README.md#known-issues) says what remains.
 | HANG-26 | Fixed | [the guards of subqueries caused errors of their own](hang-26-subquery-guards.md) |
 | HANG-27 | Fixed | [one log server's hung disk blocked large writes, or reads](hang-27-hung-log-disk.md) |
 | HANG-28 | Fixed | [slow views stopped the log reads of a light view](hang-28-slow-views-block-log-reads.md) |
-| HANG-29 | **Open** | [the removal of a leading coordinator waits after resignations](hang-29-leader-removal-after-resignations.md) |
+| HANG-29 | Fixed | [the removal of a leading coordinator waits after resignations](hang-29-leader-removal-after-resignations.md) |
+| HANG-30 | Fixed | [preempted evaluations exhausted a worker's heap](hang-30-preempted-evaluations.md) |
+| HANG-31 | Fixed | [abandoned reads occupied every connection during a rebuild](hang-31-abandoned-reads.md) |
+| HANG-32 | Fixed | [costly rows got the row limit of cheap rows](hang-32-row-limit-of-cheap-rows.md) |
+| HANG-33 | Fixed | [the chunk handover kept selecting a worker with a full disk](hang-33-handover-to-full-disk.md) |
+| HANG-34 | Fixed | [a drain waited for a copy on a full disk](hang-34-drain-waits-for-full-disk.md) |
+| HANG-35 | Fixed | [a drain moved nothing while all other workers were quarantined](hang-35-drain-waits-for-quarantine.md) |
+| HANG-36 | **Open** | [one dimension update exhausts the heap of a spilled join](hang-36-dimension-update.md) |
+| HANG-37 | **Open** | [abandoned FLUSH statements occupy every connection](hang-37-abandoned-flushes.md) |
 
 ## Other promises
 
 | Id | State | Bug |
 |---|---|---|
 | PROMISE-1 | Fixed | [healthy views lost their term](promise-1-healthy-views-lose-terms.md) |
+| PROMISE-2 | **Open** | [other fixes delayed views at full load](promise-2-fixes-delay-views-at-full-load.md) |
 | PROMISE-2 | **Open** | [a faulty leader delayed other views by over 2 s](promise-2-leader-faults-delay-views.md) |
-| PROMISE-3 | **Open** | [reads failed during a rebuild](promise-3-reads-during-rebuild.md) |
+| PROMISE-3 | Fixed | [reads failed during a rebuild](promise-3-reads-during-rebuild.md) |
 | PROMISE-4 | Fixed | [schema changes broke cached statements, blocks and keyed writers](promise-4-schema-changes-and-writers.md) |
 | PROMISE-5 | Fixed | [SQLAlchemy 2.1 could not reflect, and large flushes failed](promise-5-sqlalchemy.md) |
 | PROMISE-6 | Fixed | [valid SQL failed with XX000](promise-6-internal-errors.md) |
@@ -161,7 +183,7 @@ the [README](../README.md#known-issues) says what remains.
 | PROMISE-9 | Fixed | [the dashboard gave wrong causes and advice](promise-9-dashboard-causes.md) |
 | PROMISE-10 | Fixed | [the documents contradicted each other, and never named P7](promise-10-contradictory-documents.md) |
 | PROMISE-11 | Fixed | [the differential test accepted errors that only Termflow raises](promise-11-differential-test.md) |
-| PROMISE-11 | **Open** | [fault tests passed although a promise was broken](promise-11-loosened-fault-tests.md) |
+| PROMISE-11 | Fixed | [fault tests passed although a promise was broken](promise-11-loosened-fault-tests.md) |
 | PROMISE-12 | Fixed | [a change of parallelism ended the subscription to a large view](promise-12-subscription-after-rescale.md) |
 | PROMISE-13 | Fixed | [a failing row that arrived during CREATE OR REPLACE made the view unreadable](promise-13-failing-row-at-switch.md) |
 | PROMISE-14 | Fixed | [a subscriber that needed over 120 s for its snapshot got no further](promise-14-slow-snapshot.md) |
@@ -173,5 +195,11 @@ the [README](../README.md#known-issues) says what remains.
 | PROMISE-20 | Fixed | [an upgrade refused reads of a correct view](promise-20-correct-view-refused.md) |
 | PROMISE-21 | Fixed | [a replacement reset `on_error`](promise-21-replacement-resets-error-policy.md) |
 | PROMISE-22 | Fixed | [a backup saved the table of an uncommitted block](promise-22-backup-of-uncommitted-table.md) |
-| PROMISE-23 | **Open** | [UNION ALL with a huge OFFSET exceeds the statement's memory](promise-23-union-with-offset.md) |
+| PROMISE-23 | Fixed | [UNION ALL with a huge OFFSET exceeded the statement's memory](promise-23-union-with-offset.md) |
 | PROMISE-24 | Fixed | [a replacement failed a block that had pinned the view through a plain view](promise-24-pin-through-plain-view.md) |
+| PROMISE-25 | Fixed | [an unrelated definition failed a block's ALTER TABLE](promise-25-unrelated-definition-fails-block.md) |
+| PROMISE-26 | Fixed | [a batch of upserts exceeded an unlisted limit](promise-26-upsert-batch-limit.md) |
+| PROMISE-27 | **Open** | [a correct windowed view on two ranges of a table is refused after an upgrade](promise-27-windowed-view-on-two-ranges.md) |
+| PROMISE-28 | Fixed | [other programs' entries in a shared data directory lost their modes](promise-28-foreign-entry-modes.md) |
+| PROMISE-29 | Fixed | [a pipelined BEGIN refused a role that had regained LOGIN](promise-29-restored-role.md) |
+| PROMISE-30 | **Open** | [many views with a slow call delay another view](promise-30-aborted-evaluations.md) |
