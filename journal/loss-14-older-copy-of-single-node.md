@@ -36,3 +36,5 @@ If a worker or frontend fails together with the only coordinator and stays down,
 `longer_retention_is_acknowledged_without_witness.py`, `drop_in_block_needs_log_server.py`,
 `log_copy_during_coordinator_outage.py` and `coordinator_copy_during_log_outage.py`.
 For the changes without a log server: `coordinator_copy_restores_dropped_table.py`, `paused_log_server_follows_older_coordinator.py` and `OlderDiskTest.copyFromAnOutageOfTheLogIsRefusedBeforeTheLogServerFollowsIt`.
+
+`reproductions/log/late_witness_follows_older_coordinator.py` is the expected failure for a witness that is over 5 s late.

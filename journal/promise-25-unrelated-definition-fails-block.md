@@ -10,5 +10,5 @@ An independent tester of recovery found it.
 
 **Test.** `TransactionTest.deferredAlterConflictsOnlyWithRelatedDefinitions`.
 
-**Regression.** An independent tester of the fix showed that the second binding used the time zone at `COMMIT`. It now has the statement's
-settings, and must yield the same columns: `reproductions/clients/deferred_alter_uses_later_time_zone.py`.
+**Regression.** An independent tester of the fix showed that the second binding used the time zone and `now()` at `COMMIT`. It now has the statement's
+settings and time, and must yield the same columns: `deferred_alter_uses_later_time_zone.py` and `deferred_alter_uses_later_now.py` in `reproductions/clients/`.

@@ -10,7 +10,7 @@ from log_support import copy_node_directory, read_node_log
 TABLE_QUERY = "SELECT table_name FROM information_schema.tables WHERE table_schema = 'public' ORDER BY 1"
 
 
-def has_bug():
+def has_bug(worker_delay_seconds=3.5):
     with NodeCluster("paused_log_older_coordinator" + "_control" * IS_CONTROL, 24200) as cluster:
         cluster.environment["TERMFLOW_JAVA_OPTIONS"] = "-XX:TieredStopAtLevel=1"
         cluster.launch_cluster(["l1"], ("w2", "f0"))
@@ -33,12 +33,12 @@ def has_bug():
             cluster.signal_node("l1", signal.SIGCONT)
         cluster.start_node("f0")
         time.sleep(5)
-        # The worker registers 3.5 s after the election, which is within the coordinator's wait.
+        # The default delay of the worker's registration is within the coordinator's wait.
         cluster.signal_node("w2", signal.SIGSTOP)
         log_length = len(read_node_log(cluster, "c0"))
         cluster.start_node("c0")
         check_setup(wait_until(lambda: "lead" in read_node_log(cluster, "c0")[log_length:], 30, 0.02), "c0 does not lead")
-        (resumption := threading.Timer(3.5, cluster.signal_node, ["w2", signal.SIGCONT])).start()
+        (resumption := threading.Timer(worker_delay_seconds, cluster.signal_node, ["w2", signal.SIGCONT])).start()
         tables_of_copy = wait_until(lambda: cluster.run_sql(TABLE_QUERY, 3), 4, 0.05)
         write_result = cluster.try_sql("INSERT INTO dropped VALUES (1)", 3)
         resumption.join()
@@ -55,4 +55,5 @@ def has_bug():
         return isinstance(tables_of_copy, list) or tables != [("kept",)]
 
 
-run_main(has_bug)
+if __name__ == "__main__":
+    run_main(has_bug)

@@ -79,6 +79,7 @@ def has_bug():
                 run_statements(cluster, [f"CALL termflow.drain('{worker_id}')"])
                 record_fault(start_time, "drain", [worker_id])
             print(f"the changes took {time.time() - load_time:.0f} s of the {AUDIT_SECONDS} s of load, from {time.strftime('%T', time.gmtime(load_time))}")
+            check_setup(time.time() - load_time < AUDIT_SECONDS, "the changes have outlasted the load")
         check_setup(audit.returncode == 0, f"the audit's recording exited with {audit.returncode}")
         with open(f"{directory}/faults.txt", "w") as fault_file:
             fault_file.writelines(faults)

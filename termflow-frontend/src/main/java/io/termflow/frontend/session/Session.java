@@ -277,13 +277,13 @@ public final class Session implements AutoCloseable {
 
   /** The result binds {@code statement} with the present settings, also after a later SET. */
   private Supplier<Execution> createRebinder(
-      PreparedStatement statement, List<RawParameter> parameters, MemoryPool.Reservation memory) {
+      PreparedStatement statement, List<RawParameter> parameters, long nowMicros, MemoryPool.Reservation memory) {
     Settings.Savepoint original = settings.createSavepoint();
     return () -> {
       Settings.Savepoint current = settings.createSavepoint();
       settings.restoreSavepoint(original);
       try {
-        return binder.createExecution(statement, parameters, memory);
+        return binder.createExecution(statement, parameters, nowMicros, memory);
       } finally {
         settings.restoreSavepoint(current);
       }
@@ -310,7 +310,7 @@ public final class Session implements AutoCloseable {
             node,
             () ->
                 StatementDispatcher.dispatchOrDefer(
-                    execution, createRebinder(statement, parameters, memory)));
+                    execution, createRebinder(statement, parameters, execution.nowMicros, memory)));
       } catch (TermflowException failure) {
         if (failure.getSqlState() != SqlState.STALE_CATALOG
             || statement.readsClientData()

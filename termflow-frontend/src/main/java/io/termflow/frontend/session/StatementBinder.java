@@ -61,6 +61,11 @@ final class StatementBinder {
         session.transaction != null
             ? session.transaction.startMicros
             : session.implicit.getStartMicros(startMicros);
+    return createExecution(statement, parameters, nowMicros, memory);
+  }
+
+  Execution createExecution(
+      PreparedStatement statement, List<RawParameter> parameters, long nowMicros, MemoryPool.Reservation memory) {
     StatementPlan plan = bindWithCachedCatalog(statement);
     long receiveCount = statement.isWrite() ? session.client.getReceiveCount() : -1;
     Execution execution;
