@@ -20,7 +20,7 @@ the [README](../README.md#known-issues) says what remains.
 | LOSS-11 | Fixed | [a corrupt length cut off acknowledged Raft entries](loss-11-corrupt-raft-length.md) |
 | LOSS-12 | **Open** | [a member with an older directory voted without its entries](loss-12-older-member-votes.md) |
 | LOSS-13 | Fixed | [a restored replica became ALIVE without some rows](loss-13-restored-member-lacks-rows.md) |
-| LOSS-14 | Fixed | [a single coordinator or log server accepted an older copy](loss-14-older-copy-of-single-node.md) |
+| LOSS-14 | **Open** | [a single coordinator or log server accepted an older copy](loss-14-older-copy-of-single-node.md) |
 | LOSS-15 | **Open** | [a wrong clock let retention remove new rows](loss-15-wrong-clock.md) |
 | LOSS-16 | **Open** | [records were skipped after a broker lost its tail](loss-16-kafka-truncation.md) |
 | LOSS-17 | **Open** | [another topic of the same name went unreported](loss-17-kafka-topic-id.md) |
@@ -123,6 +123,7 @@ the [README](../README.md#known-issues) says what remains.
 | CRASH-8 | Fixed | [the epochs that were retained for subscribers ended the coordinator](crash-8-subscription-history.md) |
 | CRASH-9 | Fixed | [one reader of large rows ended a small log server](crash-9-reads-of-large-rows.md) |
 | CRASH-10 | **Open** | [views over wide rows ended healthy workers](crash-10-wide-rows.md) |
+| CRASH-11 | **Open** | [slow calls of many views on one large value end a worker](crash-11-queued-evaluations.md) |
 
 ## Hangs
 

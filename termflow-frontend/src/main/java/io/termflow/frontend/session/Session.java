@@ -277,7 +277,10 @@ public final class Session implements AutoCloseable {
 
   /** The result binds {@code statement} with the present settings, also after a later SET. */
   private Supplier<Execution> createRebinder(
-      PreparedStatement statement, List<RawParameter> parameters, long nowMicros, MemoryPool.Reservation memory) {
+      PreparedStatement statement,
+      List<RawParameter> parameters,
+      long nowMicros,
+      MemoryPool.Reservation memory) {
     Settings.Savepoint original = settings.createSavepoint();
     return () -> {
       Settings.Savepoint current = settings.createSavepoint();

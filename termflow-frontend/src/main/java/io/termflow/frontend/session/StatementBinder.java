@@ -65,7 +65,10 @@ final class StatementBinder {
   }
 
   Execution createExecution(
-      PreparedStatement statement, List<RawParameter> parameters, long nowMicros, MemoryPool.Reservation memory) {
+      PreparedStatement statement,
+      List<RawParameter> parameters,
+      long nowMicros,
+      MemoryPool.Reservation memory) {
     StatementPlan plan = bindWithCachedCatalog(statement);
     long receiveCount = statement.isWrite() ? session.client.getReceiveCount() : -1;
     Execution execution;
