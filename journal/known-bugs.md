@@ -129,7 +129,7 @@ the [README](../README.md#known-issues) says what remains.
 
 | Id | State | Bug |
 |---|---|---|
-| HANG-1 | Fixed | [a partition at the coordinator leader stopped and reset every view](hang-1-leader-without-workers.md) |
+| HANG-1 | **Open** | [a partition at the coordinator leader stopped and reset every view](hang-1-leader-without-workers.md) |
 | HANG-2 | **Open** | [one slow expression stalled other views](hang-2-slow-expressions.md) |
 | HANG-3 | Fixed | [a case-insensitive pattern hung every worker in turn](hang-3-case-insensitive-pattern.md) |
 | HANG-4 | Fixed | [a worker without the log, and leaders without the frontends](hang-4-partial-partitions.md) |

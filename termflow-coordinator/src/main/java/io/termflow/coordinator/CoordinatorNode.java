@@ -10,11 +10,9 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.log.client.RemoteLogClient;
 import io.termflow.protocol.client.NodeSession;
-import io.termflow.protocol.client.PeerProbe;
 import io.termflow.protocol.message.MembershipMessage.GetLeader;
 import io.termflow.protocol.message.MembershipMessage.Heartbeat;
 import io.termflow.protocol.message.MembershipMessage.LeaderStatus;
-import io.termflow.protocol.message.MembershipMessage.ProbePeers;
 import io.termflow.protocol.message.MembershipMessage.RelayProbe;
 import io.termflow.protocol.message.MembershipMessage.WitnessReport;
 import io.termflow.protocol.message.Message;
@@ -23,7 +21,6 @@ import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.EntryPosition;
 import io.termflow.protocol.runtime.ClusterClock;
 import io.termflow.protocol.runtime.Connection;
-import io.termflow.protocol.runtime.ConnectionPool;
 import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeEnvironment;
@@ -66,7 +63,6 @@ public final class CoordinatorNode {
   private final EventLoop loop;
   private final ClusterClock clock;
   private final RemoteLogClient log;
-  private final ConnectionPool probeConnections;
   private final WitnessReports reports = new WitnessReports();
 
   /** The connections that the current leader has served. */
@@ -85,7 +81,6 @@ public final class CoordinatorNode {
     this.environment = environment;
     loop = environment.createEventLoop("coordinator");
     clock = new ClusterClock(loop);
-    probeConnections = new ConnectionPool(loop, Connection.Handler.NONE);
     log =
         new RemoteLogClient(
             loop,
@@ -112,7 +107,15 @@ public final class CoordinatorNode {
         new NodeSession.Listener() {
           @Override
           public boolean isRecovering() {
-            return node.isRecovering();
+            ConsensusGroup member = node.group;
+            return member == null || member.isRecovering();
+          }
+
+          @Override
+          public CompletableFuture<? extends Message> handleRequest(Request<?> request) {
+            return request instanceof RelayProbe relay
+                ? node.probeRelay.relayProbe(relay)
+                : NodeSession.Listener.super.handleRequest(request);
           }
         });
     node.loop.execute(
@@ -166,11 +169,6 @@ public final class CoordinatorNode {
     return leader != null;
   }
 
-  private boolean isRecovering() {
-    ConsensusGroup member = group;
-    return member == null || member.isRecovering();
-  }
-
   private LeaderStatus describeStatus() {
     ConsensusGroup member = group;
     return new LeaderStatus(
@@ -189,7 +187,8 @@ public final class CoordinatorNode {
   }
 
   private void recordReport(Connection connection, WitnessReport report) {
-    if (reports.addReport(connection, report) && isRecovering()) {
+    ConsensusGroup member = group;
+    if (reports.addReport(connection, report) && (member == null || member.isRecovering())) {
       LOGGER.info(
           "log server {} has seen entry {} of the coordinators, in term {}",
           report.nodeId(),
@@ -274,12 +273,6 @@ public final class CoordinatorNode {
         }
         subscribers.add(connection);
         return CompletableFuture.completedFuture(describeStatus());
-      } else if (request instanceof RelayProbe relay) {
-        return probeRelay.relayProbe(relay);
-      } else if (request instanceof ProbePeers probe && !isRecovering()) {
-        // The response makes this node a candidate for the leadership.
-        return PeerProbe.probePeers(
-            loop, peer -> probeConnections.getConnection(peer.address()), probe);
       } else if (leader == null) {
         throw new TermflowException(
             SqlState.CANNOT_CONNECT_NOW,

@@ -1,6 +1,5 @@
 package io.termflow.coordinator.membership;
 
-import io.termflow.coordinator.membership.NodeProbes.ProbeChannel;
 import io.termflow.coordinator.state.LeaderLoggers;
 import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.NodeTable;
@@ -88,7 +87,7 @@ public final class LeaderReachability {
             .filter(
                 node ->
                     node.info().role() != Role.COORDINATOR
-                        && isLate(node)
+                        && membership.isLate(node.getNodeId())
                         && getDueMillis(node) <= clock.getMillis())
             .sorted(Comparator.comparingLong(this::getDueMillis))
             .limit(MAX_SUSPECT_COUNT)
@@ -101,15 +100,10 @@ public final class LeaderReachability {
     List<NodeRecord> repeatedSuspects =
         suspects.stream().filter(node -> schedules.containsKey(node.getNodeId())).toList();
     suspects.forEach(this::postponeProbe);
-    List<NodeRecord> candidates =
-        followers.stream().filter(node -> !repeatedSuspects.isEmpty() || !isLate(node)).toList();
-    if (candidates.isEmpty()) {
-      return;
-    }
     isProbing = true;
     long timeoutMillis = CoordinatorTiming.PARTITION_TIMEOUT.getMillis();
     loop.observe(
-        findSuccessors(candidates, suspects, repeatedSuspects, timeoutMillis / 2)
+        findSuccessors(followers, suspects, repeatedSuspects, timeoutMillis / 2)
             .thenCompose(
                 successors -> {
                   if (successors.isEmpty()) {
@@ -125,9 +119,7 @@ public final class LeaderReachability {
                 }),
         successors -> {
           successors.stream()
-              .min(
-                  Comparator.comparingInt(Successor::unreachableCount)
-                      .thenComparing(successor -> isLate(successor.node())))
+              .min(Comparator.comparingInt(Successor::unreachableCount))
               .ifPresent(this::transferLeadership);
           loop.schedule(timeoutMillis / 2, () -> isProbing = false);
         },
@@ -155,31 +147,9 @@ public final class LeaderReachability {
             node ->
                 node.info().role() == Role.COORDINATOR
                     && !node.getNodeId().equals(ownNodeId)
+                    && !membership.isLate(node.getNodeId())
                     && !membership.isRecovering(node.getNodeId()))
         .toList();
-  }
-
-  private boolean isLate(NodeRecord node) {
-    return membership.isLate(node.getNodeId());
-  }
-
-  /** A firewall at this node also blocks its followers' sessions, but not its own connections. */
-  private ProbeChannel openChannel(NodeRecord coordinator) {
-    return new ProbeChannel(
-        connections.getConnection(coordinator.info().address()),
-        (isLate(coordinator) ? CoordinatorTiming.LATE_NODE : CoordinatorTiming.PING_TIMEOUT)
-            .getMillis());
-  }
-
-  /** A follower wins an election only if it can connect to a majority of the coordinators. */
-  private boolean reachesMajority(Set<String> unreachableIds) {
-    List<String> coordinatorIds =
-        nodes.getNodes().stream()
-            .filter(node -> node.info().role() == Role.COORDINATOR)
-            .map(NodeRecord::getNodeId)
-            .toList();
-    return 2 * coordinatorIds.stream().filter(unreachableIds::contains).count()
-        < coordinatorIds.size();
   }
 
   /**
@@ -200,14 +170,14 @@ public final class LeaderReachability {
     List<NodeRecord> coordinators =
         Stream.concat(Stream.ofNullable(nodes.findNode(ownNodeId)), followers.stream()).toList();
     CompletableFuture<Map<String, Set<String>>> blocked =
-        NodeProbes.findBlockedIds(this::openChannel, sources, coordinators, timeoutMillis);
+        NodeProbes.findBlockedIds(membership, sources, coordinators, timeoutMillis);
     List<CompletableFuture<?>> probes = new ArrayList<>(List.of(own, blocked));
     for (NodeRecord follower : followers) {
       probes.add(
-          NodeProbes.findUnreachableIds(openChannel(follower), targets, timeoutMillis)
+          NodeProbes.findUnreachableIds(membership, follower.getNodeId(), targets, timeoutMillis)
               .thenAccept(
                   nodeIds -> {
-                    if (nodeIds != null && (!isLate(follower) || reachesMajority(nodeIds))) {
+                    if (nodeIds != null) {
                       unreachableIds.put(follower, nodeIds);
                     }
                   }));

@@ -17,7 +17,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,35 +24,25 @@ import org.jspecify.annotations.Nullable;
  * connection, so such a process counts as reachable.
  */
 public final class NodeProbes {
-  /**
-   * A connection to a probing node, which may answer {@code graceMillis} after a probe's timeout.
-   */
-  record ProbeChannel(Connection connection, long graceMillis) {}
-
   private NodeProbes() {}
 
   /** Completes with the ids of the unreachable {@code targets}, or null if the source fails. */
   public static CompletableFuture<@Nullable Set<String>> findUnreachableIds(
       Membership membership, String sourceId, Collection<NodeRecord> targets, long timeoutMillis) {
-    Connection session = membership.findConnection(sourceId);
-    return session == null
-        ? CompletableFuture.<@Nullable Set<String>>completedFuture(null)
-        : findUnreachableIds(
-            new ProbeChannel(session, CoordinatorTiming.PING_TIMEOUT.getMillis()),
-            targets,
-            timeoutMillis);
-  }
-
-  static CompletableFuture<@Nullable Set<String>> findUnreachableIds(
-      ProbeChannel source, Collection<NodeRecord> targets, long timeoutMillis) {
     CompletableFuture<@Nullable Set<String>> result = new CompletableFuture<>();
-    var _ =
-        source
-            .connection()
-            .call(createRequest(targets, timeoutMillis), source.graceMillis() + timeoutMillis)
-            .whenComplete(
-                (silent, failure) ->
-                    result.complete(failure == null ? Set.copyOf(silent.nodeIds()) : null));
+    Connection session = membership.findConnection(sourceId);
+    if (session == null) {
+      result.complete(null);
+    } else {
+      var _ =
+          session
+              .call(
+                  createRequest(targets, timeoutMillis),
+                  CoordinatorTiming.PING_TIMEOUT.getMillis() + timeoutMillis)
+              .whenComplete(
+                  (silent, failure) ->
+                      result.complete(failure == null ? Set.copyOf(silent.nodeIds()) : null));
+    }
     return result;
   }
 
@@ -62,7 +51,7 @@ public final class NodeProbes {
    * coordinator, by its id. Each of {@code coordinators} asks those that are connected to it.
    */
   static CompletableFuture<Map<String, Set<String>>> findBlockedIds(
-      Function<NodeRecord, ProbeChannel> channelFactory,
+      Membership membership,
       List<NodeRecord> sources,
       List<NodeRecord> coordinators,
       long timeoutMillis) {
@@ -78,12 +67,11 @@ public final class NodeProbes {
                 .forEach(id -> blockedIds.computeIfAbsent(id, _ -> new TreeSet<>()).add(sourceId));
     List<CompletableFuture<?>> calls = new ArrayList<>();
     for (NodeRecord coordinator : coordinators) {
-      if (!sources.isEmpty()) {
-        ProbeChannel channel = channelFactory.apply(coordinator);
+      Connection session = membership.findConnection(coordinator.getNodeId());
+      if (session != null && !sources.isEmpty()) {
         calls.add(
-            channel
-                .connection()
-                .call(request, channel.graceMillis() + timeoutMillis)
+            session
+                .call(request, CoordinatorTiming.PING_TIMEOUT.getMillis() + timeoutMillis)
                 .thenAccept(relayed -> relayed.resultsByNodeId().forEach(addResult)));
       }
     }

@@ -134,8 +134,8 @@ public sealed interface MembershipMessage extends Message {
   record SilentPeers(List<String> nodeIds) implements MembershipMessage {}
 
   /**
-   * From the leader to a coordinator: sends {@code probe} to those of {@code nodeIds} that are
-   * connected to that coordinator.
+   * From the leader, on a coordinator's session: sends {@code probe} to those of {@code nodeIds}
+   * that are connected to that coordinator.
    */
   record RelayProbe(List<String> nodeIds, ProbePeers probe)
       implements MembershipMessage, Request<RelayedResults> {}
