@@ -10,6 +10,6 @@ An independent tester of the fix for [PROMISE-3](promise-3-reads-during-rebuild.
 buffer of 16 KiB, it sends an unchanged ParameterStatus instead, which fails on a closed socket. Sending that in every case was
 rejected, because it restarts a client's socket timeout.
 
-**Cost.** A client that has closed only its sending direction gets `57014` during a rebuild.
+[HANG-37](hang-37-abandoned-flushes.md) moved this check into every wait, and made it accept a half-closed connection.
 
 **Test.** `reproductions/recovery/abandoned_reads_exhaust_connections.py`.

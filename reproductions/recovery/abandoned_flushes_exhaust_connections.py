@@ -1,4 +1,3 @@
-# Expected failure: HANG-37
 """Exits 1 if FLUSH statements whose clients have disconnected while a view has no worker occupy all connections of a frontend.
 
 The clients time out and reconnect, and never have more than one connection open. With --control they read the view instead.

@@ -8,22 +8,44 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.Lock;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Ends the running statement of one connection, on a cancel request or a timeout. */
+/**
+ * Ends the running statement of one connection, on a cancel request or a timeout, or when its
+ * client disconnects during a wait.
+ */
 public final class Cancellation {
-  private static final long LOCK_POLL_MILLIS = 500;
+  private static final long POLL_MILLIS = 200;
 
+  private final BooleanSupplier disconnectCheck;
   private volatile boolean isRequested;
   private volatile @Nullable CompletableFuture<?> awaitedFuture;
   private long timeoutMillis;
   private long startNanos;
+  private long lastCheckNanos = System.nanoTime();
+  private boolean isClientDisconnected;
+
+  /** For work that has no client, or that must outlast its client. */
+  public Cancellation() {
+    this(() -> false);
+  }
+
+  /** The waiting thread calls {@code disconnectCheck} every {@link #POLL_MILLIS}. */
+  public Cancellation(BooleanSupplier disconnectCheck) {
+    this.disconnectCheck = disconnectCheck;
+  }
+
+  public boolean isClientDisconnected() {
+    return isClientDisconnected;
+  }
 
   /** Discards earlier requests. {@code timeoutMillis} is 0 for no timeout. */
   public void beginStatement(long timeoutMillis) {
     this.timeoutMillis = timeoutMillis;
     startNanos = System.nanoTime();
+    lastCheckNanos = startNanos;
     isRequested = false;
   }
 
@@ -40,6 +62,9 @@ public final class Cancellation {
     if (isRequested) {
       throw createCanceled("user request");
     }
+    if (isClientDisconnected) {
+      throw createCanceled("a closed connection");
+    }
     if (timeoutMillis > 0 && getRemainingMillis() <= 0) {
       throw createCanceled("statement timeout");
     }
@@ -54,12 +79,16 @@ public final class Cancellation {
   public <T> T await(CompletableFuture<T> future) {
     awaitedFuture = future;
     try {
-      throwIfCanceled();
-      return timeoutMillis > 0
-          ? future.get(getRemainingMillis(), TimeUnit.MILLISECONDS)
-          : future.get();
-    } catch (TimeoutException timeout) {
-      throw createCanceled("statement timeout");
+      while (true) {
+        checkWaitingStatement();
+        try {
+          return future.get(
+              timeoutMillis > 0 ? Math.min(POLL_MILLIS, getRemainingMillis()) : POLL_MILLIS,
+              TimeUnit.MILLISECONDS);
+        } catch (TimeoutException _) {
+          // The next iteration reports an expired statement timeout.
+        }
+      }
     } catch (ExecutionException | InterruptedException failure) {
       throw TermflowException.from(failure);
     } finally {
@@ -70,13 +99,21 @@ public final class Cancellation {
   /** Blocks until it holds {@code lock} or the statement is canceled. */
   public void acquireLock(Lock lock) {
     try {
-      while (!lock.tryLock(LOCK_POLL_MILLIS, TimeUnit.MILLISECONDS)) {
-        throwIfCanceled();
+      while (!lock.tryLock(POLL_MILLIS, TimeUnit.MILLISECONDS)) {
+        checkWaitingStatement();
       }
     } catch (InterruptedException interruption) {
       Thread.currentThread().interrupt();
       throw TermflowException.from(interruption);
     }
+  }
+
+  private void checkWaitingStatement() {
+    if (!isClientDisconnected && (System.nanoTime() - lastCheckNanos) / 1_000_000 >= POLL_MILLIS) {
+      lastCheckNanos = System.nanoTime();
+      isClientDisconnected = disconnectCheck.getAsBoolean();
+    }
+    throwIfCanceled();
   }
 
   private long getRemainingMillis() {

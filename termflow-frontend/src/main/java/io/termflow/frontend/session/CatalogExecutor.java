@@ -411,7 +411,10 @@ final class CatalogExecutor {
     }
   }
 
-  /** As in PostgreSQL, a CREATE that is canceled or fails on its data leaves no view behind. */
+  /**
+   * As in PostgreSQL, a CREATE that is canceled or fails on its data leaves no view behind, and one
+   * whose client disconnects does.
+   */
   private void awaitNewView(Relation.View created, long catalogVersion) {
     String name = created.name();
     List<Long> viewIds = List.of(created.id());
@@ -449,7 +452,9 @@ final class CatalogExecutor {
       }
       warnOfRemovedRows(name, requireNonNull(view.committed()).offsets());
     } catch (TermflowException failure) {
-      if (failure.getSqlState().isRetryable() || !tryDropView(created.id())) {
+      if (failure.getSqlState().isRetryable()
+          || execution.cancellation.isClientDisconnected()
+          || !tryDropView(created.id())) {
         throw UnknownOutcomes.createError(
             "materialized view \"" + name + "\" was created, but may not have caught up", failure);
       }

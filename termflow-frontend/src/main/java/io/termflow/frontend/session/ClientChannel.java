@@ -26,9 +26,6 @@ public interface ClientChannel {
   /** Returns whether the next message has arrived, and is a Parse or Bind. */
   boolean hasPipelinedStatement();
 
-  /** Returns whether the client has closed its connection. Blocks for about a millisecond. */
-  boolean isDisconnected();
-
   /** Sends all buffered messages now. */
   void flush();
 }

@@ -143,10 +143,6 @@ final class Execution {
     while (views.views().stream().anyMatch(view -> findPin(view) == null && isRebuilding(view))) {
       hasWaited = true;
       LockSupport.parkNanos(REBUILD_POLL_NANOS);
-      if (session.client.isDisconnected()) {
-        cancellation.requestCancel();
-      }
-      cancellation.throwIfCanceled();
       loadEpochs();
     }
     return hasWaited;

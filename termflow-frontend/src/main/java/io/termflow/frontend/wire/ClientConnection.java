@@ -39,7 +39,11 @@ final class ClientConnection implements Runnable {
   /** The certificate that the server presented; null without TLS. */
   private @Nullable X509Certificate certificate;
 
-  private final Cancellation cancellation = new Cancellation();
+  /** Null during the startup, which has its own timeout. */
+  private @Nullable DisconnectDetector disconnectDetector;
+
+  private final Cancellation cancellation =
+      new Cancellation(() -> disconnectDetector != null && disconnectDetector.isDisconnected());
   private final long startNanos = System.nanoTime();
   private volatile boolean isStarted;
 
@@ -165,6 +169,7 @@ final class ClientConnection implements Runnable {
   }
 
   private void serveSession(SqlRole role, Map<String, String> parameters) {
+    disconnectDetector = new DisconnectDetector(socket, reader, writer);
     server.acquireSessionSlot();
     try (WithheldResponses responses =
             new WithheldResponses(
@@ -173,7 +178,7 @@ final class ClientConnection implements Runnable {
             new Session(
                 server.getServices(),
                 Settings.fromStartup(role, parameters),
-                new WireChannel(socket, reader, writer),
+                new WireChannel(reader, writer),
                 responses,
                 cancellation);
         QueryProtocol protocol = new QueryProtocol(reader, writer, session, responses)) {

@@ -63,22 +63,21 @@ final class MessageReader {
   }
 
   /**
-   * Reads ahead without consuming a message. Returns true at the end of the stream, and false once
-   * the buffer is full. The reader remains usable after a socket timeout.
+   * Reads ahead without consuming a message, until the stream ends or the buffer is full. The
+   * reader remains usable after a socket timeout.
    */
-  boolean bufferRemainingInput() throws IOException {
+  void bufferRemainingInput() throws IOException {
     System.arraycopy(buffer, position, buffer, 0, end - position);
     end -= position;
     position = 0;
     while (end < buffer.length) {
       int length = input.read(buffer, end, buffer.length - end);
       if (length < 0) {
-        return true;
+        return;
       }
       receiveCount++;
       end += length;
     }
-    return false;
   }
 
   private void skipBody() {

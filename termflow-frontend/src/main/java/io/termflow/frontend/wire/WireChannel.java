@@ -5,19 +5,14 @@ import io.termflow.core.TermflowException;
 import io.termflow.core.codec.ByteWriter;
 import io.termflow.frontend.copy.CopyInput;
 import io.termflow.frontend.session.ClientChannel;
-import java.io.IOException;
-import java.net.Socket;
-import java.net.SocketTimeoutException;
 import java.util.function.Consumer;
 
 /** Notices and the COPY sub-protocols of one connection. */
 final class WireChannel implements ClientChannel {
-  private final Socket socket;
   private final MessageReader reader;
   private final MessageWriter writer;
 
-  WireChannel(Socket socket, MessageReader reader, MessageWriter writer) {
-    this.socket = socket;
+  WireChannel(MessageReader reader, MessageWriter writer) {
     this.reader = reader;
     this.writer = writer;
   }
@@ -61,27 +56,6 @@ final class WireChannel implements ClientChannel {
   @Override
   public boolean hasPipelinedStatement() {
     return reader.isParseOrBindBuffered();
-  }
-
-  @Override
-  public boolean isDisconnected() {
-    try {
-      socket.setSoTimeout(1);
-      try {
-        if (reader.bufferRemainingInput()) {
-          return true;
-        }
-        // The end of the stream can be behind more input than the buffer holds.
-        writer.sendProbe();
-        return false;
-      } finally {
-        socket.setSoTimeout(0);
-      }
-    } catch (SocketTimeoutException _) {
-      return false;
-    } catch (IOException _) {
-      return true;
-    }
   }
 
   @Override
