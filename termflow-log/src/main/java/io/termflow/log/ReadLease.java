@@ -1,5 +1,6 @@
 package io.termflow.log;
 
+import io.termflow.log.limits.LogLimits;
 import io.termflow.log.state.LogState;
 import io.termflow.protocol.message.LogMessage.LogProgress;
 import io.termflow.protocol.runtime.EventLoop;
@@ -17,7 +18,7 @@ import java.util.function.Supplier;
 final class ReadLease {
   private static final long RENEW_INTERVAL_MILLIS = 150;
   private static final long EARLY_RENEW_INTERVAL_MILLIS = 20;
-  private static final long DURATION_MILLIS = 800;
+  private static final long DURATION_MILLIS = LogLimits.READ_LEASE_MILLIS;
 
   private record Grant(long entryCount, long expiryMillis, long receivedMillis) {}
 

@@ -79,6 +79,24 @@ final class ProducerMoveTest {
   }
 
   @Test
+  void laggingFollowerServesNoEndBeforeAMovedProducersWrite() {
+    SimulatedLog log = new SimulatedLog(1, 3);
+    Relation.Table resized = TABLE.withWritablePartitionCount(7);
+    log.await(write(log.client, PRODUCER, 1, 1));
+    log.cluster.runFor(1_000);
+    SimulatedMachine leader = log.findLeader();
+    SimulatedMachine follower = log.servers.get((log.servers.indexOf(leader) + 1) % 3);
+    assertTrue(log.isServingReads(follower));
+    log.cluster.getNetwork().blockLink(leader.getName(), follower.getName());
+    log.await(write(log.client, PRODUCER, 2, 1));
+
+    var insert = SimulatedLog.createInsert(TABLE, createRows(PRODUCER, 3, 1));
+    assertEquals(
+        4, log.await(log.client.write(resized, insert, new WriteId(PRODUCER, 3))).partition());
+    assertFalse(log.isServingReads(follower));
+  }
+
+  @Test
   void tableWithRestoredPartitionCountCanHaveMovedProducers() {
     assertFalse(TABLE.withWritablePartitionCount(6).isResized());
     assertTrue(TABLE.withWritablePartitionCount(2).withWritablePartitionCount(6).isResized());

@@ -10,6 +10,7 @@ import io.termflow.protocol.message.LogMessage.CopyBlocks;
 import io.termflow.protocol.message.LogMessage.StoreBlock;
 import io.termflow.protocol.message.LogMessage.StoredBlock;
 import io.termflow.protocol.message.Message;
+import io.termflow.protocol.message.Request;
 import io.termflow.protocol.message.Message.Done;
 import io.termflow.protocol.model.Address;
 import io.termflow.protocol.runtime.Connection;
@@ -88,6 +89,12 @@ public final class BlockReplicator {
 
   boolean hasPeer(Address address) {
     return peers.contains(address);
+  }
+
+  <R extends Message> List<CompletableFuture<R>> callPeers(Request<R> request, long timeoutMillis) {
+    return peers.stream()
+        .map(peer -> connectionPools.getFirst().getConnection(peer).call(request, timeoutMillis))
+        .toList();
   }
 
   void setLeading(boolean newIsLeading) {

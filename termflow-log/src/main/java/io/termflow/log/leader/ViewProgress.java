@@ -1,5 +1,6 @@
 package io.termflow.log.leader;
 
+import io.termflow.log.storage.PartitionId;
 import io.termflow.protocol.client.CoordinatorClient;
 import io.termflow.protocol.message.CatalogMessage.GetRetention;
 import io.termflow.protocol.message.CatalogMessage.Retention;
@@ -15,16 +16,24 @@ final class ViewProgress {
 
   private final EventLoop loop;
   private final CoordinatorClient coordinator;
+  private final FollowerProgress followers;
   private @Nullable CompletableFuture<Retention> nextResponse;
 
-  ViewProgress(EventLoop loop, CoordinatorClient coordinator) {
+  ViewProgress(EventLoop loop, CoordinatorClient coordinator, FollowerProgress followers) {
+    this.followers = followers;
     this.loop = loop;
     this.coordinator = coordinator;
   }
 
-  /** Completes with false if a view still lacks {@code write} after about a second. */
+  /**
+   * Completes with false if a view still lacks {@code write} after about a second. A view that is
+   * created after the last check finds it on every replica that serves reads.
+   */
   CompletableFuture<Boolean> awaitCommit(long tableId, WriteResult write) {
-    return awaitCommit(tableId, write, loop.getMonotonicMillis() + TIMEOUT_MILLIS)
+    long deadlineMillis = loop.getMonotonicMillis() + TIMEOUT_MILLIS;
+    return followers
+        .awaitOffset(new PartitionId(tableId, write.partition()), write.endOffset())
+        .thenCompose(_ -> awaitCommit(tableId, write, deadlineMillis))
         .exceptionally(_ -> false);
   }
 

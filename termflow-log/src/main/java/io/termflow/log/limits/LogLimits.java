@@ -26,6 +26,9 @@ public record LogLimits(
     long reservedDiskBytes,
     long shortDiskBytes,
     long retentionIntervalMillis) {
+  /** How long a follower may serve reads without the entries that the leader has applied. */
+  public static final long READ_LEASE_MILLIS = 800;
+
   /** No statement makes a row grow beyond this, because a row is never split between messages. */
   public static final long MAX_ROW_BYTES = 64 << 20;
 
