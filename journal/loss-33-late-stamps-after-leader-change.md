@@ -14,7 +14,7 @@ The records move with a partition to another log group, which no test checks. Re
 **Cost.** A new log command and snapshot field. After a change of leader, rows from the first 5 minutes of a cluster's
 run can stay that much longer.
 
-**A correction during an outage** of the log looks like a longer outage. A leader therefore records the confirmed time every minute, and the next
+**A correction during an outage** of the log looks like a longer outage. A leader therefore records the confirmed time at least every minute, and the next
 one records the gap until its election as a lag. Rows stay longer by the outage and up to a minute, and never beyond one retention after the election.
 
 **Tests.** In `ClockFaultTest`, `rowsThatWereWrittenWithALateClockStayForTheRetention` and `correctionOfAllClocksDuringAnOutageRemovesNoRows`.

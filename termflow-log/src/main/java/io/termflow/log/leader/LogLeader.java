@@ -83,7 +83,12 @@ public final class LogLeader {
         new StatementWriter(
             loop, state, appender, allocator, replicator, diskSpace, pageCache, limits, compactor);
     var idleTables = new IdleTableCheck(loop, state, writer, compactor, diskSpace, limits);
-    producers = new ProducerSequencer(loop, state, appender, new ViewProgress(loop, coordinator, new FollowerProgress(loop, state, replicator)));
+    producers =
+        new ProducerSequencer(
+            loop,
+            state,
+            appender,
+            new ViewProgress(loop, coordinator, new FollowerProgress(loop, state, replicator)));
     retention =
         new RetentionPlanner(
             loop,

@@ -22,7 +22,10 @@ final class RetentionClock {
 
   private static final long RESOLUTION_MICROS = 100_000;
 
-  private static final long CONFIRMATION_INTERVAL_MICROS = 60_000_000;
+  private static final long MAX_CONFIRMATION_INTERVAL_MICROS = 60_000_000;
+
+  /** The next term discounts the last interval, so that must be a small part of a short term. */
+  private static final int TERM_AGE_DIVISOR = 16;
 
   private final EventLoop loop;
   private final long electionMillis;
@@ -122,7 +125,9 @@ final class RetentionClock {
               -confirmedMicros - 1, electionMicros, electionMicros - confirmedMicros),
           ClockLags.createConfirmation(nowMicros));
     }
-    return Math.abs(nowMicros - confirmedMicros) >= CONFIRMATION_INTERVAL_MICROS
+    long intervalMicros =
+        Math.min(MAX_CONFIRMATION_INTERVAL_MICROS, (nowMicros - electionMicros) / TERM_AGE_DIVISOR);
+    return Math.abs(nowMicros - confirmedMicros) >= intervalMicros
         ? List.of(ClockLags.createConfirmation(nowMicros))
         : List.of();
   }

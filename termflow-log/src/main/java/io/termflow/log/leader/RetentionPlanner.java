@@ -3,6 +3,7 @@ package io.termflow.log.leader;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.TermflowException;
+import io.termflow.log.state.ClockLags;
 import io.termflow.log.state.LogCommand;
 import io.termflow.log.state.LogState;
 import io.termflow.log.state.Partition;
@@ -119,7 +120,11 @@ final class RetentionPlanner {
                   (id, table) ->
                       cutoffsMicros.put(
                           id,
-                          clockCommands.isEmpty()
+                          clockCommands.stream()
+                                  .allMatch(
+                                      command ->
+                                          command instanceof LogCommand.RecordClockLag lag
+                                              && ClockLags.isConfirmation(lag))
                               ? clock.getCutoffMicros(retention, table.table().retentionMillis())
                               : Long.MIN_VALUE));
               boundsBefore.forEach(
