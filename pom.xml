@@ -39,6 +39,12 @@
     <nullaway.options>-Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=io.termflow -XepOpt:NullAway:JSpecifyMode=true</nullaway.options>
     <distribution.format>tar.gz</distribution.format>
     <test.jvm.options>--enable-native-access=ALL-UNNAMED</test.jvm.options>
+    <!-- Only for deterministic tests, which read no real clock. -->
+    <test.parallel.parameters>
+      junit.jupiter.execution.parallel.enabled = true
+      junit.jupiter.execution.parallel.mode.default = concurrent
+      junit.jupiter.execution.parallel.config.dynamic.factor = 0.75
+    </test.parallel.parameters>
   </properties>
 
   <dependencyManagement>

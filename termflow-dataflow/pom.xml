@@ -32,7 +32,7 @@
   </dependencies>
 
   <profiles>
-    <!-- Unless -Dtest selects tests, runs the random plans again with small size thresholds. -->
+    <!-- Unless -Dtest selects tests, runs the random plans in parallel, and again with small size thresholds. -->
     <profile>
       <id>small-thresholds</id>
       <activation>
@@ -46,6 +46,26 @@
             <artifactId>maven-surefire-plugin</artifactId>
             <executions>
               <execution>
+                <id>default-test</id>
+                <configuration>
+                  <excludes>
+                    <exclude>RandomPlanTest</exclude>
+                  </excludes>
+                </configuration>
+              </execution>
+              <execution>
+                <id>random-plans</id>
+                <goals>
+                  <goal>test</goal>
+                </goals>
+                <configuration>
+                  <test>RandomPlanTest</test>
+                  <properties>
+                    <configurationParameters>${test.parallel.parameters}</configurationParameters>
+                  </properties>
+                </configuration>
+              </execution>
+              <execution>
                 <id>small-thresholds</id>
                 <goals>
                   <goal>test</goal>
@@ -53,6 +73,9 @@
                 <configuration>
                   <test>RandomPlanTest</test>
                   <reportNameSuffix>small-thresholds</reportNameSuffix>
+                  <properties>
+                    <configurationParameters>${test.parallel.parameters}</configurationParameters>
+                  </properties>
                   <systemPropertyVariables>
                     <termflow.smallThresholds>true</termflow.smallThresholds>
                   </systemPropertyVariables>

@@ -1,3 +1,4 @@
+# Cores: 12
 """Exits 1 if the audit finds a violation while a cluster grows from 3 to 12 machines and shrinks again, and machines fail.
 
 Each machine has two cores, which it shares with others unless the script has 24. The first three run every role.

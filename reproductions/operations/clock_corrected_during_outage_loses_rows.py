@@ -1,3 +1,4 @@
+# Cores: 2
 """Exits 1 if a retention of 1 hour removes rows that are 5 minutes old.
 
 All clocks have been 2 hours behind for 5 minutes at the write, and are corrected while every node is down. The control has correct clocks.

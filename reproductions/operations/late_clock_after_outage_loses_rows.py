@@ -1,3 +1,4 @@
+# Cores: 2
 """Exits 1 if retention of 1 hour removes rows that are 5 minutes old, at a restart of the log server.
 
 After an outage of 2 hours, the host of the log server returns first, and its clock still shows the time of the shutdown.
