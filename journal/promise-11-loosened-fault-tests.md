@@ -22,5 +22,8 @@ first, and win. `VoteGuard` now admits no other candidate for 0.9 s. If the succ
 - Both scripts turn off the optimizing compiler. With it, 12 new processes on four cores had gaps of 2.8 and 3.4 s
   in the views' first epochs. Seven gaps of the first audit from 3 to 12 machines were of that kind;
   `compilation_delays_new_cluster.py` is their expected failure.
-- The 12 machines share the script's four cores and one network namespace. A power loss is a stop signal and then a
+- The 12 machines share 12 cores and one network namespace. A power loss is a stop signal and then a
   kill. Every machine returns with its disk, and no single log server is added.
+- On four cores, the 32 node processes needed up to 467 s for the changes, and so outlasted the 420 s of load. Most of that
+  went to starting processes: 15 to 73 s per restarted machine, against 12 to 14 s on eight cores, where the changes took
+  239 s. The script now gets 12 cores, half of the original's; its load, faults and limits are the same.
