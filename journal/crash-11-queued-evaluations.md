@@ -1,13 +1,19 @@
-# CRASH-11: slow calls of many views on one large value end a worker
+# CRASH-11: slow calls of many views on one large value ended a worker
 
-Found by an independent tester of the fix of [HANG-30](hang-30-preempted-evaluations.md). `6d0b823e` passes. `018e9477` fails,
-so time slices are not the cause.
+An independent tester of the fix of [HANG-30](hang-30-preempted-evaluations.md) found it. No release has it.
 
-One stored value of 11 MB under 30 views with a slow call ends a worker of 256 MB.
+**Symptom.** One stored value of 11 MB under 30 views with a slow call ended a worker of 256 MB. The same value in an input view
+exhausted its heap.
 
-The likely cause, not confirmed by a heap dump, comes from the fix of [HANG-2](hang-2-slow-expressions.md): `SourceReader` releases
-the reservation of its input while `EvaluationQueue` retains the batch.
+**Cause.** Since the fix of [HANG-2](hang-2-slow-expressions.md), a task retains its input during a background evaluation, and nothing
+limited the number of such tasks. Keeping the reservation longer would not suffice, because a read that follows a small one never waits.
 
-No fix has been tried.
+**Fix.** `EvaluationInputMemory` counts the input of tasks with slow expressions until it is processed. While an evaluation retains
+a large input, these tasks share a fifth of the heap. A response that does not fit is discarded, and is read again when it fits.
 
-Test: `reproductions/guards/slow_calls_on_stored_value_end_worker.py`, an expected failure.
+**Cost.** Such input is transferred twice. While long calls fill that memory, other views with slow expressions wait for input of
+over 256 KiB. Views without slow expressions never wait.
+
+**Limits.** Large values that an earlier operator computes or takes from its state, or that arrive through an exchange, are not counted.
+
+**Tests.** `slow_calls_on_stored_value_end_worker.py` and `slow_calls_on_view_value_end_worker.py` in `reproductions/guards`.

@@ -1,4 +1,3 @@
-# Expected failure: CRASH-11 (intermittent)
 """Exits 1 if one stored value of 11 MB, on which each of 30 views has a slow call, ends a worker or exhausts its heap.
 
 With --control the views have a fast call on the same value.

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -102,13 +103,21 @@ public final class ChangeReader {
    * the list.
    */
   public CompletableFuture<List<Batch>> readNextPart() {
+    return readNextPart(_ -> true);
+  }
+
+  /**
+   * Like {@link #readNextPart()}. If {@code canRetainBytes} rejects the size of the part, the part
+   * yields no rows, and the next call reads it again.
+   */
+  public CompletableFuture<List<Batch>> readNextPart(LongPredicate canRetainBytes) {
     int taskIndex = taskIndexes.element();
     if (slices.isEmpty()) {
       long stateBytes =
           Math.max(getStateBytes(step.from(), taskIndex), getStateBytes(step.to(), taskIndex));
       addSlices(RowSlice.ALL, stateBytes / SLICE_STATE_BYTES);
     }
-    PartRead read = new PartRead(taskIndex, slices.element());
+    PartRead read = new PartRead(taskIndex, slices.element(), canRetainBytes);
     read.start();
     return read.result;
   }
@@ -153,6 +162,7 @@ public final class ChangeReader {
     final CompletableFuture<List<Batch>> result = new CompletableFuture<>();
     private final int taskIndex;
     private final RowSlice slice;
+    private final LongPredicate canRetainBytes;
     private final List<Batch> batches = new ArrayList<>();
 
     /** The size of the slice's state in both epochs. */
@@ -161,7 +171,8 @@ public final class ChangeReader {
     private long receivedBytes;
     private boolean isTooLarge;
 
-    PartRead(int taskIndex, RowSlice slice) {
+    PartRead(int taskIndex, RowSlice slice, LongPredicate canRetainBytes) {
+      this.canRetainBytes = canRetainBytes;
       this.taskIndex = taskIndex;
       this.slice = slice;
       expectedBytes =
@@ -327,6 +338,11 @@ public final class ChangeReader {
 
     private void finishPart() {
       if (result.isDone()) {
+        return;
+      }
+      if (!canRetainBytes.test(batches.stream().mapToLong(Batch::estimateBytes).sum())) {
+        discardRows();
+        result.complete(batches);
         return;
       }
       slices.remove();

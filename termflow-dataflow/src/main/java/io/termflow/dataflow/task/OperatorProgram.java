@@ -229,6 +229,11 @@ final class OperatorProgram implements TaskProgram {
   }
 
   @Override
+  public boolean hasSlowExpressions() {
+    return drivers.stream().anyMatch(driver -> driver.output.evaluations.hasSlowExpressions());
+  }
+
+  @Override
   public void setBackgroundEvaluator(BackgroundEvaluator evaluator) {
     drivers.forEach(driver -> driver.output.evaluations.setBackgroundEvaluator(evaluator));
   }

@@ -119,6 +119,9 @@ public interface TaskProgram {
    */
   void recordFailingRows();
 
+  /** Returns whether any evaluation can move to the {@link BackgroundEvaluator}. */
+  boolean hasSlowExpressions();
+
   /** From now on, {@code evaluator} takes over the evaluations that would prolong a step. */
   void setBackgroundEvaluator(BackgroundEvaluator evaluator);
 

@@ -30,6 +30,7 @@ public final class WorkerMemory {
   private final long bufferPoolBytes;
   private final Queue<Waiter> waiters = new ArrayDeque<>();
   private final ViewInputMemory viewInputs;
+  private final EvaluationInputMemory evaluationInputs;
   private long lastGrantMillis;
   private boolean isPolling;
 
@@ -40,6 +41,7 @@ public final class WorkerMemory {
     bufferPoolBytes = environment.getBufferPoolBytes();
     this.environment = environment;
     viewInputs = new ViewInputMemory(loop, budget, memoryBytes);
+    evaluationInputs = new EvaluationInputMemory(loop, memoryBytes / 5);
     heapPressure = new HeapPressure(memoryBytes, bufferPoolBytes);
     bufferPool =
         new BufferPool(spillFile, bufferPoolBytes, budget.createReservation("state pages"));
@@ -72,6 +74,10 @@ public final class WorkerMemory {
 
   public ViewInputMemory getViewInputs() {
     return viewInputs;
+  }
+
+  public EvaluationInputMemory getEvaluationInputs() {
+    return evaluationInputs;
   }
 
   public Budget getBudget() {

@@ -3,6 +3,7 @@ package io.termflow.worker.task;
 import io.termflow.core.budget.CancellationScope;
 import io.termflow.dataflow.operator.BackgroundEvaluator;
 import io.termflow.dataflow.task.TaskProgram;
+import io.termflow.worker.runtime.EvaluationInputMemory;
 import io.termflow.worker.runtime.Scheduler;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
@@ -14,6 +15,8 @@ import java.util.function.Supplier;
 final class JobEvaluator implements BackgroundEvaluator {
   private final WorkerServices services;
   private final Scheduler.Job job;
+  private final EvaluationInputMemory.Account inputMemory;
+  private boolean hasSlowExpressions;
   private int pendingCount;
   private long busyMicros;
   private volatile boolean isClosed;
@@ -21,11 +24,21 @@ final class JobEvaluator implements BackgroundEvaluator {
   JobEvaluator(WorkerServices services, Scheduler.Job job) {
     this.services = services;
     this.job = job;
+    inputMemory =
+        services
+            .memory()
+            .getEvaluationInputs()
+            .openAccount(() -> hasSlowExpressions, this::isEvaluating);
+  }
+
+  EvaluationInputMemory.Account getInputMemory() {
+    return inputMemory;
   }
 
   void attachProgram(TaskProgram program) {
     if (services.evaluationScheduler() != null) {
       program.setBackgroundEvaluator(this);
+      hasSlowExpressions = program.hasSlowExpressions();
     }
   }
 
@@ -64,6 +77,7 @@ final class JobEvaluator implements BackgroundEvaluator {
 
   void close() {
     isClosed = true;
+    inputMemory.close();
   }
 
   private void finishEvaluation(long elapsedMillis) {

@@ -19,6 +19,7 @@ import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.timing.WorkerTiming;
+import io.termflow.worker.runtime.EvaluationInputMemory;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -105,6 +106,7 @@ final class SourceReader {
   private final EventLoop loop;
   private final LogClient log;
   private final FetchMemory memory;
+  private final EvaluationInputMemory.Account evaluationMemory;
   private final int sourceCount;
   private final Deploy deployment;
   private final RestoreMode mode;
@@ -136,11 +138,13 @@ final class SourceReader {
       WorkerServices services,
       Deploy deployment,
       RestoreMode mode,
+      EvaluationInputMemory.Account evaluationMemory,
       Runnable onReady,
       Consumer<TermflowException> onFailure) {
     loop = services.loop();
     log = services.log();
     memory = new FetchMemory(services.memory());
+    this.evaluationMemory = evaluationMemory;
     this.onReady = onReady;
     this.onFailure = onFailure;
     List<DataflowPlan.Source> sources = deployment.plan().sources();
@@ -243,6 +247,7 @@ final class SourceReader {
 
     if (!input.batches().hasNext()) {
       memory.releaseInput(inputs.remove().byteCount());
+      evaluationMemory.recordFedInput(input.byteCount());
       fetchAhead();
     }
     if (netInput != null && input.isKeyed()) {
@@ -349,12 +354,38 @@ final class SourceReader {
     isEpochFetched = reads.isEmpty();
     isFetching = !isEpochFetched;
     if (isFetching) {
-      memory.reserveResponse(
-          () ->
-              loop.observe(
-                  log.fetch(reads),
-                  response -> handleResponse(unfinished, response),
-                  this::handleFailure));
+      sendFetch(unfinished, reads);
+    }
+  }
+
+  private void sendFetch(List<Partition> requested, List<PartitionRead> reads) {
+    memory.reserveResponse(
+        () ->
+            loop.observe(
+                log.fetch(reads),
+                response -> admitResponse(requested, reads, response),
+                this::handleFailure));
+  }
+
+  /** The size of a response is unknown in advance, so one that does not fit is fetched again. */
+  private void admitResponse(
+      List<Partition> requested, List<PartitionRead> reads, List<PartitionData> response) {
+    if (isClosed) {
+      isFetching = false;
+      return;
+    }
+    long responseBytes = 0;
+    for (PartitionData data : response) {
+      for (List<Batch> batches : data.batches()) {
+        responseBytes += batches.isEmpty() ? 0 : DecodingList.estimateBytes(batches);
+      }
+    }
+    memory.recordResponse(responseBytes);
+    if (evaluationMemory.tryRetainInput(responseBytes)) {
+      handleResponse(requested, response);
+    } else {
+      memory.releaseInput(responseBytes);
+      evaluationMemory.awaitAdmission(responseBytes, () -> sendFetch(requested, reads));
     }
   }
 
@@ -380,10 +411,6 @@ final class SourceReader {
 
   private void handleResponse(List<Partition> requested, List<PartitionData> response) {
     isFetching = false;
-    if (isClosed) {
-      return;
-    }
-    long responseBytes = 0;
     for (int index = 0; index < requested.size(); index++) {
       Partition partition = requested.get(index);
       PartitionData data = response.get(index);
@@ -402,7 +429,6 @@ final class SourceReader {
         List<Batch> batches = data.batches().get(scan);
         if (!batches.isEmpty()) {
           long byteCount = DecodingList.estimateBytes(batches);
-          responseBytes += byteCount;
           fetchedRowCount += DecodingList.countRows(batches);
           inputs.add(
               new Input(
@@ -414,7 +440,6 @@ final class SourceReader {
         }
       }
     }
-    memory.recordResponse(responseBytes);
     fetchAhead();
     onReady.run();
   }

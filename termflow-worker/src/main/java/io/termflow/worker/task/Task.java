@@ -86,14 +86,22 @@ final class Task implements Scheduler.Job {
     evaluator = new JobEvaluator(services, this);
     channels = new TaskChannels(deployment.task(), wake);
     state = stateSupplier.apply(channels);
+    evaluator.attachProgram(state.getProgram());
     RestoreMode mode = state.getRestoreMode(deployment);
     timeline = new RecoveryTimeline(services.loop(), deployment, mode);
     sources =
-        new SourceReader(services, deployment, mode, wake, error -> handleLogFailure(mode, error));
+        new SourceReader(
+            services,
+            deployment,
+            mode,
+            evaluator.getInputMemory(),
+            wake,
+            error -> handleLogFailure(mode, error));
     viewSources =
         new ViewSourceReader(
             services,
             deployment,
+            evaluator.getInputMemory(),
             wake,
             error -> failTask(FailureKind.QUERY, error, null),
             () ->
@@ -387,8 +395,11 @@ final class Task implements Scheduler.Job {
       partialDeltaBytes += partialDelta.countBytes();
       checkpoints.writeDelta(partialDelta, 0, _ -> services.scheduler().wakeJob(this));
     }
-    return program.runStep()
-        || channels.feedProgram(program, deployment.plan().sources().size())
+    if (program.runStep()) {
+      return true;
+    }
+    evaluator.getInputMemory().releaseProcessedInput();
+    return channels.feedProgram(program, deployment.plan().sources().size())
         || viewSources.feedProgram(program)
         || sources.feedProgram(program, viewSources.isFinished())
         || program.isEpochComplete();
@@ -433,6 +444,7 @@ final class Task implements Scheduler.Job {
 
   private void finishEpoch(Barrier barrier) {
     runningBarrier = null;
+    evaluator.getInputMemory().releaseProcessedInput();
     TaskProgram program = state.getProgram();
     StateDelta delta = program.takeDelta();
     state.createSavepoint(committedEpoch);

@@ -14,6 +14,7 @@ import io.termflow.protocol.model.EpochStep;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.read.ChangeReader;
 import io.termflow.protocol.timing.WorkerTiming;
+import io.termflow.worker.runtime.EvaluationInputMemory;
 import io.termflow.worker.runtime.ViewInputMemory;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -42,6 +43,7 @@ final class ViewSourceReader {
   private final WorkerServices services;
   private final Deploy deployment;
   private final ViewInputMemory.Account memory;
+  private final EvaluationInputMemory.Account evaluationMemory;
   private final Runnable onReady;
   private final Consumer<TermflowException> onFailure;
   private final Queue<Source> sources = new ArrayDeque<>();
@@ -49,18 +51,24 @@ final class ViewSourceReader {
   private List<EpochStep> steps = List.of();
   private @Nullable CompletableFuture<?> pendingRead;
   private long epoch;
+
+  /** The size of the current part if it was discarded for lack of memory, or else 0. */
+  private long discardedBytes;
+
   private boolean isFetching;
   private boolean isClosed;
 
   ViewSourceReader(
       WorkerServices services,
       Deploy deployment,
+      EvaluationInputMemory.Account evaluationMemory,
       Runnable onReady,
       Consumer<TermflowException> onFailure,
       Runnable onEvicted) {
     memory = services.memory().getViewInputs().openAccount(onEvicted);
     this.services = services;
     this.deployment = deployment;
+    this.evaluationMemory = evaluationMemory;
     this.onReady = onReady;
     this.onFailure = onFailure;
   }
@@ -80,7 +88,9 @@ final class ViewSourceReader {
       return false;
     }
     inputs.remove();
-    memory.releaseInput(input.batch().estimateBytes());
+    long byteCount = input.batch().estimateBytes();
+    memory.releaseInput(byteCount);
+    evaluationMemory.recordFedInput(byteCount);
     readAhead();
     program.addInput(input.sourceIndex(), input.batch());
     return true;
@@ -162,7 +172,8 @@ final class ViewSourceReader {
       return;
     }
     isFetching = true;
-    CompletableFuture<List<Batch>> part = source.reader().readNextPart();
+    discardedBytes = 0;
+    CompletableFuture<List<Batch>> part = source.reader().readNextPart(this::tryRetainPart);
     pendingRead = part;
     services
         .loop()
@@ -173,9 +184,19 @@ final class ViewSourceReader {
               memory.finishPart(batches.stream().mapToLong(Batch::estimateBytes).sum());
               // Timers and abandoned requests keep the part reachable.
               batches.clear();
-              continueReading();
+              if (discardedBytes > 0 && !isClosed) {
+                evaluationMemory.awaitAdmission(discardedBytes, this::continueReading);
+              } else {
+                continueReading();
+              }
             },
             this::handleFailure);
+  }
+
+  private boolean tryRetainPart(long byteCount) {
+    boolean isRetained = evaluationMemory.tryRetainInput(byteCount);
+    discardedBytes = isRetained ? 0 : byteCount;
+    return isRetained;
   }
 
   private void handleFailure(TermflowException failure) {

@@ -68,6 +68,7 @@ final class WarmUpRun implements Scheduler.Job, TaskProgram.ExchangeOutput {
             services,
             input,
             new RestoreMode.WarmUp(requireNonNull(input.restoredEpoch()).offsets()),
+            evaluator.getInputMemory(),
             this::wakeJob,
             _ -> endRun());
     wakeJob();
@@ -129,7 +130,11 @@ final class WarmUpRun implements Scheduler.Job, TaskProgram.ExchangeOutput {
       return isEpochDue && beginEpoch();
     }
     if (!program.isEpochComplete()) {
-      return program.runStep() || sources.feedProgram(program, true) || program.isEpochComplete();
+      if (program.runStep()) {
+        return true;
+      }
+      evaluator.getInputMemory().releaseProcessedInput();
+      return sources.feedProgram(program, true) || program.isEpochComplete();
     }
     isInEpoch = false;
     StateDelta delta = program.takeDelta();
