@@ -6,18 +6,22 @@ An independent tester of the clients found it.
 
 **Cause.** Debezium then sends one update with both keys, and the reader ignored its `before`.
 
-**Fix.** Such an update also deletes the old key. Two rows can share a key within a source transaction, so `KeyUpdateTracker` remembers which row
-came last to each of the latest 30,000 keys, and the other row's update or deletion leaves it. A tombstone directly after its deletion is skipped, because
-its record key need not be the table's key.
+**Fix.** Such an update also deletes the old key. Two rows can share a key within a source transaction, so `SharedKeyTracker` reads the row
+that an insert or a key update replaces, stores it with the Kafka position, and restores the remaining row when one of them is removed. A key that
+never had a second row is always deleted. Where the events allow two readings, the event is `UNVERIFIED`.
+A tombstone after its deletion is skipped, also across a transaction marker. One without its deletion is reported if its record key is not the table's key.
 
-**Failed attempt.** Tracking only moved rows, across transactions, deleted a row that was inserted at the old key, and kept old rows after a change of the key's schema.
-Comparing rows across an `ALTER TABLE` within a transaction ignored deletions, as a second tester found. Rows are now compared only under one schema, and only at a key
-to which the transaction has inserted or moved a row.
+**Failed attempts.** Tracking only moved rows, across transactions, deleted a row that was inserted at the old key, and kept old rows after a change of the key's schema.
+Remembering only which row came last to each key ignored deletions after an `ALTER TABLE` within a transaction, as a second tester found, and lost
+rows at a restart and when the later row was removed first.
 
-**Open.** If the reader restarts while two rows share a key, one is lost without a report: `reproductions/clients/debezium_restart_during_key_swap_loses_row.py`
-is the expected failure. So is one if the earlier row is updated in place meanwhile, or both are equal and have no record key. A tombstone whose
-deletion was compacted away is still read as the table's key. A deletion is ignored if its transaction has inserted or moved the row, and then rewritten its
-identifying values with an `ALTER TABLE` that the records do not show: `debezium_rewritten_row_ignores_deletion.py` is the expected failure.
+**Cost.** If the record key is not the table's key, each event is parsed twice, and a poll with inserts or key updates waits for the previous write
+and for one dry run. Repeated events on reused keys can be reported although the table is right.
 
-**Tests.** `debezium_migration_ignores_deletion.py`, `debezium_overlapping_keys_lose_row.py`, `debezium_key_schema_change_keeps_old_row.py`, `debezium_tombstone_of_other_key.py` and
-`reproductions/clients/debezium_update_of_key_keeps_old_row.py`.
+**Open.** If Debezium repeats a transaction within which rows shared a key, the table can lack such a row or keep a deleted one. That is reported as
+`UNVERIFIED`, unless the repeat starts while the key is shared and the reader no longer knows that: a restarted one knows the latest 256 such keys.
+`debezium_repeated_shared_key_loses_row.py` is the expected failure. A row whose deletion was compacted away stays, and is reported.
+
+**Tests.** In `reproductions/clients`: `debezium_random_shared_keys.py`, `debezium_restart_during_key_swap_loses_row.py`, `debezium_rewritten_row_ignores_deletion.py`,
+`debezium_separated_tombstone_deletes_other_row.py`, `debezium_migration_ignores_deletion.py`, `debezium_overlapping_keys_lose_row.py`,
+`debezium_key_schema_change_keeps_old_row.py`, `debezium_tombstone_of_other_key.py` and `debezium_update_of_key_keeps_old_row.py`.

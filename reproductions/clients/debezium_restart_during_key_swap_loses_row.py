@@ -1,4 +1,3 @@
-# Expected failure: WRONG-45
 """Exits 1 if a reader that restarts between two Debezium updates, which swap the table's keys, loses a row. --control omits the restart."""
 import json, sys
 from harness import *

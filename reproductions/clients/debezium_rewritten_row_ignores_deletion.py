@@ -1,4 +1,3 @@
-# Expected failure: WRONG-45
 """Exits 1 if a Debezium deletion is ignored after its transaction has inserted the row, and ALTER COLUMN TYPE has rewritten a value.
 
 The records have neither a key nor a schema. --control omits the ALTER.

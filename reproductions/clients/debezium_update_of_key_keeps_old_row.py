@@ -11,12 +11,14 @@ UPDATES = [(1, "A")] if IS_CONTROL else [(1, "E"), (2, "F"), (2, "F"), (2, "G"),
 source_rows, events = {}, []
 for version, (row_id, code) in enumerate(list(enumerate("ABCD", 1)) + UPDATES):
     before, source_rows[row_id] = source_rows.get(row_id), {"id": row_id, "code": code, "version": version}
-    events.append((json.dumps({"id": row_id}), json.dumps({"op": "u" if before else "c", "before": before, "after": source_rows[row_id], "source": {"txId": 1}})))
+    events.append((json.dumps({"id": row_id}), {"op": "u" if before else "c", "before": before, "after": source_rows[row_id]}))
 expected = sorted((row["code"], row["version"]) for row in source_rows.values())
 
 has_bug = False
 with exit_on_setup_failure(), KafkaBroker(17668) as broker, Cluster("debezium_update_of_key", 17660, workers=1) as cluster:
-    for table, records in {"no_source_key": [value for _, value in events], "other_source_key": events}.items():
+    for table in ("no_source_key", "other_source_key", "no_source_key_or_transaction", "other_source_key_no_transaction"):
+        source = {} if table.endswith("transaction") else {"source": {"txId": 1}}
+        records = [(key if table.startswith("other") else None, json.dumps(event | source)) for key, event in events]
         broker.run_command("create", table, 1)
         broker.send_records(table, records)
         cluster.run_sql(f"CREATE TABLE {table} (code text PRIMARY KEY, version int) WITH ({broker.format_options(table)}, envelope = 'debezium')")

@@ -27,7 +27,6 @@ public final class ChangeDecoder {
   private final @Nullable DebeziumDecoder debezium;
   private final RecordDecoder rows;
   private final @Nullable UnaryOperator<byte[]> jsonConverter;
-  private final KeyUpdateTracker keyUpdates;
   private boolean hasTextKeys;
   private boolean hasAddedOldKey;
   private boolean isDeletionEvent;
@@ -39,7 +38,6 @@ public final class ChangeDecoder {
     this.table = table;
     this.rows = rows;
     this.jsonConverter = jsonConverter;
-    keyUpdates = new KeyUpdateTracker(jsonConverter != null);
     debezium = requireNonNull(table.kafka()).isDebezium() ? new DebeziumDecoder(table, rows) : null;
   }
 
@@ -98,10 +96,7 @@ public final class ChangeDecoder {
       } else if (isTruncated.test(changePosition)) {
         return null;
       }
-      boolean removesKey = keyUpdates.recordEvent(debezium, event, key);
-      if (isDeletionEvent && !removesKey) {
-        return null;
-      } else if (removesKey && !isDeletionEvent) {
+      if (debezium.isKeyUpdate(event)) {
         debezium.appendOldKey(event);
         hasAddedOldKey = true;
       }

@@ -141,13 +141,25 @@ final class DebeziumDecoder {
     JsonNode row = event.payload().path(member);
     ObjectNode key = JSON.createObjectNode();
     for (Map.Entry<String, JsonNode> field : row.properties()) {
-      if (table.primaryKey().contains(JsonRecordSplitter.findColumn(columnsByName, field.getKey()))
+      if (isKeyColumn(field.getKey())
           && !field.getValue().isNull()
           && !isUnavailable(field.getValue())) {
         key.set(field.getKey(), field.getValue());
       }
     }
     return key.size() < table.primaryKey().size() ? null : key.toString();
+  }
+
+  boolean isKeyColumn(String member) {
+    return table.primaryKey().contains(JsonRecordSplitter.findColumn(columnsByName, member));
+  }
+
+  /** Returns whether {@code event} is an update that changes the table's key. */
+  boolean isKeyUpdate(Event event) {
+    return event.operation().equals("u")
+        && findKey(event, "before") instanceof String oldKey
+        && findKey(event, "after") instanceof String newKey
+        && !oldKey.equals(newKey);
   }
 
   /** Adds a row that has only the key before {@code event}. */
@@ -158,11 +170,15 @@ final class DebeziumDecoder {
 
   /** Returns the key of a deletion, or the new row. See {@link #convertRow}. */
   byte[] convertEvent(Event event, List<Integer> unavailable) {
-    String member = event.isDeletion() ? "before" : "after";
+    return convertMember(
+        event, event.isDeletion() ? "before" : "after", event.isDeletion(), unavailable);
+  }
+
+  byte[] convertMember(Event event, String member, boolean isKeyOnly, List<Integer> unavailable) {
     return convertRow(
         getMember(event.payload(), member),
         mapFields(event.schema()).getOrDefault(member, MissingNode.getInstance()),
-        event.isDeletion(),
+        isKeyOnly,
         unavailable);
   }
 

@@ -30,13 +30,11 @@ public final class KeyChangeParser {
     }
   }
 
-  private final Relation.Table table;
   private final RecordDecoder rows;
   private final DebeziumDecoder debezium;
   private final @Nullable UnaryOperator<byte[]> jsonConverter;
 
   public KeyChangeParser(Relation.Table table, @Nullable UnaryOperator<byte[]> jsonConverter) {
-    this.table = table;
     this.jsonConverter = jsonConverter;
     rows = new RecordDecoder(table, requireNonNull(table.kafka()));
     debezium = new DebeziumDecoder(table, rows);
@@ -51,7 +49,7 @@ public final class KeyChangeParser {
         return null;
       }
       List<Integer> omittedColumns = new ArrayList<>();
-      List<Value> key = decodeKey(debezium.convertEvent(event, omittedColumns));
+      List<Value> key = rows.decodeKey(debezium.convertEvent(event, omittedColumns));
       return new KeyEvent(event.operation(), key, omittedColumns, event.getPosition());
     } catch (TermflowException _) {
       return null;
@@ -61,15 +59,9 @@ public final class KeyChangeParser {
   /** Returns null unless {@code json} is an object with the key columns. */
   public @Nullable List<Value> parseKey(byte[] json) {
     try {
-      return decodeKey(debezium.convertKey(json));
+      return rows.decodeKey(debezium.convertKey(json));
     } catch (TermflowException _) {
       return null;
     }
-  }
-
-  private List<Value> decodeKey(byte[] row) {
-    rows.beginBatch(1);
-    rows.appendKey(row);
-    return rows.finishBatch().selectColumns(table.primaryKey()).getRow(0);
   }
 }

@@ -93,6 +93,13 @@ public final class RecordDecoder {
     return splitter.isNumber[column];
   }
 
+  /** Returns the primary key of {@code record}, and discards the current batch. */
+  List<Value> decodeKey(byte[] record) {
+    beginBatch(1);
+    appendKey(record);
+    return finishBatch().selectColumns(table.primaryKey()).getRow(0);
+  }
+
   /** Adds a row that has only the primary key of {@code record}. */
   void appendKey(byte[] record) {
     appendFields(

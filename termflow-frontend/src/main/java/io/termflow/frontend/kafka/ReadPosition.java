@@ -3,6 +3,7 @@ package io.termflow.frontend.kafka;
 import io.termflow.protocol.message.LogMessage.ProducerPosition;
 import io.termflow.protocol.model.KafkaPosition;
 import io.termflow.protocol.model.KafkaPosition.ChangePosition;
+import io.termflow.protocol.model.SharedKeys;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -29,6 +30,8 @@ final class ReadPosition {
   KeyChangeHistory deletions = new KeyChangeHistory(null);
   long deletionKeyHash;
   long compactedEndOffset;
+  boolean hasOtherScalarKeys;
+  @Nullable SharedKeys sharedKeys;
 
   /** For some offsets of this session, the {@link #latestChange} of the records below them. */
   private final NavigableMap<Long, Optional<ChangePosition>> samples = new TreeMap<>();
@@ -51,6 +54,8 @@ final class ReadPosition {
       deletions = new KeyChangeHistory(position.deletions());
       deletionKeyHash = position.deletionKeyHash();
       compactedEndOffset = position.compactedEndOffset();
+      hasOtherScalarKeys = position.hasOtherScalarKeys();
+      sharedKeys = position.sharedKeys();
     } else if (stored != null && stored.sequence() > 0) {
       // Earlier releases stored only the offset, as the sequence.
       offset = stored.sequence();
@@ -76,7 +81,9 @@ final class ReadPosition {
         creations.createSnapshot(sourceMillis),
         deletions.createSnapshot(sourceMillis),
         deletionKeyHash,
-        compactedEndOffset);
+        compactedEndOffset,
+        hasOtherScalarKeys,
+        sharedKeys);
   }
 
   /** After a truncate has deleted their rows, key changes that are read again must apply again. */
@@ -112,6 +119,14 @@ final class ReadPosition {
   /** Returns whether a truncate event deletes the effect of {@code change}. */
   boolean isTruncated(ChangePosition change) {
     return truncate != null && !change.isAfter(truncate);
+  }
+
+  /** Returns false if no event at {@code change} can have been read before. */
+  boolean canBeRepeat(ChangePosition change) {
+    return change.logOffset() == ChangePosition.NO_OFFSET
+        || (latestChange != null
+            && (latestChange.logOffset() == ChangePosition.NO_OFFSET
+                || change.isAtOrBefore(latestChange)));
   }
 
   void recordChange(ChangePosition change) {

@@ -9,6 +9,7 @@ import io.termflow.frontend.cluster.ClusterGateway;
 import io.termflow.frontend.copy.ChangeDecoder;
 import io.termflow.frontend.copy.KeyChangeParser;
 import io.termflow.frontend.copy.RecordDecoder;
+import io.termflow.frontend.copy.RowChangeParser;
 import io.termflow.protocol.message.KafkaMessage.GetKafkaTables;
 import io.termflow.protocol.message.KafkaMessage.PartitionStatus;
 import io.termflow.protocol.message.LogMessage.MergeRows;
@@ -90,6 +91,7 @@ final class ReaderSession {
   private final StoredRows storedRows;
   private final KeyChangeSequencer keyChanges;
   private final RepeatFilter repeats;
+  private final SharedKeyTracker sharedKeys;
 
   /** Each partition's latest Debezium event, if that is a deletion. */
   private final Map<TopicPartition, Deletion> latestDeletions = new HashMap<>();
@@ -127,6 +129,9 @@ final class ReaderSession {
     storedRows = new StoredRows(cluster, table);
     var keyParser = new KeyChangeParser(table, jsonConverter);
     repeats = new RepeatFilter(keyParser);
+    sharedKeys =
+        new SharedKeyTracker(
+            new RowChangeParser(table, jsonConverter), storedRows, writers.values());
     keyChanges =
         new KeyChangeSequencer(consumer, writers, keyParser, storedRows, this::decodeRecords);
   }
@@ -339,6 +344,9 @@ final class ReaderSession {
       @Nullable Supplier<@Nullable List<Value>> previousRow) {
     PartitionWriter writer = getWriter(partition);
     ReadPosition position = writer.position;
+    if (source.isDebezium()) {
+      sharedKeys.beginBatch(writer, records);
+    }
     long nowMicros = cluster.getWallMicros();
     if (compactionCheck.checkRecords(writer, records, next.offset(), nowMicros)
         && source.isDebezium()) {
@@ -358,7 +366,9 @@ final class ReaderSession {
       position.recordEpoch(record.leaderEpoch().orElse(ReadPosition.NO_EPOCH), record.offset());
       boolean followsGap = record.offset() > expectedOffset;
       expectedOffset = record.offset() + 1;
-      if (source.isDebezium() && repeats.checkTombstone(position, record, followsGap)) {
+      if (source.isDebezium()
+          && (repeats.checkTombstone(position, record, followsGap)
+              || (record.value() == null && sharedKeys.checkTombstone(writer, record)))) {
         continue;
       }
       if (source.isDebezium()
@@ -368,6 +378,7 @@ final class ReaderSession {
         // Its creation can be in the next poll, which needs the deleted row in the table's log.
         writer.addRows(decoder.finishBatch(), record.offset());
         decoder.beginBatch(1);
+        sharedKeys.updatePosition(position);
         writer.storeRecords();
       }
       Mutation change;
@@ -382,11 +393,14 @@ final class ReaderSession {
                 () -> findOldRow(partition, record, previousRow));
       } catch (TermflowException failure) {
         writer.addError(createMalformed(record, failure.getMessage()));
-        continue;
-      } finally {
         if (changeDecoder.hasAddedOldKey()) {
           writer.addChange(MergeRows.DELETE, null);
+          restoreSharedKey(writer, record, true);
         }
+        continue;
+      }
+      if (changeDecoder.hasAddedOldKey()) {
+        writer.addChange(MergeRows.DELETE, null);
       }
       position.hasTextKeys = changeDecoder.hasTextKeys();
       if (changeDecoder.isDeletionEvent()) {
@@ -416,6 +430,7 @@ final class ReaderSession {
           writer.reportCompactedValues(record);
         }
         if (changePosition != null) {
+          restoreSharedKey(writer, record, false);
           position.recordChange(changePosition);
         }
       } else if (change instanceof TruncateRows
@@ -424,6 +439,7 @@ final class ReaderSession {
       }
     }
     writer.addRows(decoder.finishBatch(), next.offset());
+    sharedKeys.updatePosition(position);
     position.recordEpoch(
         next.leaderEpoch().orElse(ReadPosition.NO_EPOCH),
         records.isEmpty() ? next.offset() : records.getLast().offset() + 1);
@@ -432,6 +448,17 @@ final class ReaderSession {
       position.caughtUpMillis = nowMicros / 1000;
     }
     return true;
+  }
+
+  /** See {@link SharedKeyTracker#applyEvent}. */
+  private void restoreSharedKey(
+      PartitionWriter writer, ConsumerRecord<ByteBuffer, ByteBuffer> record, boolean isMalformed) {
+    List<Value> row = sharedKeys.applyEvent(writer, record, isMalformed);
+    if (row != null) {
+      writer.addRows(decoder.finishBatch(), record.offset() + 1);
+      decoder.beginBatch(1);
+      writer.addUpsert(row);
+    }
   }
 
   /** Returns the row from which {@code creation} takes its omitted values, or null. */

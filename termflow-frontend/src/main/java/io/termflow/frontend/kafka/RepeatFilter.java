@@ -46,7 +46,8 @@ final class RepeatFilter {
 
   /**
    * Precedes each record. Returns whether it is a tombstone that only repeats the deletion before
-   * it. If a tombstone {@code followsGap}, its deletion is unknown.
+   * it, also across a transaction marker. If another tombstone {@code followsGap}, its deletion is
+   * unknown.
    */
   boolean checkTombstone(
       ReadPosition position, ConsumerRecord<ByteBuffer, ByteBuffer> record, boolean followsGap) {
@@ -54,11 +55,12 @@ final class RepeatFilter {
     position.deletionKeyHash = 0;
     if (record.value() != null) {
       return false;
+    } else if (deletionKeyHash != 0 && deletionKeyHash == hashKey(record.key())) {
+      return true;
     } else if (followsGap) {
       position.creations.evictAllEntries();
-      return false;
     }
-    return deletionKeyHash != 0 && deletionKeyHash == hashKey(record.key());
+    return false;
   }
 
   static long hashKey(@Nullable ByteBuffer key) {

@@ -14,6 +14,7 @@ import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.cluster.ClusterGateway;
 import io.termflow.protocol.message.LogMessage.CheckedMutation;
 import io.termflow.protocol.message.LogMessage.DeleteRows;
+import io.termflow.protocol.message.LogMessage.MergeRows;
 import io.termflow.protocol.message.LogMessage.MutationSequence;
 import io.termflow.protocol.message.LogMessage.MutationStep;
 import io.termflow.protocol.message.LogMessage.PartitionData;
@@ -24,9 +25,12 @@ import io.termflow.protocol.model.KafkaPosition.DeletedRow;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Looks up current and recently removed rows of a table by their primary key. */
@@ -53,11 +57,47 @@ final class StoredRows {
     steps.add(
         new MutationStep(
             new ReturnRows(new DeleteRows(createFilter(key), "Z"), columns, null), 0, -1));
-    var read = new MutationSequence(changes.rows(), steps);
+    List<List<Value>> rows = readRows(new MutationSequence(changes.rows(), steps));
+    return rows == null || rows.isEmpty() ? null : rows.getFirst();
+  }
+
+  /** Returns the rows of {@code keys} by key, except one above the size limit of a dry run. */
+  Map<List<Value>, List<Value>> findCurrentRows(List<List<Value>> keys) {
+    var step = new MutationStep(new ReturnRows(MergeRows.DELETE, columns, null), keys.size(), -1);
+    Batch input =
+        Batch.fromRows(table.getColumnTypes(), keys.stream().map(this::createKeyRow).toList());
+    List<List<Value>> rows = readRows(new MutationSequence(List.of(input), List.of(step)));
+    Map<List<Value>, List<Value>> rowsByKey = new HashMap<>();
+    if (rows != null) {
+      rows.forEach(row -> rowsByKey.put(table.primaryKey().stream().map(row::get).toList(), row));
+    } else if (keys.size() > 1) {
+      rowsByKey.putAll(findCurrentRows(keys.subList(0, keys.size() / 2)));
+      rowsByKey.putAll(findCurrentRows(keys.subList(keys.size() / 2, keys.size())));
+    }
+    return rowsByKey;
+  }
+
+  private List<Value> createKeyRow(List<Value> key) {
+    return columns.stream()
+        .map(table.primaryKey()::indexOf)
+        .map(index -> index < 0 ? Value.NULL : key.get(index))
+        .toList();
+  }
+
+  /** Returns {@code row} with the columns that were added after it was read. */
+  List<Value> extendRow(List<Value> row) {
+    return Stream.concat(
+            row.stream(),
+            table.listMissingValues().stream().skip(row.size()).map(Expression.Literal::value))
+        .toList();
+  }
+
+  /** Returns null if the result exceeds the size limit of a dry run. */
+  private @Nullable List<List<Value>> readRows(MutationSequence read) {
     try {
       WriteResult result =
           cluster.write(table, new CheckedMutation(read, CheckedMutation.DRY_RUN), null);
-      return requireNonNull(result.returned()).rows().stream().findFirst().orElse(null);
+      return requireNonNull(result.returned()).rows();
     } catch (TermflowException failure) {
       if (failure.getSqlState() != SqlState.PROGRAM_LIMIT_EXCEEDED) {
         throw failure;

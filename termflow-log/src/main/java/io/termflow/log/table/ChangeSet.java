@@ -149,6 +149,8 @@ final class ChangeSet {
             skippedRowIndexes.add(affectedRowCount);
           } else if (!merge.isDeletion()) {
             addRow(reserveRow(row));
+          } else if (current != null) {
+            affectedRows.add(current);
           }
           affectedRowCount++;
         });

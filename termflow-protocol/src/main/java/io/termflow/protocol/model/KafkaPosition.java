@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param deletions the latest deletions of key changes that were stored before their creation
  * @param deletionKeyHash of the latest record's key if that is a Debezium deletion, or else 0
  * @param compactedEndOffset a record below it can have superseded one that was never read
+ * @param hasOtherScalarKeys whether a Debezium record key was one value other than its row's key
+ * @param sharedKeys null unless this partition's events have recently changed them
  */
 public record KafkaPosition(
     long offset,
@@ -36,7 +38,9 @@ public record KafkaPosition(
     @Nullable StoredHistory creations,
     @Nullable StoredHistory deletions,
     long deletionKeyHash,
-    long compactedEndOffset) {
+    long compactedEndOffset,
+    boolean hasOtherScalarKeys,
+    @Nullable SharedKeys sharedKeys) {
 
   /** Every event that {@code entries} no longer has is at or before {@code evictedBound}. */
   public record StoredHistory(List<HistoryEntry> entries, @Nullable ChangePosition evictedBound) {}
