@@ -178,10 +178,10 @@ final class PeerMonitors {
   }
 
   /** Runs on the submitter, and so holds back later appends. */
-  boolean tryTransfer(long term, int memberIndex) {
+  boolean tryTransfer(long term, int memberIndex, boolean isForced) {
     long deadlineMillis = loop.getMonotonicMillis() + TRANSFER_TIMEOUT_MILLIS;
     while (owner.isLeading(term) && loop.getMonotonicMillis() < deadlineMillis) {
-      List<Integer> indexes = listSuccessors(memberIndex);
+      List<Integer> indexes = listSuccessors(memberIndex, isForced);
       if (indexes.isEmpty()) {
         break;
       }
@@ -203,8 +203,8 @@ final class PeerMonitors {
   }
 
   /** A leader that asks for any member cannot continue, so even a slow successor is better. */
-  private List<Integer> listSuccessors(int memberIndex) {
-    List<Integer> preferredIndexes = listFollowers(MemberStatus::canTakeOver);
+  private List<Integer> listSuccessors(int memberIndex, boolean isForced) {
+    List<Integer> preferredIndexes = listFollowers(isForced ? MemberStatus::isRecovered : MemberStatus::canTakeOver);
     if (memberIndex != ConsensusGroup.ANY_MEMBER) {
       return preferredIndexes.contains(memberIndex) ? List.of(memberIndex) : List.of();
     }

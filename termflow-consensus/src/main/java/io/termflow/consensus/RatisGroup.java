@@ -278,17 +278,30 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener, Pe
 
   @Override
   public CompletableFuture<Boolean> transferLeadership(long term, Address successor) {
-    return getMemberSet().getAddresses().entrySet().stream()
-        .filter(entry -> entry.getValue().equals(successor))
-        .findFirst()
-        .map(entry -> transferLeadership(term, entry.getKey()))
-        .orElse(CompletableFuture.completedFuture(false));
+    return submitTransfer(term, successor, false);
   }
 
   @Override
   public CompletableFuture<Boolean> transferLeadership(long term, int memberIndex) {
+    return submitTransfer(term, memberIndex, false);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> forceLeadershipTransfer(long term, Address successor) {
+    return submitTransfer(term, successor, true);
+  }
+
+  private CompletableFuture<Boolean> submitTransfer(long term, Address successor, boolean isForced) {
+    return getMemberSet().getAddresses().entrySet().stream()
+        .filter(entry -> entry.getValue().equals(successor))
+        .findFirst()
+        .map(entry -> submitTransfer(term, entry.getKey(), isForced))
+        .orElse(CompletableFuture.completedFuture(false));
+  }
+
+  private CompletableFuture<Boolean> submitTransfer(long term, int memberIndex, boolean isForced) {
     try {
-      return CompletableFuture.supplyAsync(() -> monitors.tryTransfer(term, memberIndex), submitter)
+      return CompletableFuture.supplyAsync(() -> monitors.tryTransfer(term, memberIndex, isForced), submitter)
           .thenApplyAsync(hasResigned -> hasResigned, loop);
     } catch (RejectedExecutionException closed) {
       return CompletableFuture.completedFuture(false);

@@ -81,6 +81,11 @@ final class RestartingGroup implements ConsensusGroup {
   }
 
   @Override
+  public CompletableFuture<Boolean> forceLeadershipTransfer(long term, Address successor) {
+    return member.forceLeadershipTransfer(term, successor);
+  }
+
+  @Override
   public CompletableFuture<Boolean> transferLeadership(long term, int memberIndex) {
     return member.transferLeadership(term, memberIndex);
   }

@@ -159,6 +159,26 @@ class RatisConsensusTest {
     }
   }
 
+  @Test
+  void forcedTransferAcceptsAMemberThatResignedAsSlow() throws Exception {
+    try (TestGroup group = startGroupOfThree()) {
+      Replica slow = group.appendValues(1, 4);
+      // Each delay is below the election timeout, and their sum causes the resignation.
+      for (int delayCount = 0; slow.leaderTerm != 0; delayCount++) {
+        assertTrue(delayCount < 400, "the leader has not resigned");
+        group.setIsolated(slow.index, true);
+        Thread.sleep(150);
+        group.setIsolated(slow.index, false);
+        Thread.sleep(60);
+      }
+      TestGroup.waitUntil(
+          () ->
+              group.findLeader() instanceof Replica leader
+                  && leader.forceLeadershipTransfer(leader == slow ? (slow.index + 1) % 3 : slow.index).join()
+                  && leader != slow);
+    }
+  }
+
   private static void checkTransfers(TestGroup group) throws Exception {
     for (int offset : new int[] {1, 2, 2, 1}) {
       Replica previous = group.appendValues(5, 4);

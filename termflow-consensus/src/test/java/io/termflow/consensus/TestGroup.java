@@ -65,6 +65,12 @@ final class TestGroup implements AutoCloseable {
           .thenCompose(future -> future);
     }
 
+    CompletableFuture<Boolean> forceLeadershipTransfer(int memberIndex) {
+      return CompletableFuture.supplyAsync(
+              () -> group.forceLeadershipTransfer(leaderTerm, group.getMembers().get(memberIndex)), loop)
+          .thenCompose(future -> future);
+    }
+
     CompletableFuture<?> confirmLeadership(long term) {
       return CompletableFuture.supplyAsync(() -> group.confirmLeadership(term), loop)
           .thenCompose(future -> future);

@@ -128,9 +128,7 @@ final class Leader {
             membership,
             clock,
             config.nodeId(),
-            successor -> {
-              var _ = group.transferLeadership(term, successor);
-            });
+            successor -> group.forceLeadershipTransfer(term, successor));
     waiters = new OffsetWaiters(loop, state);
     changes = new ChangeRequests(loop, state, proposer);
     drains = new DrainRequests(loop, state, proposer, membership);

@@ -4,6 +4,9 @@ import io.termflow.coordinator.state.LeaderLoggers;
 import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.NodeTable;
 import io.termflow.protocol.client.PeerProbe;
+import io.termflow.protocol.message.MembershipMessage.ProbePeers;
+import io.termflow.protocol.message.MembershipMessage.RelayProbe;
+import io.termflow.protocol.message.MembershipMessage.RelayedResults;
 import io.termflow.protocol.message.MembershipMessage.SilentPeers;
 import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.Role;
@@ -12,7 +15,6 @@ import io.termflow.protocol.runtime.ConnectionPool;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -21,9 +23,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
 /**
@@ -37,8 +38,14 @@ public final class LeaderReachability {
   /** Bounds the connections that an overload with many late nodes causes. */
   private static final int MAX_SUSPECT_COUNT = 8;
 
-  /** Covers the probe of all nodes, and the transfer. */
-  private static final long TRANSFER_TIMEOUT_MILLIS = 1000;
+  /** For how long after a probe's timeout a busy coordinator's response is awaited. */
+  private static final long RESPONSE_TIMEOUT_MILLIS = 2000;
+
+  /** Bounds the deferral of failures for one probe or transfer, whose end also ends it. */
+  private static final long MAX_DEFERRAL_MILLIS = 3000;
+
+  private static final int TRANSFER_ATTEMPT_COUNT = 5;
+  private static final long TRANSFER_RETRY_MILLIS = 100;
 
   private static final long MIN_INTERVAL_MILLIS = 1000;
   private static final long MAX_INTERVAL_MILLIS = 8000;
@@ -55,7 +62,7 @@ public final class LeaderReachability {
   private final Membership membership;
   private final ActiveClock clock;
   private final String ownNodeId;
-  private final Consumer<Address> transfer;
+  private final Function<Address, CompletableFuture<Boolean>> transfer;
   private final ConnectionPool connections;
   private final Map<String, ProbeSchedule> schedules = new HashMap<>();
   private boolean isProbing;
@@ -66,7 +73,7 @@ public final class LeaderReachability {
       Membership membership,
       ActiveClock clock,
       String ownNodeId,
-      Consumer<Address> transfer) {
+      Function<Address, CompletableFuture<Boolean>> transfer) {
     this.loop = loop;
     this.nodes = nodes;
     this.membership = membership;
@@ -109,7 +116,7 @@ public final class LeaderReachability {
                   if (successors.isEmpty()) {
                     return CompletableFuture.completedFuture(successors);
                   }
-                  membership.deferFailures(TRANSFER_TIMEOUT_MILLIS);
+                  membership.deferFailures(MAX_DEFERRAL_MILLIS);
                   List<NodeRecord> allNodes = List.copyOf(nodes.getNodes());
                   return findSuccessors(
                       successors.stream().map(Successor::node).toList(),
@@ -117,13 +124,16 @@ public final class LeaderReachability {
                       allNodes,
                       timeoutMillis);
                 }),
-        successors -> {
-          successors.stream()
-              .min(Comparator.comparingInt(Successor::unreachableCount))
-              .ifPresent(this::transferLeadership);
-          loop.schedule(timeoutMillis / 2, () -> isProbing = false);
-        },
-        _ -> isProbing = false);
+        successors ->
+            successors.stream()
+                .min(Comparator.comparingInt(Successor::unreachableCount))
+                .ifPresentOrElse(this::transferLeadership, this::finishProbing),
+        _ -> finishProbing());
+  }
+
+  private void finishProbing() {
+    membership.deferFailures(0);
+    loop.schedule(CoordinatorTiming.PARTITION_TIMEOUT.getMillis() / 2, () -> isProbing = false);
   }
 
   private long getDueMillis(NodeRecord node) {
@@ -161,43 +171,85 @@ public final class LeaderReachability {
       List<NodeRecord> targets,
       List<NodeRecord> sources,
       long timeoutMillis) {
-    Map<NodeRecord, Set<String>> unreachableIds = new LinkedHashMap<>();
-    CompletableFuture<SilentPeers> own =
-        PeerProbe.probePeers(
-            loop,
-            peer -> connections.getConnection(peer.address()),
-            NodeProbes.createRequest(targets, timeoutMillis));
+    ProbePeers probe = NodeProbes.createRequest(targets, timeoutMillis);
+    CompletableFuture<SilentPeers> own = probePeers(probe);
+    List<CompletableFuture<?>> probes = new ArrayList<>();
+    probes.add(own.thenAccept(this::deferFailures));
     List<NodeRecord> coordinators =
         Stream.concat(Stream.ofNullable(nodes.findNode(ownNodeId)), followers.stream()).toList();
-    CompletableFuture<Map<String, Set<String>>> blocked =
-        NodeProbes.findBlockedIds(membership, sources, coordinators, timeoutMillis);
-    List<CompletableFuture<?>> probes = new ArrayList<>(List.of(own, blocked));
-    for (NodeRecord follower : followers) {
-      probes.add(
-          NodeProbes.findUnreachableIds(membership, follower.getNodeId(), targets, timeoutMillis)
-              .thenAccept(
-                  nodeIds -> {
-                    if (nodeIds != null) {
-                      unreachableIds.put(follower, nodeIds);
-                    }
-                  }));
+    RelayProbe relay =
+        new RelayProbe(
+            sources.stream().map(NodeRecord::getNodeId).toList(),
+            NodeProbes.createRequest(coordinators, timeoutMillis));
+    Map<NodeRecord, SilentPeers> results = new LinkedHashMap<>();
+    List<RelayedResults> relayedResults = new ArrayList<>();
+    long callTimeoutMillis = timeoutMillis + RESPONSE_TIMEOUT_MILLIS;
+    for (NodeRecord coordinator : coordinators) {
+      Connection connection = membership.findConnection(coordinator.getNodeId());
+      if (connection == null) {
+        continue;
+      }
+      CompletableFuture<?> responses =
+          sources.isEmpty()
+              ? CompletableFuture.completedFuture(true)
+              : connection.call(relay, callTimeoutMillis).thenAccept(relayedResults::add);
+      if (followers.contains(coordinator)) {
+        responses =
+            CompletableFuture.allOf(
+                responses,
+                connection
+                    .call(probe, callTimeoutMillis)
+                    .thenAccept(silent -> results.put(coordinator, silent)));
+        cancelIfUnreachable(responses, coordinator, timeoutMillis);
+      }
+      probes.add(responses);
     }
     return CompletableFuture.allOf(probes.toArray(CompletableFuture<?>[]::new))
-        .thenApply(
-            _ -> {
-              unreachableIds.replaceAll(
-                  (follower, nodeIds) ->
-                      mergeIds(nodeIds, blocked.join().get(follower.getNodeId())));
+        .handle(
+            (_, _) -> {
+              Map<NodeRecord, Set<String>> unreachableIds = new LinkedHashMap<>();
+              results.forEach(
+                  (follower, silent) ->
+                      unreachableIds.put(
+                          follower, mergeIds(follower.getNodeId(), silent, relayedResults)));
               return selectSuccessors(
-                  mergeIds(own.join().nodeIds(), blocked.join().get(ownNodeId)), unreachableIds);
+                  mergeIds(ownNodeId, own.join(), relayedResults), unreachableIds);
             });
   }
 
-  private static Set<String> mergeIds(Collection<String> first, @Nullable Set<String> second) {
-    Set<String> merged = new TreeSet<>(first);
-    if (second != null) {
-      merged.addAll(second);
+  private CompletableFuture<SilentPeers> probePeers(ProbePeers probe) {
+    return PeerProbe.probePeers(loop, peer -> connections.getConnection(peer.address()), probe);
+  }
+
+  /** While this node cannot reach a live node, none fails before the followers have tried. */
+  private void deferFailures(SilentPeers silent) {
+    if (nodes.getNodes().stream()
+        .anyMatch(node -> node.isAlive() && silent.nodeIds().contains(node.getNodeId()))) {
+      membership.deferFailures(MAX_DEFERRAL_MILLIS);
     }
+  }
+
+  /** A follower can be behind the same partition as the targets without being late yet. */
+  private void cancelIfUnreachable(
+      CompletableFuture<?> responses, NodeRecord follower, long timeoutMillis) {
+    loop.observe(
+        probePeers(NodeProbes.createRequest(List.of(follower), timeoutMillis)),
+        silent -> {
+          if (!silent.nodeIds().isEmpty()) {
+            responses.cancel(false);
+          }
+        },
+        _ -> {});
+  }
+
+  /** Returns the ids in {@code silent}, and of the nodes that cannot connect to the coordinator. */
+  private static Set<String> mergeIds(
+      String coordinatorId, SilentPeers silent, List<RelayedResults> relayedResults) {
+    Set<String> merged = new TreeSet<>(silent.nodeIds());
+    relayedResults.stream()
+        .flatMap(relayed -> relayed.resultsByNodeId().entrySet().stream())
+        .filter(result -> result.getValue().nodeIds().contains(coordinatorId))
+        .forEach(result -> merged.add(result.getKey()));
     return merged;
   }
 
@@ -223,6 +275,24 @@ public final class LeaderReachability {
         successor.node().getNodeId(),
         ownNodeId,
         successor.gainedIds());
-    transfer.accept(successor.node().info().address());
+    attemptTransfer(successor.node().info().address(), 1);
+  }
+
+  /** An attempt fails if a busy {@code successor} lags behind this node's Raft log. */
+  private void attemptTransfer(Address successor, int attemptNumber) {
+    membership.deferFailures(MAX_DEFERRAL_MILLIS);
+    loop.observe(
+        transfer.apply(successor),
+        hasResigned -> {
+          if (hasResigned) {
+            return;
+          }
+          if (attemptNumber < TRANSFER_ATTEMPT_COUNT) {
+            loop.schedule(TRANSFER_RETRY_MILLIS, () -> attemptTransfer(successor, attemptNumber + 1));
+          } else {
+            finishProbing();
+          }
+        },
+        _ -> finishProbing());
   }
 }

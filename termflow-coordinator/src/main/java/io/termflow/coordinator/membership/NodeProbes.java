@@ -3,20 +3,13 @@ package io.termflow.coordinator.membership;
 import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.NodeTable;
 import io.termflow.protocol.message.MembershipMessage.ProbePeers;
-import io.termflow.protocol.message.MembershipMessage.RelayProbe;
-import io.termflow.protocol.message.MembershipMessage.SilentPeers;
 import io.termflow.protocol.model.Role;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.timing.CoordinatorTiming;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,39 +37,6 @@ public final class NodeProbes {
                       result.complete(failure == null ? Set.copyOf(silent.nodeIds()) : null));
     }
     return result;
-  }
-
-  /**
-   * Completes with the ids of the {@code sources} that report that they cannot connect to a
-   * coordinator, by its id. Each of {@code coordinators} asks those that are connected to it.
-   */
-  static CompletableFuture<Map<String, Set<String>>> findBlockedIds(
-      Membership membership,
-      List<NodeRecord> sources,
-      List<NodeRecord> coordinators,
-      long timeoutMillis) {
-    RelayProbe request =
-        new RelayProbe(
-            sources.stream().map(NodeRecord::getNodeId).toList(),
-            createRequest(coordinators, timeoutMillis));
-    Map<String, Set<String>> blockedIds = new HashMap<>();
-    BiConsumer<String, SilentPeers> addResult =
-        (sourceId, silent) ->
-            silent
-                .nodeIds()
-                .forEach(id -> blockedIds.computeIfAbsent(id, _ -> new TreeSet<>()).add(sourceId));
-    List<CompletableFuture<?>> calls = new ArrayList<>();
-    for (NodeRecord coordinator : coordinators) {
-      Connection session = membership.findConnection(coordinator.getNodeId());
-      if (session != null && !sources.isEmpty()) {
-        calls.add(
-            session
-                .call(request, CoordinatorTiming.PING_TIMEOUT.getMillis() + timeoutMillis)
-                .thenAccept(relayed -> relayed.resultsByNodeId().forEach(addResult)));
-      }
-    }
-    return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
-        .handle((_, _) -> blockedIds);
   }
 
   static ProbePeers createRequest(Collection<NodeRecord> targets, long timeoutMillis) {

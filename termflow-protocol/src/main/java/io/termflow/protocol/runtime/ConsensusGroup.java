@@ -96,6 +96,14 @@ public interface ConsensusGroup {
   }
 
   /**
+   * Like {@link #transferLeadership(long, Address)}, but also accepts a {@code successor} that has
+   * recently resigned for being slow.
+   */
+  default CompletableFuture<Boolean> forceLeadershipTransfer(long term, Address successor) {
+    return transferLeadership(term, successor);
+  }
+
+  /**
    * Returns whether this member does not count towards a majority yet: it has not applied the
    * entries that its group had when it started, or its disk is full. May be called from any thread.
    */

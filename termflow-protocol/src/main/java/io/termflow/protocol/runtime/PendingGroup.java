@@ -31,6 +31,11 @@ public final class PendingGroup implements ConsensusGroup {
   }
 
   @Override
+  public CompletableFuture<Boolean> forceLeadershipTransfer(long term, Address successor) {
+    return Objects.requireNonNull(member).forceLeadershipTransfer(term, successor);
+  }
+
+  @Override
   public CompletableFuture<Boolean> transferLeadership(long term, int memberIndex) {
     return Objects.requireNonNull(member).transferLeadership(term, memberIndex);
   }

@@ -9,6 +9,7 @@ import io.termflow.protocol.message.MembershipMessage.GetClusterStatus;
 import io.termflow.protocol.message.MembershipMessage.NodeState;
 import io.termflow.protocol.message.MembershipMessage.NodeStatus;
 import io.termflow.protocol.message.MembershipMessage.ViewStatus;
+import io.termflow.protocol.model.ProcessState;
 import io.termflow.protocol.model.Role;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.NodeEnvironment;
@@ -17,6 +18,7 @@ import io.termflow.simulation.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Partitions that leave each Raft group its majority. Times are simulated. */
@@ -48,6 +50,29 @@ final class PartialPartitionTest {
     cluster.world.runFor(20_000);
     assertEquals(terms, listTerms());
     cluster.checkViewsAreCurrent();
+  }
+
+  /** The follower is not late yet when the worker is, and keeps its session as a busy process. */
+  @ParameterizedTest
+  @CsvSource({"false, 2000", "true, 4000"})
+  void silentFollowerDoesNotPreventTheTransfer(boolean isReachable, long maxTransferMillis) {
+    startCluster(1, 2);
+    List<Long> terms = listTerms();
+    List<String> leaderIds = List.of(findLeader(Role.COORDINATOR));
+    List<String> followerIds = new ArrayList<>(listNodeIds(Role.COORDINATOR));
+    followerIds.removeAll(leaderIds);
+    blockLinks(leaderIds, List.of(cluster.listViews().getFirst().taskNodeIds().getFirst()));
+    cluster.world.runFor(300);
+    SimulatedMachine follower = cluster.world.getMachine(followerIds.getFirst());
+    follower.getProcess().setPausedState(ProcessState.BUSY);
+    follower.setPaused(true);
+    if (!isReachable) {
+      blockLinks(leaderIds, List.of(follower.getName()));
+    }
+    cluster.world.runFor(maxTransferMillis);
+    assertEquals(followerIds.getLast(), findLeader(Role.COORDINATOR));
+    cluster.world.runFor(10_000);
+    assertEquals(terms, listTerms());
   }
 
   @ParameterizedTest
