@@ -204,7 +204,8 @@ final class PeerMonitors {
 
   /** A leader that asks for any member cannot continue, so even a slow successor is better. */
   private List<Integer> listSuccessors(int memberIndex, boolean isForced) {
-    List<Integer> preferredIndexes = listFollowers(isForced ? MemberStatus::isRecovered : MemberStatus::canTakeOver);
+    List<Integer> preferredIndexes =
+        listFollowers(isForced ? MemberStatus::isRecovered : MemberStatus::canTakeOver);
     if (memberIndex != ConsensusGroup.ANY_MEMBER) {
       return preferredIndexes.contains(memberIndex) ? List.of(memberIndex) : List.of();
     }

@@ -291,7 +291,8 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener, Pe
     return submitTransfer(term, successor, true);
   }
 
-  private CompletableFuture<Boolean> submitTransfer(long term, Address successor, boolean isForced) {
+  private CompletableFuture<Boolean> submitTransfer(
+      long term, Address successor, boolean isForced) {
     return getMemberSet().getAddresses().entrySet().stream()
         .filter(entry -> entry.getValue().equals(successor))
         .findFirst()
@@ -301,7 +302,8 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener, Pe
 
   private CompletableFuture<Boolean> submitTransfer(long term, int memberIndex, boolean isForced) {
     try {
-      return CompletableFuture.supplyAsync(() -> monitors.tryTransfer(term, memberIndex, isForced), submitter)
+      return CompletableFuture.supplyAsync(
+              () -> monitors.tryTransfer(term, memberIndex, isForced), submitter)
           .thenApplyAsync(hasResigned -> hasResigned, loop);
     } catch (RejectedExecutionException closed) {
       return CompletableFuture.completedFuture(false);

@@ -174,7 +174,9 @@ class RatisConsensusTest {
       TestGroup.waitUntil(
           () ->
               group.findLeader() instanceof Replica leader
-                  && leader.forceLeadershipTransfer(leader == slow ? (slow.index + 1) % 3 : slow.index).join()
+                  && leader
+                      .forceLeadershipTransfer(leader == slow ? (slow.index + 1) % 3 : slow.index)
+                      .join()
                   && leader != slow);
     }
   }

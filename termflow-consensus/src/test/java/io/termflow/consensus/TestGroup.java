@@ -67,7 +67,8 @@ final class TestGroup implements AutoCloseable {
 
     CompletableFuture<Boolean> forceLeadershipTransfer(int memberIndex) {
       return CompletableFuture.supplyAsync(
-              () -> group.forceLeadershipTransfer(leaderTerm, group.getMembers().get(memberIndex)), loop)
+              () -> group.forceLeadershipTransfer(leaderTerm, group.getMembers().get(memberIndex)),
+              loop)
           .thenCompose(future -> future);
     }
 

@@ -288,7 +288,8 @@ public final class LeaderReachability {
             return;
           }
           if (attemptNumber < TRANSFER_ATTEMPT_COUNT) {
-            loop.schedule(TRANSFER_RETRY_MILLIS, () -> attemptTransfer(successor, attemptNumber + 1));
+            loop.schedule(
+                TRANSFER_RETRY_MILLIS, () -> attemptTransfer(successor, attemptNumber + 1));
           } else {
             finishProbing();
           }

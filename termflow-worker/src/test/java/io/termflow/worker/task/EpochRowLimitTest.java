@@ -44,6 +44,14 @@ class EpochRowLimitTest {
     assertTrue(limit.beginEpoch(nowMillis) >= 100_000);
   }
 
+  /** A stall that counts as busy time looks like expensive rows, which limit the growth. */
+  @Test
+  void singleStallWithinAnEpochCausesNoProbe() {
+    long rowCount = runEpochs(1, _ -> 20_000).getMax();
+    limit.raiseLimit(100_000);
+    assertEquals(2 * rowCount, limit.beginEpoch(nowMillis));
+  }
+
   @Test
   void expensiveRowsLowerTheLimitBeforeTheirCommit() {
     runEpochs(5, rowCount -> 10 + rowCount / 1000);
