@@ -13,6 +13,6 @@ bytes that its thread has allocated, up to 128 MiB, so that garbage alone does n
 
 **Limits.** An evaluation that retains over 128 MiB is underestimated; only the check of the live heap covers the excess.
 
-**Cost.** An evaluation that does not fit keeps running, so four of them delay the worker's other slow calls.
+**Cost.** An evaluation that does not fit keeps running, or is [repeated later](hang-2-slow-expressions.md).
 
 **Test.** `reproductions/guards/time_slices_exhaust_worker_heap.py`.

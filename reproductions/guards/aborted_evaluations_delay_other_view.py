@@ -1,4 +1,3 @@
-# Expected failure: PROMISE-30 (intermittent)
 """Exits 1 if one row of 81 kB, on which each of 80 views has a slow call, delays another view of the worker by over 2 s.
 
 With --control four views read the row.

@@ -1,4 +1,3 @@
-# Expected failure: HANG-2
 """Exits 1 if four long calls, each of which allocates over an eighth of the heap, delay a call of under a second by 15 s."""
 from guards_support import *
 

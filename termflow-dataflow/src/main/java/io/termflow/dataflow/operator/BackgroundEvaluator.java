@@ -7,4 +7,7 @@ import java.util.function.Supplier;
 public interface BackgroundEvaluator {
   /** Starts {@code evaluation}, and schedules a step of the program for when it has ended. */
   <T> Future<T> submitEvaluation(Supplier<T> evaluation);
+
+  /** Returns how long the next evaluation may run on the thread of the operators. */
+  long getTimeoutNanos();
 }

@@ -12,13 +12,11 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Evaluates the expressions of one operator in order. An evaluation that exceeds {@link
- * #TIMEOUT_NANOS} on the thread that all tasks share is aborted, and is repeated by the {@link
- * BackgroundEvaluator}. The operator receives no call until the queue is empty.
+ * Evaluates the expressions of one operator in order. An evaluation that exceeds its timeout on the
+ * thread that all tasks share is aborted, and is repeated by the {@link BackgroundEvaluator}. The
+ * operator receives no call until the queue is empty.
  */
 public final class EvaluationQueue {
-  private static final long TIMEOUT_NANOS = 60_000_000;
-
   private static final class EvaluationTimeoutException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
@@ -29,15 +27,20 @@ public final class EvaluationQueue {
 
   /** A single long interval does not exceed the timeout, because it may be a collection. */
   private static final class TimeoutCheck implements Runnable {
+    private final long timeoutNanos;
     private long lastNanos = System.nanoTime();
     private long elapsedNanos;
+
+    TimeoutCheck(long timeoutNanos) {
+      this.timeoutNanos = timeoutNanos;
+    }
 
     @Override
     public void run() {
       long nowNanos = System.nanoTime();
-      elapsedNanos += Math.min(nowNanos - lastNanos, TIMEOUT_NANOS / 2);
+      elapsedNanos += Math.min(nowNanos - lastNanos, timeoutNanos / 2);
       lastNanos = nowNanos;
-      if (elapsedNanos >= TIMEOUT_NANOS) {
+      if (elapsedNanos >= timeoutNanos) {
         throw new EvaluationTimeoutException();
       }
     }
@@ -110,7 +113,8 @@ public final class EvaluationQueue {
       return;
     }
     try {
-      CancellationScope.runComputation(new TimeoutCheck(), evaluation).run();
+      CancellationScope.runComputation(new TimeoutCheck(evaluator.getTimeoutNanos()), evaluation)
+          .run();
     } catch (EvaluationTimeoutException _) {
       backgroundResult = evaluator.submitEvaluation(evaluation);
     }

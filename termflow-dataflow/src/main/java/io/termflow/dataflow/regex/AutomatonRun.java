@@ -10,7 +10,7 @@ import java.util.function.IntPredicate;
  * meet, the one that was added first continues.
  */
 final class AutomatonRun {
-  private static final int STEPS_PER_CHECK = 1024;
+  private static final int PATH_STEPS_PER_CHECK = 1024;
 
   static final int NO_ORIGIN = -1;
 
@@ -26,7 +26,7 @@ final class AutomatonRun {
   private int[] previousStates;
   private int[] previousOrigins;
   private int pathCount;
-  private int readCount;
+  private int uncheckedStepCount;
   private int stepCount = 1;
   private int index;
   private int acceptedOrigin = NO_ORIGIN;
@@ -80,7 +80,9 @@ final class AutomatonRun {
 
   /** Consumes the next code point in the automaton's direction. */
   void readCodePoint() {
-    if (++readCount % STEPS_PER_CHECK == 0) {
+    uncheckedStepCount += 1 + pathCount;
+    if (uncheckedStepCount >= PATH_STEPS_PER_CHECK) {
+      uncheckedStepCount = 0;
       CancellationScope.checkCurrent();
     }
     int codePoint = automaton.isBackward ? text.codePointBefore(index) : text.codePointAt(index);

@@ -44,24 +44,32 @@ final class JobEvaluator implements BackgroundEvaluator {
 
   @Override
   public <T> Future<T> submitEvaluation(Supplier<T> evaluation) {
-    CompletableFuture<T> result = new CompletableFuture<>();
-    Objects.requireNonNull(services.evaluationScheduler())
-        .startEvaluation(
-            preemptionCheck -> {
-              long startMillis = services.loop().getMonotonicMillis();
-              Runnable check =
-                  () -> {
-                    checkOpen();
-                    preemptionCheck.run();
-                  };
-              var _ =
-                  result.completeAsync(
-                      () -> CancellationScope.runComputation(check, evaluation), Runnable::run);
+    long startMillis = services.loop().getMonotonicMillis();
+    CompletableFuture<T> result =
+        Objects.requireNonNull(services.evaluationScheduler())
+            .startEvaluation(
+                preemptionCheck -> {
+                  Runnable check =
+                      () -> {
+                        checkOpen();
+                        preemptionCheck.run();
+                      };
+                  checkOpen();
+                  return CancellationScope.runComputation(check, evaluation);
+                });
+    var _ =
+        result.whenComplete(
+            (_, _) -> {
               long elapsedMillis = services.loop().getMonotonicMillis() - startMillis;
               services.loop().execute(() -> finishEvaluation(elapsedMillis));
             });
     pendingCount++;
     return result;
+  }
+
+  @Override
+  public long getTimeoutNanos() {
+    return Objects.requireNonNull(services.evaluationScheduler()).getTimeoutNanos();
   }
 
   boolean isEvaluating() {
