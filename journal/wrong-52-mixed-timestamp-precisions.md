@@ -4,8 +4,16 @@ An independent tester of the clients found it.
 
 **Cause.** JSON without schemas has milliseconds for a precision up to 3, and microseconds above. `timestamp_unit` applied to all columns.
 
-**Fix.** With a finer `timestamp_unit`, a column with a precision up to 3 reads milliseconds, unless that exceeds the year 9999.
+**Fix.** With a finer `timestamp_unit`, a column with a precision up to 3 reads milliseconds. Its source can have a higher precision, so with
+`microseconds` that applies only to the years 1000 to 3000, `0001-01-01` and `9999-12-31`. A number that is valid in both units is `UNVERIFIED`,
+unless its milliseconds are one of those days or in the years 1800 to 2200.
 
-**Cost.** A column that declares a lower precision than its source's microseconds, against the manual, misreads times from 1962 to 1977.
+**Failed attempt.** Reading milliseconds up to the year 9999 misread the microseconds of 1962 to 1977.
 
-**Test.** `reproductions/clients/debezium_mixed_timestamp_precisions.py`.
+**Cost.** Milliseconds outside those years are read as microseconds, and reported.
+
+**Open.** The milliseconds of 2024 are also the microseconds of January 1970, and the record has nothing else to decide by. A column that declares a
+lower precision than its source's, against the manual, misreads January 1969 to January 1971; from November 1969 to March 1970 without a report.
+`debezium_microseconds_near_1970_read_as_milliseconds.py` is the expected failure.
+
+**Tests.** `reproductions/clients/debezium_mixed_timestamp_precisions.py` and `debezium_microseconds_in_rounded_column.py`.

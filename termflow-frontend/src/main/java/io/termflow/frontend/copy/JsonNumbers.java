@@ -8,6 +8,8 @@ import io.termflow.protocol.model.KafkaSource;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 
 /** Converts the JSON numbers that are not in their column's text format. */
@@ -32,10 +34,10 @@ final class JsonNumbers {
   }
 
   /**
-   * Debezium sends milliseconds for a precision up to 3, also beside columns with a finer unit. A
-   * {@code number} beyond their range is of a source column with a higher precision.
+   * Debezium sends milliseconds for a precision up to 3, also beside columns with a finer unit. But
+   * the source column can have a higher precision than {@code type}.
    */
-  private static boolean isDebeziumMillis(DataType type, BigDecimal number, KafkaSource source) {
+  private static boolean canBeDebeziumMillis(DataType type, BigDecimal number, KafkaSource source) {
     return source.isDebezium()
         && source.timestampUnitNanos() < 1_000_000
         && type.precision() >= 0
@@ -43,8 +45,28 @@ final class JsonNumbers {
         && number.movePointRight(3).abs().compareTo(MAX_MICROS) < 0;
   }
 
+  /** The first and last days of the years 1 to 9999 also count, as common bounds of periods. */
+  private static boolean isInYears(BigDecimal millis, int firstYear, int lastYear) {
+    LocalDate date = LocalDate.ofInstant(Instant.ofEpochMilli(millis.longValue()), ZoneOffset.UTC);
+    return (date.getYear() >= firstYear && date.getYear() <= lastYear)
+        || date.equals(LocalDate.of(1, 1, 1))
+        || date.equals(LocalDate.of(9999, 12, 31));
+  }
+
+  private static long chooseUnitNanos(
+      DataType type, BigDecimal number, KafkaSource source, Runnable onAmbiguousUnit) {
+    if (!canBeDebeziumMillis(type, number, source)) {
+      return source.timestampUnitNanos();
+    } else if (source.timestampUnitNanos() == 1 || isInYears(number, 1800, 2200)) {
+      return 1_000_000;
+    }
+    onAmbiguousUnit.run();
+    return isInYears(number, 1000, 3000) ? 1_000_000 : source.timestampUnitNanos();
+  }
+
   /** Returns the value in the text format of {@code type}. */
-  static String convertNumber(DataType type, String text, KafkaSource source) {
+  static String convertNumber(
+      DataType type, String text, KafkaSource source, Runnable onAmbiguousUnit) {
     BigDecimal number = text.length() > MAX_DIGIT_COUNT ? null : new BigDecimal(text);
     if (number == null || Math.abs((long) number.scale()) > MAX_DIGIT_COUNT) {
       return text;
@@ -56,9 +78,8 @@ final class JsonNumbers {
           yield text;
         }
         BigDecimal micros =
-            isDebeziumMillis(type, number, source)
-                ? number.movePointRight(3)
-                : number.multiply(BigDecimal.valueOf(source.timestampUnitNanos(), 3));
+            number.multiply(
+                BigDecimal.valueOf(chooseUnitNanos(type, number, source, onAmbiguousUnit), 3));
         if (micros.abs().compareTo(MAX_MICROS) >= 0) {
           throw new TermflowException(
               SqlState.DATETIME_FIELD_OVERFLOW,

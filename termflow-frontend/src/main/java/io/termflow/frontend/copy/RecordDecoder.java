@@ -42,6 +42,8 @@ public final class RecordDecoder {
   /** Builders cannot remove a value, so a row that fails halfway is completed and dropped later. */
   private final BitSet rejectedRows = new BitSet();
 
+  private boolean hasAmbiguousUnit;
+
   public RecordDecoder(Relation.Table table, KafkaSource source) {
     this.table = table;
     this.source = source;
@@ -87,6 +89,13 @@ public final class RecordDecoder {
     return start == RowSplitter.NULL_FIELD
         ? null
         : ByteBuffer.wrap(splitter.fieldData, start, splitter.fieldEnds[column] - start);
+  }
+
+  /** Returns whether the unit of a timestamp was guessed since the previous call. */
+  public boolean pollAmbiguousUnit() {
+    boolean result = hasAmbiguousUnit;
+    hasAmbiguousUnit = false;
+    return result;
   }
 
   boolean isLatestFieldNumber(int column) {
@@ -169,7 +178,8 @@ public final class RecordDecoder {
           Utf8.encode(
               isJsonArray
                   ? convertArray(types[column].getElementType(), json)
-                  : JsonNumbers.convertNumber(types[column], json, source));
+                  : JsonNumbers.convertNumber(
+                      types[column], json, source, () -> hasAmbiguousUnit = true));
       valueFormats[column].parseText(text, 0, text.length, builders[column]);
       return;
     }
@@ -193,7 +203,9 @@ public final class RecordDecoder {
         text = child.text();
       } else if (JsonText.getTypeName(child.text()).equals("number")
           && (JsonNumbers.isInteger(elementType) || JsonNumbers.isTemporal(elementType))) {
-        text = JsonNumbers.convertNumber(elementType, child.text(), source);
+        text =
+            JsonNumbers.convertNumber(
+                elementType, child.text(), source, () -> hasAmbiguousUnit = true);
       }
       literal.add(text == null ? "NULL" : ArrayText.quoteElement(text));
     }

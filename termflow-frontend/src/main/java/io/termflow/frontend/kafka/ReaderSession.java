@@ -64,6 +64,8 @@ final class ReaderSession {
   private static final Duration OFFSET_TIMEOUT = Duration.ofSeconds(10);
   private static final String MISSING_ROW_MESSAGE =
       "the event omits unchanged large values, and the table lacks its row; set REPLICA IDENTITY FULL on the source table";
+  private static final String AMBIGUOUS_UNIT_MESSAGE =
+      "a number in a timestamp column with a precision up to 3 can be milliseconds or microseconds, and was read as milliseconds only if that gives a year from 1000 to 3000; enable the converter's schemas";
   private static final String UNORDERED_TRUNCATE_MESSAGE =
       "the truncate event is not applied, because its member \"source\" has no log position that orders it with the records of the topic's other partitions";
 
@@ -398,6 +400,11 @@ final class ReaderSession {
           restoreSharedKey(writer, record, true);
         }
         continue;
+      } finally {
+        if (decoder.pollAmbiguousUnit()) {
+          writer.addError(
+              writer.createError(KafkaError.Kind.UNVERIFIED, record, AMBIGUOUS_UNIT_MESSAGE));
+        }
       }
       if (changeDecoder.hasAddedOldKey()) {
         writer.addChange(MergeRows.DELETE, null);

@@ -18,6 +18,7 @@ final class JsonNumbersTest {
         DataType.TIMESTAMPTZ,
         "20270102",
         new KafkaSource(
-            null, null, null, null, 0, 0, null, false, null, null, unitNanos, null, null));
+            null, null, null, null, 0, 0, null, false, null, null, unitNanos, null, null),
+        () -> {});
   }
 }
