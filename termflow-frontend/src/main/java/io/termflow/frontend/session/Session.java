@@ -38,6 +38,9 @@ public final class Session implements AutoCloseable {
   /** The number of the savepoint that the latest statement has rolled back to, or 0. */
   long restoredSavepoint;
 
+  /** A BEGIN whose response is withheld until the roles are checked. */
+  private UtilityStatement.@Nullable Begin uncheckedBegin;
+
   private final Settings settings;
   private final Cancellation cancellation;
   private final StatementBinder binder;
@@ -91,6 +94,10 @@ public final class Session implements AutoCloseable {
 
   public boolean isInTransaction() {
     return transaction != null;
+  }
+
+  public boolean hasUncheckedBegin() {
+    return uncheckedBegin != null;
   }
 
   public boolean isTransactionFailed() {
@@ -219,7 +226,7 @@ public final class Session implements AutoCloseable {
   /** {@code isDescribed} tells whether the client receives the columns of this result. */
   public Result executeStatement(
       PreparedStatement statement, List<RawParameter> parameters, boolean isDescribed) {
-    if (transaction != null && !statement.isWrite()) {
+    if (hasUncheckedBegin() ? !requiresCatalog(statement) : transaction != null && !statement.isWrite()) {
       batch.releaseResponses();
     }
     if (!statement.isWrite()) {
@@ -228,6 +235,15 @@ public final class Session implements AutoCloseable {
     beginStatement(statement);
     if (statement.parsed.node == null) {
       return Result.fromTag("");
+    }
+    if (statement.parsed.node instanceof UtilityStatement.Begin begin && canDeferRoleCheck()) {
+      Result result = new UtilityExecutor(this).executeStatement(begin);
+      uncheckedBegin = begin;
+      return result.withDeferredTag(
+          () -> {
+            authorizeUncheckedBegin();
+            return result.commandTag();
+          });
     }
     if (statement.parsed.node instanceof UtilityStatement utility) {
       authorizeUtility(utility);
@@ -301,6 +317,9 @@ public final class Session implements AutoCloseable {
     while (true) {
       Execution execution =
           memory.runStep(() -> binder.createExecution(statement, parameters, memory));
+      if (hasUncheckedBegin()) {
+        batch.releaseResponses();
+      }
       authorizeStatement(node, false);
       if (statement.hasReturning()) {
         checkResultType(
@@ -422,14 +441,30 @@ public final class Session implements AutoCloseable {
   }
 
   /**
-   * Drivers send BEGIN with the block's first statement, whose check then fails the block. A
-   * refused BEGIN skips that statement, so a refusal requires current roles.
+   * Drivers send BEGIN with the block's first statement, whose binding updates the roles. Sharing
+   * that request saves a round trip to the coordinator.
    */
-  private boolean canDeferRoleCheck(UtilityStatement utility) {
-    return utility instanceof UtilityStatement.Begin
+  private boolean canDeferRoleCheck() {
+    return transaction == null
+        && batch.isFirstStatement()
         && client.hasPipelinedStatement()
         && Privileges.findCurrentRole(settings.getLoginRole(), services.catalogCache().getCached())
             != null;
+  }
+
+  /** A refused BEGIN leaves no transaction block. */
+  private void authorizeUncheckedBegin() {
+    UtilityStatement.Begin begin = uncheckedBegin;
+    if (begin == null) {
+      return;
+    }
+    uncheckedBegin = null;
+    try {
+      authorizeUtility(begin);
+    } catch (TermflowException refusal) {
+      new UtilityExecutor(this).executeStatement(new UtilityStatement.Rollback());
+      throw refusal;
+    }
   }
 
   private void authorizeUtility(UtilityStatement utility) {
@@ -444,7 +479,7 @@ public final class Session implements AutoCloseable {
           || utility instanceof UtilityStatement.Flush) {
         binder.invalidateRoleCheck();
         services.catalogCache().getCurrent(cancellation);
-      } else if (!canDeferRoleCheck(utility)) {
+      } else {
         binder.refreshRoles();
       }
       authorizeStatement(utility, hasPendingWrite);

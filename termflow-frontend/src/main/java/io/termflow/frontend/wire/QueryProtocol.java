@@ -75,7 +75,7 @@ final class QueryProtocol implements AutoCloseable {
     } catch (FatalException fatal) {
       throw fatal;
     } catch (RuntimeException | StackOverflowError | OutOfMemoryError failure) {
-      reportError(responses.handleFailure(failure));
+      reportError(responses.handleFailure(session, failure));
       isSkippingToSync = !endsBatch;
       isFailedExecutePending = type != 'E';
     }

@@ -206,10 +206,10 @@ final class WithheldResponses implements StatementBatch, AutoCloseable {
    * Ends the withholding after an error. Returns the error to report, which is that of an earlier
    * statement if one has failed.
    */
-  Throwable handleFailure(Throwable failure) {
+  Throwable handleFailure(Session session, Throwable failure) {
     commitFailure = null;
     try {
-      if (failure instanceof TermflowException error && !dependsOnStatement(error)) {
+      if (failure instanceof TermflowException error && !dependsOnStatement(error) && !session.hasUncheckedBegin()) {
         sendResponses(0);
       } else {
         sendUntilFailure();
