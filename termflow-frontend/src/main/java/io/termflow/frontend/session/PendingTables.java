@@ -1,5 +1,6 @@
 package io.termflow.frontend.session;
 
+import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.cluster.ClusterGateway;
@@ -19,15 +20,17 @@ import org.jspecify.annotations.Nullable;
  * The DROP, CREATE TABLE and COMMENT statements of a transaction block, which its later statements
  * see.
  *
+ * @param restrictedIds the dropped relations whose statement has no CASCADE
  * @param createdTables with provisional ids, which no relation of the cluster has
  * @param boundRelations the dropped and commented relations, as the statements saw them
  */
 record PendingTables(
     List<Long> droppedIds,
+    List<Long> restrictedIds,
     List<Relation.Table> createdTables,
     List<Comment> comments,
     List<Relation> boundRelations) {
-  static final PendingTables NONE = new PendingTables(List.of(), List.of(), List.of(), List.of());
+  static final PendingTables NONE = new PendingTables(List.of(), List.of(), List.of(), List.of(), List.of());
   private static final long FIRST_PROVISIONAL_ID = 1L << 30;
 
   static boolean isProvisional(Relation table) {
@@ -41,7 +44,7 @@ record PendingTables(
   PendingTables addTable(Relation.Table table) {
     long id = createdTables.isEmpty() ? FIRST_PROVISIONAL_ID : createdTables.getLast().id() + 1;
     return new PendingTables(
-        droppedIds,
+        droppedIds, restrictedIds,
         Stream.concat(createdTables.stream(), Stream.of(table.withId(id))).toList(),
         comments,
         boundRelations);
@@ -50,12 +53,12 @@ record PendingTables(
   PendingTables addComment(Comment comment, CatalogVersion catalog) {
     return comment.relationId() >= FIRST_PROVISIONAL_ID
         ? new PendingTables(
-            droppedIds,
+            droppedIds, restrictedIds,
             createdTables.stream().map(table -> (Relation.Table) comment.applyTo(table)).toList(),
             comments,
             boundRelations)
         : new PendingTables(
-            droppedIds,
+            droppedIds, restrictedIds,
             createdTables,
             Stream.concat(comments.stream(), Stream.of(comment)).toList(),
             listBoundRelationsWith(relation -> relation.id() == comment.relationId(), catalog));
@@ -71,6 +74,7 @@ record PendingTables(
     }
     return new PendingTables(
         ids.stream().filter(id -> id < FIRST_PROVISIONAL_ID).toList(),
+        drop.isCascade() ? restrictedIds : Stream.concat(restrictedIds.stream(), drop.relations().stream().map(Relation::id)).toList(),
         createdTables.stream().filter(table -> !ids.contains(table.id())).toList(),
         comments,
         listBoundRelationsWith(relation -> ids.contains(relation.id()), catalog));
@@ -102,7 +106,7 @@ record PendingTables(
       Session session, Relation.@Nullable Table writtenTable, Consumer<Relation.Table> writer) {
     ClusterGateway cluster = session.services.cluster();
     if (writtenTable == null) {
-      cluster.changeCatalog(createChange(null, 0), boundRelations);
+      publishChange(session, createChange(null, 0), boundRelations);
       return;
     }
     Relation.Table template =
@@ -115,13 +119,37 @@ record PendingTables(
             cluster.changeCatalog(new CatalogMessage.CreateRelation(template, 0)).relationId());
     try {
       writer.accept(writtenTable.withId(hiddenTable.id()));
-      cluster.changeCatalog(
+      publishChange(session,
           createChange(writtenTable, hiddenTable.id()),
           Stream.concat(boundRelations.stream(), Stream.of(hiddenTable)).toList());
     } catch (TermflowException failure) {
       ViewReplacement.dropAfterFailure(cluster, hiddenTable, failure);
       throw failure;
     }
+  }
+
+  /** CASCADE has dropped all dependents that its statement saw, so a further one is a conflict. */
+  private void publishChange(
+      Session session, CatalogMessage.PublishTables change, List<Relation> expectedRelations) {
+    try {
+      session.services.cluster().changeCatalog(change, expectedRelations);
+    } catch (TermflowException failure) {
+      if (failure.getSqlState() != SqlState.DEPENDENT_OBJECTS_STILL_EXIST
+          || hasRestrictingDependent(session.services.catalogCache().getCached())) {
+        throw failure;
+      }
+      throw new TermflowException(
+          SqlState.STALE_CATALOG,
+          "a concurrently created view depends on a relation that this transaction block drops",
+          failure);
+    }
+  }
+
+  private boolean hasRestrictingDependent(CatalogVersion catalog) {
+    return catalog.getRelations().stream()
+        .filter(relation -> !droppedIds.contains(relation.id()))
+        .flatMap(relation -> relation.listDependencyIds().stream())
+        .anyMatch(restrictedIds::contains);
   }
 
   private CatalogMessage.PublishTables createChange(
