@@ -19,6 +19,8 @@ import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.Role;
 import io.termflow.protocol.runtime.MemoryShares;
 import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 
 /** Admits growth of the catalog only if it still fits in each coordinator's memory budget. */
@@ -72,7 +74,7 @@ final class CatalogMemory implements AutoCloseable {
           estimateGrowth(
               alter.relationId(),
               // A name has a bounded length, so a full catalog still allows a rename.
-              relation -> RelationCatalog.applySchema(relation, relation.name(), alter));
+              relation -> RelationCatalog.applySchema(relation, relation.name(), alter)) - estimateDroppedBytes(alter.droppedViewIds());
       case PublishTables publish ->
           publish.tables().stream()
                   .mapToLong(
@@ -83,7 +85,8 @@ final class CatalogMemory implements AutoCloseable {
                   .sum()
               + publish.comments().stream()
                   .mapToLong(comment -> estimateGrowth(comment.relationId(), comment::applyTo))
-                  .sum();
+                  .sum()
+              - estimateDroppedBytes(publish.droppedIds());
       case AttachKafkaSource _ ->
           (long) BYTES_PER_ENCODED_BYTE * RecordCodec.encode(CatalogChange.class, change).length;
       case AddRole _ -> ROLE_BYTES;
@@ -94,6 +97,15 @@ final class CatalogMemory implements AutoCloseable {
   private long estimateGrowth(long relationId, UnaryOperator<Relation> update) {
     Relation relation = catalog.findRelationById(relationId);
     return relation == null ? 0 : estimateBytes(update.apply(relation)) - estimateBytes(relation);
+  }
+
+  private long estimateDroppedBytes(List<Long> relationIds) {
+    return relationIds.stream()
+        .distinct()
+        .map(catalog::findRelationById)
+        .filter(Objects::nonNull)
+        .mapToLong(CatalogMemory::estimateBytes)
+        .sum();
   }
 
   void finishChange(long admittedBytes) {
