@@ -16,7 +16,9 @@ together. `VALUES` and `UNION ALL` have positions too. Stored plans are replaced
 Identical rows of a table without a key are numbered by a window, so they yield `a,b,a,b`. Below a `LIMIT` that would store every row,
 and above a join it would block conditions. There the window numbers the copies of each element instead, directly below the operator that needs
 the order. For `LIMIT n`, a top-N first keeps the rows with the first n distinct positions. A sorted `LATERAL` subquery numbers its own rows first (`lateral_limit_interleaves_identical_rows.sql`). The order after a further join with several matches
-depends on PostgreSQL's plan, and is not imitated.
+depends on PostgreSQL's plan, so there is none to match. For two rows `{9,7,8}`, joined with `(7,a), (7,b), (8,c), (9,d), (9,e)`, its `string_agg` gave
+`aabbccddee`, then `edbacedbac` after `ANALYZE`, and `aabbccddee` again after rows without a match were added. Termflow gives the order of a
+nested loop, `deabcdeabc`.
 
 ## Tests and cost
 
