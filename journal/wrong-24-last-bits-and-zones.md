@@ -6,14 +6,16 @@
 |---|---|---|---|
 | `power`, `exp`, `ln` | `StrictMath` can be one bit off | `RoundedMath` gives the nearest double. The calls have new names, so a stored plan retracts what it added | Of 20,000 random powers, 19 differ from the GNU C library, down from 1,913; none differs from a 45-digit reference |
 | `log`, and trigonometry in radians | The same | The same; `log` follows the C library's formula | Of 140,000 random calls, 126 differ, down from 8,219 |
+| Trigonometry in degrees, also of `-0` | Other formulas | `DegreeMath` scales the results as PostgreSQL does | Of 500 rows with eight calls each, 4 differ |
 | Zones | The runtime merges zones that agree since 1970 | Earlier times use Joda-Time's data, which is equal on all nodes, unlike the system's files | Sampled offsets differed from Debian's for 107 of 591 names. Tijuana and its aliases, `CET`, `MET`, `EET` and `WET` remain |
 | A `RANGE` offset near 2^63 | The bound overflowed | It is numeric | |
 | Signatures that only PostgreSQL has | They got `42883` or `22023` | `0A000` | |
 
 A stored view with one of these functions, or with an affected zone, is replaced.
 
-**What remains.** The C library misrounds about 1 result in 1,000, such as `10 ^ 23`; only a copy of its tables would match that. `cbrt`, the hyperbolic functions and those in
-degrees still use `StrictMath`. `small_differences.sql` has the other open cases, which were not attempted.
+**What remains.** The C library misrounds about 1 result in 1,000, such as `10 ^ 23`; only a copy of its tables would match that. `cbrt` and the hyperbolic functions
+still use `StrictMath`. `small_differences.sql` has the other open cases, which were not attempted. In its `RANGE` frame of days across a change of the
+UTC offset, Termflow computes each row's own bound, as the equivalent subquery does in both systems. PostgreSQL never moves a bound backwards.
 
 **Cost.** One more library. A power takes about 1 µs instead of 0.15 µs, on a loaded machine; a square is unchanged. A sine takes 0.19 µs instead of 0.01 µs.
 

@@ -72,9 +72,10 @@ final class CatalogMemory implements AutoCloseable {
       case ReplacePlainView replace -> estimateGrowth(replace.viewId(), _ -> replace.view());
       case AlterSchema alter ->
           estimateGrowth(
-              alter.relationId(),
-              // A name has a bounded length, so a full catalog still allows a rename.
-              relation -> RelationCatalog.applySchema(relation, relation.name(), alter)) - estimateDroppedBytes(alter.droppedViewIds());
+                  alter.relationId(),
+                  // A name has a bounded length, so a full catalog still allows a rename.
+                  relation -> RelationCatalog.applySchema(relation, relation.name(), alter))
+              - estimateDroppedBytes(alter.droppedViewIds());
       case PublishTables publish ->
           publish.tables().stream()
                   .mapToLong(

@@ -161,22 +161,38 @@ final class TranscendentalFunctions {
               .markInfallible()
               .computeDouble(
                   row -> RoundedMath.computeArcTangent(row.getDouble(0), row.getDouble(1)));
-      case "sind" -> defineBounded(name, functions, Trigonometry::computeSine);
-      case "cosd" -> defineBounded(name, functions, Trigonometry::computeCosine);
-      case "tand" -> defineBounded(name, functions, Trigonometry::computeTangent);
-      case "cotd" -> defineBounded(name, functions, Trigonometry::computeCotangent);
-      case "asind" -> defineBounded(name, functions, Trigonometry::computeArcSine);
-      case "acosd" -> defineBounded(name, functions, Trigonometry::computeArcCosine);
+      case "sind" -> defineReplaced(name, functions, Trigonometry::computeSine);
+      case "cosd" -> defineReplaced(name, functions, Trigonometry::computeCosine);
+      case "tand" -> defineReplaced(name, functions, Trigonometry::computeTangent);
+      case "cotd" -> defineReplaced(name, functions, Trigonometry::computeCotangent);
+      case "asind" -> defineReplaced(name, functions, Trigonometry::computeArcSine);
+      case "acosd" -> defineReplaced(name, functions, Trigonometry::computeArcCosine);
       case "asinh" -> defineBounded(name, functions, Trigonometry::computeAreaSine);
       case "acosh" -> defineBounded(name, functions, Trigonometry::computeAreaCosine);
       case "atanh" -> defineBounded(name, functions, Trigonometry::computeAreaTangent);
-      case "atand" -> defineUnary(functions, value -> Math.toDegrees(StrictMath.atan(value)));
+      case "atand" ->
+          defineReplaced(name, functions, value -> Math.toDegrees(StrictMath.atan(value)));
       case "atan2d" ->
           functions
               .define(DOUBLE, DOUBLE, DOUBLE)
               .markInfallible()
+              .replaceBy(ROUNDED + name)
               .computeDouble(
                   row -> Math.toDegrees(StrictMath.atan2(row.getDouble(0), row.getDouble(1))));
+      case ROUNDED + "sind" -> defineBounded("sind", functions, DegreeMath::computeSine);
+      case ROUNDED + "cosd" -> defineBounded("cosd", functions, DegreeMath::computeCosine);
+      case ROUNDED + "tand" -> defineBounded("tand", functions, DegreeMath::computeTangent);
+      case ROUNDED + "cotd" -> defineBounded("cotd", functions, DegreeMath::computeCotangent);
+      case ROUNDED + "asind" -> defineBounded("asind", functions, DegreeMath::computeArcSine);
+      case ROUNDED + "acosd" -> defineBounded("acosd", functions, DegreeMath::computeArcCosine);
+      case ROUNDED + "atand" ->
+          defineUnary(functions, value -> DegreeMath.computeArcTangent(value, 1));
+      case ROUNDED + "atan2d" ->
+          functions
+              .define(DOUBLE, DOUBLE, DOUBLE)
+              .markInfallible()
+              .computeDouble(
+                  row -> DegreeMath.computeArcTangent(row.getDouble(0), row.getDouble(1)));
       case "sinh" -> defineUnary(functions, StrictMath::sinh);
       case "cosh" -> defineUnary(functions, StrictMath::cosh);
       case "tanh" -> defineUnary(functions, StrictMath::tanh);

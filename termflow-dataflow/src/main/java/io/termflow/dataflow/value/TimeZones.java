@@ -17,7 +17,30 @@ public final class TimeZones {
       Pattern.compile(
           "(?:[a-z]{3,}|<[^>]*>)?([+-]?)([0-9]{1,2})(?::([0-9]{1,2}))?(?::([0-9]{1,2}))?");
 
+  private static final Pattern INTERVAL_SETTING = Pattern.compile("(?i)interval *'([^']*)'");
+
   private TimeZones() {}
+
+  /**
+   * Returns the POSIX name of a TimeZone setting such as {@code INTERVAL '+03:00'}, which is east
+   * of Greenwich, and any other {@code value} unchanged.
+   */
+  public static String convertIntervalSetting(String value) {
+    Matcher setting = INTERVAL_SETTING.matcher(value);
+    if (!setting.matches()) {
+      return value;
+    }
+    Interval interval = IntervalParser.parse(setting.group(1));
+    if (interval.months() != 0 || interval.days() != 0) {
+      throw new TermflowException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "time zone " + value + " must not include months or days");
+    }
+    long seconds = interval.micros() / 1_000_000;
+    String magnitude =
+        seconds == 0 ? "00" : createOffset(seconds).getId().substring(1).replaceFirst(":00$", "");
+    return (seconds < 0 ? "<-%s>+%s" : "<+%s>-%s").formatted(magnitude, magnitude);
+  }
 
   /**
    * Resolves a value of the TimeZone setting. {@code ZoneId.of} restores the result from its id.

@@ -30,7 +30,8 @@ record PendingTables(
     List<Relation.Table> createdTables,
     List<Comment> comments,
     List<Relation> boundRelations) {
-  static final PendingTables NONE = new PendingTables(List.of(), List.of(), List.of(), List.of(), List.of());
+  static final PendingTables NONE =
+      new PendingTables(List.of(), List.of(), List.of(), List.of(), List.of());
   private static final long FIRST_PROVISIONAL_ID = 1L << 30;
 
   static boolean isProvisional(Relation table) {
@@ -44,7 +45,8 @@ record PendingTables(
   PendingTables addTable(Relation.Table table) {
     long id = createdTables.isEmpty() ? FIRST_PROVISIONAL_ID : createdTables.getLast().id() + 1;
     return new PendingTables(
-        droppedIds, restrictedIds,
+        droppedIds,
+        restrictedIds,
         Stream.concat(createdTables.stream(), Stream.of(table.withId(id))).toList(),
         comments,
         boundRelations);
@@ -53,12 +55,14 @@ record PendingTables(
   PendingTables addComment(Comment comment, CatalogVersion catalog) {
     return comment.relationId() >= FIRST_PROVISIONAL_ID
         ? new PendingTables(
-            droppedIds, restrictedIds,
+            droppedIds,
+            restrictedIds,
             createdTables.stream().map(table -> (Relation.Table) comment.applyTo(table)).toList(),
             comments,
             boundRelations)
         : new PendingTables(
-            droppedIds, restrictedIds,
+            droppedIds,
+            restrictedIds,
             createdTables,
             Stream.concat(comments.stream(), Stream.of(comment)).toList(),
             listBoundRelationsWith(relation -> relation.id() == comment.relationId(), catalog));
@@ -74,7 +78,10 @@ record PendingTables(
     }
     return new PendingTables(
         ids.stream().filter(id -> id < FIRST_PROVISIONAL_ID).toList(),
-        drop.isCascade() ? restrictedIds : Stream.concat(restrictedIds.stream(), drop.relations().stream().map(Relation::id)).toList(),
+        drop.isCascade()
+            ? restrictedIds
+            : Stream.concat(restrictedIds.stream(), drop.relations().stream().map(Relation::id))
+                .toList(),
         createdTables.stream().filter(table -> !ids.contains(table.id())).toList(),
         comments,
         listBoundRelationsWith(relation -> ids.contains(relation.id()), catalog));
@@ -119,7 +126,8 @@ record PendingTables(
             cluster.changeCatalog(new CatalogMessage.CreateRelation(template, 0)).relationId());
     try {
       writer.accept(writtenTable.withId(hiddenTable.id()));
-      publishChange(session,
+      publishChange(
+          session,
           createChange(writtenTable, hiddenTable.id()),
           Stream.concat(boundRelations.stream(), Stream.of(hiddenTable)).toList());
     } catch (TermflowException failure) {

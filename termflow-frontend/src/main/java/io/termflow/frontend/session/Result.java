@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param commandTag empty for an empty statement; {@link #SELECT_TAG} lacks its row count
  * @param columns null if the statement returns no rows
- * @param deferredTag for a statement whose outcome is not known yet, replaces {@code commandTag}; it
- *     throws the statement's error
+ * @param deferredTag for a statement whose outcome is not known yet, replaces {@code commandTag};
+ *     it throws the statement's error
  */
 public record Result(
     String commandTag,

@@ -226,7 +226,9 @@ public final class Session implements AutoCloseable {
   /** {@code isDescribed} tells whether the client receives the columns of this result. */
   public Result executeStatement(
       PreparedStatement statement, List<RawParameter> parameters, boolean isDescribed) {
-    if (hasUncheckedBegin() ? !requiresCatalog(statement) : transaction != null && !statement.isWrite()) {
+    if (hasUncheckedBegin()
+        ? !requiresCatalog(statement)
+        : transaction != null && !statement.isWrite()) {
       batch.releaseResponses();
     }
     if (!statement.isWrite()) {

@@ -123,8 +123,9 @@ final class SettingDefinitions {
   }
 
   private static String normalizeZone(String value) {
-    var _ = TimeZones.parseZone(value);
-    return value;
+    String name = TimeZones.convertIntervalSetting(value);
+    var _ = TimeZones.parseZone(name);
+    return name;
   }
 
   private static String normalizeIsolation(String value) {

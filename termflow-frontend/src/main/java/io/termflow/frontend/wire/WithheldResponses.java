@@ -209,7 +209,9 @@ final class WithheldResponses implements StatementBatch, AutoCloseable {
   Throwable handleFailure(Session session, Throwable failure) {
     commitFailure = null;
     try {
-      if (failure instanceof TermflowException error && !dependsOnStatement(error) && !session.hasUncheckedBegin()) {
+      if (failure instanceof TermflowException error
+          && !dependsOnStatement(error)
+          && !session.hasUncheckedBegin()) {
         sendResponses(0);
       } else {
         sendUntilFailure();

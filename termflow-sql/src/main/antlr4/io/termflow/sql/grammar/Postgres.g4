@@ -62,7 +62,7 @@ utilityStatement
     : 'SET' ('SESSION' 'CHARACTERISTICS' 'AS')? 'TRANSACTION' transactionModes # setTransaction
     | 'SET' (local='LOCAL' | 'SESSION')?
       ( qualifiedName ('TO' | '=') (isDefault='DEFAULT' | optionValue (',' optionValue)*)
-      | timeZone='TIME' 'ZONE' (isDefault=('DEFAULT' | 'LOCAL') | 'INTERVAL'? optionValue)
+      | timeZone='TIME' 'ZONE' (isDefault=('DEFAULT' | 'LOCAL') | interval='INTERVAL' optionValue intervalFields? | optionValue)
       | alias=('SCHEMA' | 'NAMES') optionValue
       )                                                                        # setVariable
     | 'RESET' variableName                                                     # resetVariable

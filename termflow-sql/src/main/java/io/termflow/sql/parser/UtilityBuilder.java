@@ -64,6 +64,9 @@ final class UtilityBuilder {
             set.optionValue().stream()
                 .map(OptionValueContext::getText)
                 .collect(Collectors.joining(", "));
+        if (set.interval != null) {
+          value = "INTERVAL '" + applyZoneFields(value, set.intervalFields()) + "'";
+        }
         yield new SetVariable(name, set.isDefault != null ? null : value, set.local != null);
       }
       case ResetVariableContext reset -> new ResetVariable(buildVariableName(reset.variableName()));
@@ -182,5 +185,21 @@ final class UtilityBuilder {
               + level.getDisplayName());
     }
     return level;
+  }
+
+  /** Returns an interval text that means {@code text} with {@code fields}. */
+  private static String applyZoneFields(
+      String text, PostgresParser.@Nullable IntervalFieldsContext fields) {
+    if (fields == null) {
+      return text;
+    }
+    String lastField = buildName(fields.intervalField().getLast());
+    if (text.matches("[+-]?[0-9]+")) {
+      return text + " " + lastField;
+    }
+    if (lastField.equals("minute") && text.matches("[+-]?[0-9]+:[0-9]+")) {
+      return text;
+    }
+    throw TermflowException.createUnsupported("INTERVAL '" + text + "' with a field list");
   }
 }
