@@ -1,12 +1,12 @@
-# HANG-36: one dimension update exhausts the heap of a spilled join
+# HANG-36: one dimension update exhausted the heap of a spilled join
 
-Found by an independent tester of the workers' fixes. A smaller variant also fails on `6d0b823e`.
+**Symptom.** An independent tester of the workers' fixes updated one dimension row of a join of 685 MB. That exhausted a worker of
+128 MB, and reset the view. A smaller variant also fails on `6d0b823e`.
 
-Updating one dimension row of a join of 685 MB exhausts a worker of 128 MB, and resets the view. The smaller variant committed
-afterwards; whether this one does was not checked.
+**Cause.** The lists of the result rows that an epoch deletes, and of their keys, were arrays on the heap.
 
-The keys that an epoch deletes, `UndoLog.Segment.deletedKeys`, cannot spill.
+**Fix.** They are in pages of the buffer pool.
 
-No fix has been tried.
+**Cost.** The effect on throughput was not measured.
 
-Test: `reproductions/recovery/dimension_update_exhausts_heap.py`, an expected failure.
+**Tests.** `reproductions/recovery/dimension_update_exhausts_heap.py`, `PagedIntStackTest`.

@@ -1,4 +1,3 @@
-# Expected failure: HANG-36 (intermittent)
 """Exits 1 if the update of one dimension row, which changes every row of a spilled join, exhausts the worker's heap.
 
 With --control the join has 20 dimension rows, and each is updated in its own epoch.

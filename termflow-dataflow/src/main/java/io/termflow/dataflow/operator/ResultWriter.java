@@ -7,7 +7,7 @@ import io.termflow.dataflow.plan.ColumnLists;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.result.ResultTable;
 import io.termflow.dataflow.state.ColumnReader;
-import io.termflow.dataflow.state.IntList;
+import io.termflow.dataflow.state.PagedIntStack;
 import io.termflow.dataflow.state.StateTable;
 import io.termflow.dataflow.state.TableSpec;
 import java.util.ArrayList;
@@ -38,7 +38,7 @@ public final class ResultWriter implements Operator {
   /** The net changes that conflicted with the row of their key when they arrived. */
   private final StateTable deferredChanges;
 
-  private final IntList zeroWeightRows = new IntList();
+  private final PagedIntStack zeroWeightRows;
   private final int[] rows = new int[Batch.TARGET_ROW_COUNT];
   private final int[] positions = new int[Batch.TARGET_ROW_COUNT];
   private Phase phase = Phase.INPUT;
@@ -68,6 +68,7 @@ public final class ResultWriter implements Operator {
           .setKeyPartial(plan.uniqueKey() == null && plan.isAppendOnly());
     }
     table = context.state().createTable(spec);
+    zeroWeightRows = new PagedIntStack(table.getSpace());
     deferredChanges =
         context
             .state()

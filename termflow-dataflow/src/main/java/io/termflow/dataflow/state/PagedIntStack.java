@@ -6,7 +6,7 @@ import io.termflow.dataflow.paging.WordPages;
 import java.util.Arrays;
 
 /** A stack of integers whose top is an array, and whose other values are in pages. */
-final class PagedIntStack {
+public final class PagedIntStack {
   private static final int MIN_TOP_LENGTH = 8;
   private static final int PAGE_VALUE_COUNT = 1022;
 
@@ -28,6 +28,10 @@ final class PagedIntStack {
       return topBytes;
     }
 
+    long getPageBytes() {
+      return pages.getByteCount();
+    }
+
     void freePages() {
       pages.freeAllPages();
     }
@@ -42,11 +46,15 @@ final class PagedIntStack {
     this.storage = storage;
   }
 
-  boolean isEmpty() {
+  public PagedIntStack(PageSpace space) {
+    this(new Storage(space));
+  }
+
+  public boolean isEmpty() {
     return topSize == 0 && topPageIndex < 0;
   }
 
-  void add(int value) {
+  public void add(int value) {
     if (topSize == top.length) {
       growStack();
     }
@@ -58,6 +66,44 @@ final class PagedIntStack {
       loadTopPage();
     }
     return top[--topSize];
+  }
+
+  /** Moves as many of the last values as fit to {@code target}, and returns their number. */
+  public int removeInto(int[] target) {
+    int start = target.length;
+    while (start > 0 && !isEmpty()) {
+      target[--start] = removeLast();
+    }
+    System.arraycopy(target, start, target, 0, target.length - start);
+    return target.length - start;
+  }
+
+  /** For a stack of pairs, adds the second value of each pair that starts with {@code key}. */
+  void findPairs(int key, IntList values) {
+    for (int index = 0; index < topSize; index += 2) {
+      if (top[index] == key) {
+        values.add(top[index + 1]);
+      }
+    }
+    for (int pageIndex = topPageIndex;
+        pageIndex >= 0;
+        pageIndex = (int) storage.pages.getWord(pageIndex, LINK_WORD)) {
+      for (int offset = 0; offset < LINK_WORD; offset++) {
+        long pair = storage.pages.getWord(pageIndex, offset);
+        if ((int) (pair >>> Integer.SIZE) == key) {
+          values.add((int) pair);
+        }
+      }
+    }
+  }
+
+  /** Removes all values, and releases their memory. */
+  void clear() {
+    while (topPageIndex >= 0) {
+      freeTopPage();
+    }
+    topSize = 0;
+    releaseMemory();
   }
 
   /** Releases the memory of an empty stack. */
@@ -97,6 +143,11 @@ final class PagedIntStack {
       top[topSize++] = (int) (pair >>> Integer.SIZE);
       top[topSize++] = (int) pair;
     }
+    freeTopPage();
+  }
+
+  private void freeTopPage() {
+    int pageIndex = topPageIndex;
     topPageIndex = (int) storage.pages.getWord(pageIndex, LINK_WORD);
     storage.pages.freePage(pageIndex);
     storage.freePageIndexes.add(pageIndex);

@@ -24,11 +24,12 @@ public final class UndoLog {
     final IntList pages = new IntList();
 
     /** For each deleted row and each of its indexes, the hash of its key and then its id. */
-    final IntList deletedKeys = new IntList();
+    final PagedIntStack deletedKeys;
 
     int changeCount;
 
-    Segment(long sequence) {
+    Segment(long sequence, PagedIntStack.Storage keyStorage) {
+ deletedKeys = new PagedIntStack(keyStorage);
       this.sequence = sequence;
     }
   }
@@ -47,7 +48,8 @@ public final class UndoLog {
 
   private final ArrayDeque<Segment> retainedSegments = new ArrayDeque<>();
   private final RowSet usedPages = new RowSet();
-  private Segment current = new Segment(1);
+  private final PagedIntStack.Storage keyStorage;
+  private Segment current;
   private int pageLimit;
   private int nextImage;
 
@@ -69,6 +71,8 @@ public final class UndoLog {
     this.table = table;
     this.versionWord = versionWord;
     rowWord = table.stride;
+    keyStorage = new PagedIntStack.Storage(table.pool.space);
+    current = new Segment(1, keyStorage);
     insertionSequences = new PagedLongArray(table.pool.space);
     images = new RowStore(table.types, table.stride - table.types.size() + 1, table.pool);
   }
@@ -190,7 +194,7 @@ public final class UndoLog {
   }
 
   long getImageBytes() {
-    return ((long) pageLimit << RowStore.PAGE_BITS) * images.stride * Long.BYTES;
+    return ((long) pageLimit << RowStore.PAGE_BITS) * images.stride * Long.BYTES + keyStorage.getPageBytes();
   }
 
   /** Returns the sum of {@link BytesPool#adjustReferenceCount} for the retained images' values. */
@@ -248,10 +252,10 @@ public final class UndoLog {
   void findDeletedRows(int hash, long version, IntList rows) {
     for (Segment segment : retainedSegments) {
       if (segment.sequence > version) {
-        findDeletedRows(segment, hash, rows);
+        segment.deletedKeys.findPairs(hash, rows);
       }
     }
-    findDeletedRows(current, hash, rows);
+    current.deletedKeys.findPairs(hash, rows);
   }
 
   void finishEpoch() {
@@ -265,12 +269,13 @@ public final class UndoLog {
       pageLimit--;
     }
     images.truncateRows(pageLimit << RowStore.PAGE_BITS);
-    current = new Segment(current.sequence + 1);
+    current = new Segment(current.sequence + 1, keyStorage);
   }
 
   void freePages() {
     images.truncateRows(0);
     insertionSequences.freePages();
+    keyStorage.freePages();
   }
 
   private static int getSequenceShift(int row) {
@@ -297,6 +302,7 @@ public final class UndoLog {
   }
 
   private void releaseSegment(Segment segment) {
+    segment.deletedKeys.clear();
     for (int index = 0; images.bytesColumns.length > 0 && index < segment.changeCount; index++) {
       int image = getImage(segment, index);
       if (isLive(image)) {
@@ -311,14 +317,5 @@ public final class UndoLog {
   private static int getImage(Segment segment, int index) {
     return segment.pages.get(index >>> RowStore.PAGE_BITS) << RowStore.PAGE_BITS
         | (index & (RowStore.PAGE_ROW_COUNT - 1));
-  }
-
-  private static void findDeletedRows(Segment segment, int hash, IntList rows) {
-    int[] entries = segment.deletedKeys.getArray();
-    for (int index = 0; index < segment.deletedKeys.size(); index += 2) {
-      if (entries[index] == hash) {
-        rows.add(entries[index + 1]);
-      }
-    }
   }
 }
