@@ -17,11 +17,12 @@ buffer, in finished reads, and in the standbys' read-ahead and open chunks.
   those values, because a plain cut would write a shared long value once per row. The format is unchanged.
 - `GatherLimit` ends a step of a join, aggregate, top-N, window, expiry or index rebuild after 1/64 of the
   buffer pool, and at least 2 MiB.
-- A window gathers only the columns that its calls read for a whole slice (`SliceRows`).
+- A window gathers only the fixed-size columns that its calls read for a whole slice (`SliceRows`). It reads and compares
+  other values in the state, `min` and `max` reduce positions, and results count towards a step's limit.
 
 ## What remains
 
-These are still limited only in rows: the columns that a window function reads in one partition, the packed
+These are still limited only in rows: the arrays and running results of one window partition, the packed
 panes of time windows, the keys of a nearest-row join, and the candidates of expiring `min` and `max`. Chunks
 of earlier releases keep their size until the sweep replaces them.
 
@@ -33,5 +34,5 @@ effect on throughput was not measured.
 ## Tests
 
 `join_of_wide_rows_ends_workers.py`, `WideRowsTest`. `RandomPlanTest` runs both limits at 256 bytes with the
-small thresholds. `window_of_wide_rows_exhausts_heap.py` covers windows, and `window_argument_exceeds_heap.py` shows
-what remains.
+small thresholds. `window_of_wide_rows_exhausts_heap.py` and `window_argument_exceeds_heap.py` cover windows.
+`long_window_partition_exhausts_heap.py` shows what remains: a partition of a million rows on a worker of 128 MB.

@@ -51,6 +51,11 @@ public final class GatherLimit {
     }
   }
 
+  /** Counts a value that the step has computed. */
+  public void addBytes(int byteCount) {
+    remainingBytes -= byteCount;
+  }
+
   public boolean isReached() {
     return remainingBytes <= 0;
   }

@@ -29,7 +29,7 @@ public final class UndoLog {
     int changeCount;
 
     Segment(long sequence, PagedIntStack.Storage keyStorage) {
- deletedKeys = new PagedIntStack(keyStorage);
+      deletedKeys = new PagedIntStack(keyStorage);
       this.sequence = sequence;
     }
   }
@@ -194,7 +194,8 @@ public final class UndoLog {
   }
 
   long getImageBytes() {
-    return ((long) pageLimit << RowStore.PAGE_BITS) * images.stride * Long.BYTES + keyStorage.getPageBytes();
+    return ((long) pageLimit << RowStore.PAGE_BITS) * images.stride * Long.BYTES
+        + keyStorage.getPageBytes();
   }
 
   /** Returns the sum of {@link BytesPool#adjustReferenceCount} for the retained images' values. */

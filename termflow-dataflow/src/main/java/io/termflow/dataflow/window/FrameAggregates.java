@@ -5,6 +5,7 @@ import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
+import io.termflow.dataflow.plan.SortKey;
 import io.termflow.dataflow.plan.WindowCall;
 import io.termflow.dataflow.value.ArrayValue;
 import io.termflow.dataflow.value.Interval;
@@ -14,6 +15,7 @@ import io.termflow.dataflow.value.Numerics;
 import io.termflow.dataflow.value.ValueOrder;
 import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
+import java.util.Comparator;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -29,6 +31,11 @@ final class FrameAggregates {
 
   private final int[] ranges = new int[SortedRows.MAX_RANGE_BOUND_COUNT];
 
+  /** The last minimum or maximum, which consecutive results and their prefixes share. */
+  private Value selectedValue = Value.NULL;
+
+  private int selectedPosition = -1;
+
   private FrameAggregates(WindowCall call, SortedRows rows, Value prefixResult) {
     this.prefixResult = prefixResult;
     this.call = call;
@@ -37,12 +44,11 @@ final class FrameAggregates {
 
   static IntFunction<Value> createEvaluator(WindowCall call, SortedRows rows, Value prefixResult) {
     FrameAggregates frames = new FrameAggregates(call, rows, prefixResult);
-    ValueOrder order = ValueOrder.of(call.type());
     return switch (call.kind()) {
       case COUNT -> frames.countValues();
       case SUM -> frames.addValues();
-      case MIN -> frames.selectValues(BinaryOperator.minBy(order::compareValues));
-      case MAX -> frames.selectValues(BinaryOperator.maxBy(order::compareValues));
+      case MIN -> frames.selectValues(false);
+      case MAX -> frames.selectValues(true);
       case BIT_AND -> frames.reduceLongs((first, second) -> first & second);
       case BIT_OR -> frames.reduceLongs((first, second) -> first | second);
       case BIT_XOR -> frames.reduceLongs((first, second) -> first ^ second);
@@ -175,11 +181,23 @@ final class FrameAggregates {
     return sum;
   }
 
-  private IntFunction<Value> selectValues(BinaryOperator<Value> selector) {
-    return reduceValues(
-        value -> value,
-        selector,
-        value -> prefixResult.isNull() ? value : selector.apply(prefixResult, value));
+  /** Reduces positions, so that the values stay in the spillable state. */
+  private IntFunction<Value> selectValues(boolean isMaximum) {
+    SortKey key = new SortKey(call.argumentColumns().getFirst(), isMaximum, false);
+    Comparator<Value> order = ValueOrder.of(call.type())::compareValues;
+    BinaryOperator<Value> selector =
+        isMaximum ? BinaryOperator.maxBy(order) : BinaryOperator.minBy(order);
+    return this.<Integer>reduceRows(
+        position -> position,
+        (left, right) -> rows.comparePositions(key, left, right) <= 0 ? left : right,
+        position -> {
+          if (position != selectedPosition) {
+            Value value = rows.getValue(key.column(), position);
+            selectedValue = prefixResult.isNull() ? value : selector.apply(prefixResult, value);
+            selectedPosition = position;
+          }
+          return selectedValue;
+        });
   }
 
   private IntFunction<Value> reduceLongs(BinaryOperator<Long> combiner) {

@@ -33,10 +33,8 @@ final class GroupDifference {
   private final PlanNode.Window window;
   private final @Nullable ObjIntConsumer<GroupPrefix> prefixConsumer;
   private final SliceRows sliceRows;
-  private final Batch batch;
   private final FailureSite failures;
   private final List<DataType> types;
-  private final RowOrder peerOrder;
   private final Queue<Group> groups = new ArrayDeque<>();
   private final IntList outputRows = new IntList();
   private final List<VectorBuilder> results = new ArrayList<>();
@@ -53,9 +51,7 @@ final class GroupDifference {
     this.failures = failures;
     this.window = window;
     this.sliceRows = sliceRows;
-    batch = sliceRows.createLazyBatch();
     this.types = types;
-    peerOrder = new RowOrder(batch, types, window.order());
   }
 
   void addGroup(GroupPrefix prefix, RowCopies oldCopies, RowCopies newCopies) {
@@ -85,12 +81,8 @@ final class GroupDifference {
     for (int count = 0;
         count < Batch.TARGET_ROW_COUNT && !limit.isReached() && !groups.isEmpty();
         count++) {
-      int firstOutput = outputRows.size();
-      if (!groups.element().evaluateRow()) {
+      if (!groups.element().evaluateRow(limit)) {
         groups.remove();
-      }
-      for (int output = firstOutput; output < outputRows.size(); output++) {
-        limit.addRow(sliceRows.store(), sliceRows.rowIds().get(outputRows.get(output)));
       }
     }
 
@@ -113,15 +105,14 @@ final class GroupDifference {
     Group(GroupPrefix prefix, RowCopies oldCopies, RowCopies newCopies) {
       this.oldCopies = oldCopies;
       this.newCopies = newCopies;
-      newSortedRows = new SortedRows(batch, types, window.order(), peerOrder, newCopies, prefix);
+      newSortedRows = new SortedRows(sliceRows, types, window.order(), newCopies, prefix);
       oldValues =
-          createEvaluator(
-              new SortedRows(batch, types, window.order(), peerOrder, oldCopies, prefix));
+          createEvaluator(new SortedRows(sliceRows, types, window.order(), oldCopies, prefix));
       newValues = createEvaluator(newSortedRows);
     }
 
     /** Returns whether more rows remain. */
-    boolean evaluateRow() {
+    boolean evaluateRow(GatherLimit limit) {
       int[] oldRows = oldCopies.rows;
       int[] newRows = newCopies.rows;
       int oldRow = oldPosition < oldRows.length ? oldRows[oldPosition] : Integer.MAX_VALUE;
@@ -135,10 +126,10 @@ final class GroupDifference {
       Value[] newResult =
           hasNew ? evaluateCalls(newValues, newPosition++, newRow, newWeight) : null;
       if (Arrays.equals(oldResult, newResult)) {
-        addRow(newRow, newResult, newWeight - oldWeight);
+        addRow(newRow, newResult, newWeight - oldWeight, limit);
       } else {
-        addRow(oldRow, oldResult, -oldWeight);
-        addRow(newRow, newResult, newWeight);
+        addRow(oldRow, oldResult, -oldWeight, limit);
+        addRow(newRow, newResult, newWeight, limit);
       }
       if (prefixConsumer != null && newResult != null) {
         offerPrefix(prefixConsumer, newResult);
@@ -207,12 +198,16 @@ final class GroupDifference {
     };
   }
 
-  private void addRow(int row, Value @Nullable [] values, long weight) {
+  private void addRow(int row, Value @Nullable [] values, long weight, GatherLimit limit) {
     if (values != null && weight != 0) {
       outputRows.add(row);
+      limit.addRow(sliceRows.store(), sliceRows.rowIds().get(row));
       weights.appendLong(weight);
       for (int call = 0; call < values.length; call++) {
         results.get(call).appendValue(values[call]);
+        if (values[call] instanceof Value.BytesValue bytes) {
+          limit.addBytes(bytes.getBytes().length);
+        }
       }
     }
   }

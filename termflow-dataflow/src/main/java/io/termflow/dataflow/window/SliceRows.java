@@ -1,38 +1,76 @@
 package io.termflow.dataflow.window;
 
 import io.termflow.core.batch.Batch;
-import io.termflow.core.batch.Vector;
+import io.termflow.core.batch.LongVector;
+import io.termflow.core.batch.Value;
+import io.termflow.dataflow.plan.SortKey;
 import io.termflow.dataflow.state.IntList;
 import io.termflow.dataflow.state.RowStore;
-import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The stored rows of some slices, which stay in the spillable state except for the columns that the
- * calls read. The rows must stay live while this is in use.
+ * The stored rows of some slices. They stay in the spillable state, except for the fixed-size
+ * columns that the calls read. The rows must stay live while this is in use.
  */
-record SliceRows(RowStore store, int columnCount, IntList rowIds) {
-  /** Returns all rows as a batch that gathers each column at its first access. */
-  Batch createLazyBatch() {
-    Vector[] columns = new Vector[columnCount];
-    return new Batch(
-        rowIds.size(),
-        new AbstractList<>() {
-          @Override
-          public Vector get(int column) {
-            if (columns[column] == null) {
-              columns[column] = store.gatherColumn(column, rowIds.getArray(), rowIds.size());
-            }
-            return columns[column];
-          }
+final class SliceRows {
+  private final RowStore store;
+  private final StoredRowOrder storedOrder;
+  private final IntList rowIds;
+  private final @Nullable LongVector[] longColumns;
 
-          @Override
-          public int size() {
-            return columns.length;
-          }
-        },
-        null);
+  SliceRows(RowStore store, StoredRowOrder storedOrder, IntList rowIds) {
+    this.store = store;
+    this.storedOrder = storedOrder;
+    this.rowIds = rowIds;
+    longColumns = new LongVector[store.getTypes().size()];
+  }
+
+  RowStore store() {
+    return store;
+  }
+
+  IntList rowIds() {
+    return rowIds;
+  }
+
+  boolean isNull(int column, int index) {
+    return storedOrder.isLong(column)
+        ? getLongColumn(column).isNull(index)
+        : store.isNull(rowIds.get(index), column);
+  }
+
+  Value getValue(int column, int index) {
+    if (storedOrder.isLong(column)) {
+      return getLongColumn(column).getValue(index);
+    }
+    return isNull(column, index) ? Value.NULL : Value.of(store.getBytes(rowIds.get(index), column));
+  }
+
+  long getLong(int column, int index) {
+    return getLongColumn(column).values()[index];
+  }
+
+  int compareRows(List<SortKey> keys, int leftIndex, int rightIndex) {
+    for (SortKey key : keys) {
+      int comparison = compareCells(key, leftIndex, key.column(), rightIndex, key.column());
+      if (comparison != 0) {
+        return comparison;
+      }
+    }
+    return 0;
+  }
+
+  /** Compares two values of one representation in the direction of {@code key}. */
+  int compareCells(SortKey key, int leftIndex, int leftColumn, int rightIndex, int rightColumn) {
+    return storedOrder.isLong(leftColumn)
+            && !isNull(leftColumn, leftIndex)
+            && !isNull(rightColumn, rightIndex)
+        ? storedOrder.compareWords(
+            key, leftColumn, getLong(leftColumn, leftIndex), getLong(rightColumn, rightIndex))
+        : storedOrder.compareCells(
+            key, rowIds.get(leftIndex), leftColumn, rowIds.get(rightIndex), rightColumn);
   }
 
   /** Returns {@code columns} of the rows at {@code indexes[0..count)} of {@code rowIds}. */
@@ -43,5 +81,14 @@ record SliceRows(RowStore store, int columnCount, IntList rowIds) {
         count,
         columns.stream().map(column -> store.gatherColumn(column, rows, count)).toList(),
         null);
+  }
+
+  private LongVector getLongColumn(int column) {
+    LongVector vector = longColumns[column];
+    if (vector == null) {
+      vector = (LongVector) store.gatherColumn(column, rowIds.getArray(), rowIds.size());
+      longColumns[column] = vector;
+    }
+    return vector;
   }
 }

@@ -1,9 +1,6 @@
 package io.termflow.dataflow.window;
 
-import io.termflow.core.batch.Batch;
-import io.termflow.core.batch.LongVector;
 import io.termflow.core.batch.Value;
-import io.termflow.core.batch.Vector;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.plan.SortKey;
 import io.termflow.dataflow.plan.WindowCall.Bound;
@@ -13,7 +10,6 @@ import io.termflow.dataflow.plan.WindowCall.PeerGroupOffset;
 import io.termflow.dataflow.plan.WindowCall.RowOffset;
 import io.termflow.dataflow.plan.WindowCall.Unbounded;
 import io.termflow.dataflow.plan.WindowCall.ValueBound;
-import io.termflow.dataflow.value.ValueOrder;
 import java.util.List;
 
 /** The sorted rows of one group, with their peer groups and frames. */
@@ -26,8 +22,7 @@ final class SortedRows {
   /** The rows of the group before these. */
   final GroupPrefix prefix;
 
-  private final Batch batch;
-  private final RowOrder peerOrder;
+  private final SliceRows slices;
   private final List<DataType> types;
   private final List<SortKey> order;
   private final int[] batchRows;
@@ -42,18 +37,16 @@ final class SortedRows {
   private int peerGroupCount;
 
   SortedRows(
-      Batch batch,
+      SliceRows slices,
       List<DataType> types,
       List<SortKey> order,
-      RowOrder peerOrder,
       RowCopies copies,
       GroupPrefix prefix) {
-    this.batch = batch;
+    this.slices = slices;
     this.types = types;
     this.order = order;
     this.copies = copies;
     batchRows = copies.rows;
-    this.peerOrder = peerOrder;
     this.prefix = prefix;
   }
 
@@ -63,7 +56,7 @@ final class SortedRows {
     int count = 0;
     for (int position = 0; position < batchRows.length; position++) {
       if (position == 0
-          || peerOrder.compareRows(batchRows[position - 1], batchRows[position]) != 0) {
+          || slices.compareRows(order, batchRows[position - 1], batchRows[position]) != 0) {
         peerStarts[count++] = position;
       }
       peerGroups[position] = count - 1;
@@ -81,11 +74,11 @@ final class SortedRows {
   }
 
   boolean isNull(int column, int position) {
-    return batch.getColumn(column).isNull(batchRows[position]);
+    return slices.isNull(column, batchRows[position]);
   }
 
   Value getValue(int column, int position) {
-    return batch.getColumn(column).getValue(batchRows[position]);
+    return slices.getValue(column, batchRows[position]);
   }
 
   /** Returns how often a row counts in {@code frame}, which must contain it. */
@@ -94,7 +87,11 @@ final class SortedRows {
   }
 
   long getLong(int column, int position) {
-    return ((LongVector) batch.getColumn(column)).values()[batchRows[position]];
+    return slices.getLong(column, batchRows[position]);
+  }
+
+  int comparePositions(SortKey key, int left, int right) {
+    return slices.compareCells(key, batchRows[left], key.column(), batchRows[right], key.column());
   }
 
   int getPeerGroup(int position) {
@@ -150,16 +147,17 @@ final class SortedRows {
 
   /** A NULL key has a NULL bound, which selects exactly its peers. */
   private int searchValue(ValueBound bound, int position, boolean isEnd) {
-    Vector keys = batch.getColumn(bound.keyColumn());
-    Vector bounds = batch.getColumn(bound.boundColumn());
-    ValueOrder valueOrder = ValueOrder.of(types.get(bound.keyColumn()));
     int low = 0;
     int high = batchRows.length;
     while (low < high) {
       int middle = (low + high) >>> 1;
       int comparison =
-          RowOrder.compareValues(
-              order.getFirst(), valueOrder, keys, batchRows[middle], bounds, batchRows[position]);
+          slices.compareCells(
+              order.getFirst(),
+              batchRows[middle],
+              bound.keyColumn(),
+              batchRows[position],
+              bound.boundColumn());
       if (comparison < 0 || (isEnd && comparison == 0)) {
         low = middle + 1;
       } else {

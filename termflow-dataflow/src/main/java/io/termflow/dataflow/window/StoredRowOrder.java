@@ -59,9 +59,17 @@ final class StoredRowOrder {
     if (comparison != 0) {
       return key.areNullsFirst() ? -comparison : comparison;
     }
-    comparison =
-        compareValues(
-            leftColumn, store.getWord(leftRow, leftColumn), store.getWord(rightRow, rightColumn));
+    return compareWords(
+        key, leftColumn, store.getWord(leftRow, leftColumn), store.getWord(rightRow, rightColumn));
+  }
+
+  boolean isLong(int column) {
+    return isLong[column];
+  }
+
+  /** Like {@link #compareCells}, for the words of two values that are not NULL. */
+  int compareWords(SortKey key, int column, long left, long right) {
+    int comparison = compareValues(column, left, right);
     return key.isDescending() ? -comparison : comparison;
   }
 

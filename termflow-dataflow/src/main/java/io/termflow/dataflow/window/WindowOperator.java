@@ -126,7 +126,7 @@ public final class WindowOperator implements Operator {
     GroupDifference difference =
         new GroupDifference(
             window,
-            new SliceRows(input.getStore(), inputTypes.size(), storedRows),
+            new SliceRows(input.getStore(), index.tree.order, storedRows),
             inputTypes,
             failures,
             consumer == null
