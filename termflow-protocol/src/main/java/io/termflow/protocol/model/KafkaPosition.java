@@ -57,17 +57,27 @@ public record KafkaPosition(
    * @param logOffset {@link #NO_OFFSET} if the event has none, as in an incremental snapshot
    * @param timeMillis the earliest time of its commit, or 0 if unknown
    * @param latestTimeMillis the latest time of its commit
+   * @param serverId of the MySQL server that made the change, or 0
    */
-  public record ChangePosition(long logOffset, long timeMillis, long latestTimeMillis) {
+  public record ChangePosition(long logOffset, long timeMillis, long latestTimeMillis, long serverId) {
     public static final long NO_OFFSET = Long.MAX_VALUE;
 
     /** Counts as after every other position. */
-    public static final ChangePosition UNKNOWN = new ChangePosition(NO_OFFSET, 0, 0);
+    public static final ChangePosition UNKNOWN = new ChangePosition(NO_OFFSET, 0, 0, 0);
 
     private static final long MAX_CLOCK_ERROR_MILLIS = 60_000;
+    private static final long SEVERAL_SERVERS = -1;
 
     /** Distant times decide, because the offsets restart if the source database is replaced. */
     public boolean isAfter(ChangePosition other) {
+      if (serverId != other.serverId && serverId != 0 && other.serverId != 0) {
+        // After a failover, the offsets are those of another server's binlog.
+        if (latestTimeMillis > other.latestTimeMillis && timeMillis >= other.timeMillis) {
+          return true;
+        } else if (latestTimeMillis < other.latestTimeMillis && timeMillis <= other.timeMillis) {
+          return false;
+        }
+      }
       return timeMillis != 0
               && other.timeMillis != 0
               && (logOffset == NO_OFFSET
@@ -93,7 +103,8 @@ public record KafkaPosition(
           : new ChangePosition(
               Math.max(logOffset, other.logOffset),
               Math.max(timeMillis, other.timeMillis),
-              Math.max(latestTimeMillis, other.latestTimeMillis));
+              Math.max(latestTimeMillis, other.latestTimeMillis),
+ serverId == other.serverId ? serverId : SEVERAL_SERVERS);
     }
   }
 }
