@@ -75,6 +75,11 @@ final class KeyChangeSequencer {
 
   /** Equal for the two events of a key change. */
   private record ChangeId(List<Value> oldKey, List<Value> newKey, ChangePosition position) {
+    ChangeId {
+      // The connector gives each of the two events its own latestTimeMillis.
+      position = new ChangePosition(position.logOffset(), position.timeMillis(), position.timeMillis(), position.serverId());
+    }
+
     long hashDeletion() {
       return hashValues(
           List.of(
