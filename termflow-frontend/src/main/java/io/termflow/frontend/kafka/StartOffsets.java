@@ -32,12 +32,14 @@ final class StartOffsets {
         IntStream.range(0, partitionCount)
             .mapToObj(index -> new TopicPartition(topic, index))
             .toList();
-    List<Long> firstOffsets = fetchOffsets(admin, partitions, OffsetSpec.earliest());
-    List<Long> endOffsets = fetchOffsets(admin, partitions, OffsetSpec.latest());
+    // Only 'latest' moves back to the start of an open transaction.
+    IsolationLevel level = Long.valueOf(Long.MAX_VALUE).equals(start.offset()) ? IsolationLevel.READ_COMMITTED : IsolationLevel.READ_UNCOMMITTED;
+    List<Long> firstOffsets = fetchOffsets(admin, partitions, OffsetSpec.earliest(), level);
+    List<Long> endOffsets = fetchOffsets(admin, partitions, OffsetSpec.latest(), level);
     List<Long> requested =
         start.offset() != null
             ? Collections.nCopies(partitionCount, start.offset())
-            : fetchOffsets(admin, partitions, OffsetSpec.forTimestamp(start.timeMillis()));
+            : fetchOffsets(admin, partitions, OffsetSpec.forTimestamp(start.timeMillis()), level);
     List<Long> offsets = new ArrayList<>();
     for (int index = 0; index < partitionCount; index++) {
       // Kafka reports -1 for a time after the last record.
@@ -65,9 +67,9 @@ final class StartOffsets {
   }
 
   private static List<Long> fetchOffsets(
-      Admin admin, List<TopicPartition> partitions, OffsetSpec spec) {
+      Admin admin, List<TopicPartition> partitions, OffsetSpec spec, IsolationLevel level) {
     ListOffsetsResult result =
-        requestOffsets(admin, partitions, spec, IsolationLevel.READ_COMMITTED);
+        requestOffsets(admin, partitions, spec, level);
     return partitions.stream()
         .map(partition -> getResult(result, partition).join().offset())
         .toList();
