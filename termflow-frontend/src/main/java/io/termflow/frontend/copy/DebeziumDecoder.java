@@ -98,7 +98,10 @@ final class DebeziumDecoder {
         latestTimeMillis = Math.max(timeMillis, payload.path("ts_ms").asLong());
       }
       return new ChangePosition(
-          logOffset < 0 ? ChangePosition.NO_OFFSET : logOffset, timeMillis, latestTimeMillis, source.path("server_id").asLong());
+          logOffset < 0 ? ChangePosition.NO_OFFSET : logOffset,
+          timeMillis,
+          latestTimeMillis,
+          source.path("server_id").asLong());
     }
   }
 

@@ -77,7 +77,12 @@ final class KeyChangeSequencer {
   private record ChangeId(List<Value> oldKey, List<Value> newKey, ChangePosition position) {
     ChangeId {
       // The connector gives each of the two events its own latestTimeMillis.
-      position = new ChangePosition(position.logOffset(), position.timeMillis(), position.timeMillis(), position.serverId());
+      position =
+          new ChangePosition(
+              position.logOffset(),
+              position.timeMillis(),
+              position.timeMillis(),
+              position.serverId());
     }
 
     long hashDeletion() {

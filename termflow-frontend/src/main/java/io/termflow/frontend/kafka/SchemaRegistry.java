@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.avro.AvroRuntimeException;
+import org.apache.avro.NameValidator;
 import org.apache.avro.Schema;
 import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +57,8 @@ final class SchemaRegistry {
 
   private Schema fetchSchema(int schemaId) {
     try {
-      Schema.Parser parser = new Schema.Parser().setValidateDefaults(false);
+      Schema.Parser parser =
+          new Schema.Parser(NameValidator.NO_VALIDATION).setValidateDefaults(false);
       return parseSchema("/schemas/ids/" + schemaId, parser, new HashSet<>());
     } catch (AvroRuntimeException failure) {
       throw new TermflowException(

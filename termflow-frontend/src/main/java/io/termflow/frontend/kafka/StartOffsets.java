@@ -33,7 +33,10 @@ final class StartOffsets {
             .mapToObj(index -> new TopicPartition(topic, index))
             .toList();
     // Only 'latest' moves back to the start of an open transaction.
-    IsolationLevel level = Long.valueOf(Long.MAX_VALUE).equals(start.offset()) ? IsolationLevel.READ_COMMITTED : IsolationLevel.READ_UNCOMMITTED;
+    IsolationLevel level =
+        Long.valueOf(Long.MAX_VALUE).equals(start.offset())
+            ? IsolationLevel.READ_COMMITTED
+            : IsolationLevel.READ_UNCOMMITTED;
     List<Long> firstOffsets = fetchOffsets(admin, partitions, OffsetSpec.earliest(), level);
     List<Long> endOffsets = fetchOffsets(admin, partitions, OffsetSpec.latest(), level);
     List<Long> requested =
@@ -68,8 +71,7 @@ final class StartOffsets {
 
   private static List<Long> fetchOffsets(
       Admin admin, List<TopicPartition> partitions, OffsetSpec spec, IsolationLevel level) {
-    ListOffsetsResult result =
-        requestOffsets(admin, partitions, spec, level);
+    ListOffsetsResult result = requestOffsets(admin, partitions, spec, level);
     return partitions.stream()
         .map(partition -> getResult(result, partition).join().offset())
         .toList();

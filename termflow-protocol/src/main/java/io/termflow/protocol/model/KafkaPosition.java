@@ -59,7 +59,8 @@ public record KafkaPosition(
    * @param latestTimeMillis the latest time of its commit
    * @param serverId of the MySQL server that made the change, or 0
    */
-  public record ChangePosition(long logOffset, long timeMillis, long latestTimeMillis, long serverId) {
+  public record ChangePosition(
+      long logOffset, long timeMillis, long latestTimeMillis, long serverId) {
     public static final long NO_OFFSET = Long.MAX_VALUE;
 
     /** Counts as after every other position. */
@@ -104,7 +105,7 @@ public record KafkaPosition(
               Math.max(logOffset, other.logOffset),
               Math.max(timeMillis, other.timeMillis),
               Math.max(latestTimeMillis, other.latestTimeMillis),
- serverId == other.serverId ? serverId : SEVERAL_SERVERS);
+              serverId == other.serverId ? serverId : SEVERAL_SERVERS);
     }
   }
 }
