@@ -2,6 +2,7 @@ package io.termflow.frontend.session;
 
 import static java.util.Objects.requireNonNull;
 
+import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.cluster.CatalogVersion;
@@ -25,6 +26,11 @@ public final class ImplicitTransaction {
   /** The session's state at the first write. */
   private record Start(Settings.Savepoint settings, @Nullable WriteId writeId) {}
 
+  /** Ends the retries of a commit, which would not repeat the running statement. */
+  private static final class StaleInputException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
   private final Session session;
 
   /** In the order of their latest statements, in which they commit. */
@@ -34,6 +40,7 @@ public final class ImplicitTransaction {
   private @Nullable Start start;
   private @Nullable Long startMicros;
   private boolean hasCommittedEarly;
+  private boolean hasDependentStatement;
 
   /** Whether the batch has committed early only because of its size. */
   private boolean isSplit;
@@ -141,6 +148,22 @@ public final class ImplicitTransaction {
     hasCommittedEarly |= hasWrites;
   }
 
+  /**
+   * Runs {@code action}, which can commit writes that the running statement has already read. If
+   * they must run again, that statement fails with a write conflict, so the batch repeats it too.
+   */
+  void runAfterRead(Runnable action) {
+    hasDependentStatement = true;
+    try {
+      action.run();
+    } catch (StaleInputException stale) {
+      throw new TermflowException(
+          SqlState.WRITE_CONFLICT, "could not serialize access due to a concurrent write", stale);
+    } finally {
+      hasDependentStatement = false;
+    }
+  }
+
   void recordEarlyCommit() {
     hasCommittedEarly = true;
   }
@@ -214,6 +237,9 @@ public final class ImplicitTransaction {
    * Returns the session to its state before the first write, so that the statements can run again.
    */
   public void restartTransaction() {
+    if (hasDependentStatement) {
+      throw new StaleInputException();
+    }
     Start first = requireNonNull(start);
     discardWrites();
     session.getSettings().restoreSavepoint(first.settings());

@@ -291,9 +291,22 @@ final class WriteExecutor {
     if (session.transaction != null) {
       return false;
     }
-    session.implicit.prepareWrite(
-        table, writeId, !execution.plan.binding().statement().returning().isEmpty());
+    boolean hasReturning = !execution.plan.binding().statement().returning().isEmpty();
+    runEarlyCommit(() -> session.implicit.prepareWrite(table, writeId, hasReturning));
     return session.implicit.isEmpty() && session.batch.isLastStatement();
+  }
+
+  private void runEarlyCommit(Runnable commit) {
+    if (hasQueryInput()) {
+      session.implicit.runAfterRead(commit);
+    } else {
+      commit.run();
+    }
+  }
+
+  private boolean hasQueryInput() {
+    return execution.plan.binding().statement() instanceof BoundStatement.Insert insert
+        && insert.source() instanceof BoundStatement.QueryRows;
   }
 
   /**
@@ -315,7 +328,7 @@ final class WriteExecutor {
       if (!hasEarlierWrites) {
         throw excess;
       }
-      session.implicit.commitAtLimit();
+      runEarlyCommit(session.implicit::commitAtLimit);
       return addition.apply(session.implicit.beginWrite(table, writeId));
     }
   }
@@ -323,10 +336,7 @@ final class WriteExecutor {
   private Result addStatement(
       PendingWrites writes, Mutation mutation, String tag, Function<String, Result> resultFactory) {
     // The query of a repeated INSERT can yield other rows than that of its original.
-    boolean isInputConstant =
-        !(execution.plan.binding().statement() instanceof BoundStatement.Insert insert
-            && insert.source() instanceof BoundStatement.QueryRows);
-    LongSupplier rowCount = writes.addStatement(mutation, rows, isInputConstant);
+    LongSupplier rowCount = writes.addStatement(mutation, rows, !hasQueryInput());
     Result result = resultFactory.apply(tag + " " + countRows());
     return rowCount == null
         ? result
