@@ -9,6 +9,7 @@
 | Trigonometry in degrees, also of `-0` | Other formulas | `DegreeMath` scales the results as PostgreSQL does | Of 500 rows with eight calls each, 4 differ |
 | Zones | The runtime merges zones that agree since 1970 | Earlier times use Joda-Time's data, which is equal on all nodes, unlike the system's files | Sampled offsets differed from Debian's for 107 of 591 names. Tijuana and its aliases, `CET`, `MET`, `EET` and `WET` remain |
 | A `RANGE` offset near 2^63 | The bound overflowed | It is numeric | |
+| An infinite `RANGE` offset got `22013` | Its sign was tested against `x - x`, which is NaN | It is accepted | |
 | Signatures that only PostgreSQL has | They got `42883` or `22023` | `0A000` | |
 
 A stored view with one of these functions, or with an affected zone, is replaced.
@@ -19,4 +20,4 @@ UTC offset, Termflow computes each row's own bound, as the equivalent subquery d
 
 **Cost.** One more library. A power takes about 1 µs instead of 0.15 µs, on a loaded machine; a square is unchanged. A sine takes 0.19 µs instead of 0.01 µs.
 
-**Tests.** `power_differs_in_last_bit.sql`, `trigonometry_differs_in_last_bit.sql`, `zone_history_before_1970.sql`, `PlannerCasesTest` and `PlanDefectTest`.
+**Tests.** `power_differs_in_last_bit.sql`, `trigonometry_differs_in_last_bit.sql`, `degrees_differ_in_last_bit.sql`, `infinite_range_offset_is_refused.sql`, `zone_history_before_1970.sql`, `PlannerCasesTest` and `PlanDefectTest`.

@@ -233,13 +233,17 @@ final class WindowPlanner {
     }
     WindowFunction.Frame frame = function.frame();
     return new WindowCall.Frame(
-        planBound(source, frame.unit(), frame.start(), order),
-        planBound(source, frame.unit(), frame.end(), order),
+        planBound(source, frame.unit(), frame.start(), order, /* isStart= */ true),
+        planBound(source, frame.unit(), frame.end(), order, /* isStart= */ false),
         WindowCall.Exclusion.valueOf(frame.exclusion().name()));
   }
 
   private WindowCall.Bound planBound(
-      Dataflow source, Unit unit, WindowFunction.Bound bound, List<OrderKey> order) {
+      Dataflow source,
+      Unit unit,
+      WindowFunction.Bound bound,
+      List<OrderKey> order,
+      boolean isStart) {
     if (bound.kind() == BoundKind.UNBOUNDED_PRECEDING
         || bound.kind() == BoundKind.UNBOUNDED_FOLLOWING) {
       return new WindowCall.Unbounded();
@@ -250,7 +254,7 @@ final class WindowPlanner {
       Expression.Literal literal = evaluateOffset(offset);
       if (unit == Unit.RANGE) {
         return planValueBound(
-            source, order.getFirst(), literal, bound.kind() == BoundKind.FOLLOWING);
+            source, order.getFirst(), literal, bound.kind() == BoundKind.FOLLOWING, isStart);
       }
       distance =
           Math.min(literal.value().getLong(), MAX_FRAME_OFFSET)
@@ -267,20 +271,35 @@ final class WindowPlanner {
     if (literal.value().isNull()) {
       throw new TermflowException(SqlState.NULL_VALUE_NOT_ALLOWED, "frame offset must not be null");
     }
-    if (context
-            .evaluateConstant(
-                context.createCall("<", literal, context.createCall("-", literal, literal)),
-                "a frame offset")
-            .getLong()
-        != 0) {
+    if (!isPositiveInfinity(literal)
+        && context
+                .evaluateConstant(
+                    context.createCall("<", literal, context.createCall("-", literal, literal)),
+                    "a frame offset")
+                .getLong()
+            != 0) {
       throw new TermflowException(
           SqlState.INVALID_PRECEDING_OR_FOLLOWING_SIZE, "frame offset must not be negative");
     }
     return literal;
   }
 
+  private static boolean isPositiveInfinity(Expression.Literal offset) {
+    return (offset.type().kind() == TypeKind.DOUBLE || offset.type().kind() == TypeKind.REAL)
+        && offset.value().equals(createInfinity(true).value());
+  }
+
+  private static Expression.Literal createInfinity(boolean isPositive) {
+    double value = isPositive ? Double.POSITIVE_INFINITY : Double.NEGATIVE_INFINITY;
+    return new Expression.Literal(Value.of(Double.doubleToLongBits(value)), DataType.DOUBLE);
+  }
+
   private WindowCall.Bound planValueBound(
-      Dataflow source, OrderKey order, Expression.Literal offset, boolean isFollowing) {
+      Dataflow source,
+      OrderKey order,
+      Expression.Literal offset,
+      boolean isFollowing,
+      boolean isStart) {
     Expression key = source.resolveColumns(order.expression());
     // A wider type keeps the bound of an extreme key from overflowing.
     Expression widened =
@@ -294,6 +313,14 @@ final class WindowPlanner {
         };
     Expression bound =
         context.createCall(isFollowing == order.isDescending() ? "-" : "+", widened, offset);
+    if (isPositiveInfinity(offset)) {
+      // The sum of opposite infinities is NaN, but as a bound it admits every number.
+      bound =
+          Expressions.createIf(
+              context.createCall("=", key, createInfinity(isFollowing == order.isDescending())),
+              createInfinity(isStart == order.isDescending()),
+              context.resolver().resolveCast(bound, DataType.DOUBLE));
+    }
     List<Expression> operands = Expressions.getArguments(context.createCall("<", key, bound));
     // Months and days vary in length, and infinite floats give NaN.
     boolean isMonotonic =
