@@ -13,7 +13,7 @@ import io.termflow.dataflow.paging.PagedLongArray;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.state.ChainWalker;
 import io.termflow.dataflow.state.GatherLimit;
-import io.termflow.dataflow.state.IntList;
+import io.termflow.dataflow.state.PagedIntList;
 import io.termflow.dataflow.state.StateTable;
 import io.termflow.dataflow.state.TableSpec;
 import java.time.ZoneId;
@@ -48,7 +48,7 @@ public final class KeyedRows implements JoinSide {
   private final int touchWord;
 
   private final int[] rowIds = new int[Batch.TARGET_ROW_COUNT];
-  private IntList touchedRows = new IntList();
+  private final PagedIntList touchedRows;
 
   /**
    * For each touched row, its pending change and then its weight and flags at the start of the
@@ -106,6 +106,7 @@ public final class KeyedRows implements JoinSide {
         context
             .state()
             .createTable(extraWordCount == 0 ? spec.setChainColumns(input.keys()) : spec);
+    touchedRows = new PagedIntList(table.getSpace());
     touchStates = new PagedLongArray(table.getSpace());
     table.setDerivedWordCleaner(this::clearTouchWords);
   }
@@ -149,7 +150,7 @@ public final class KeyedRows implements JoinSide {
   }
 
   /** Returns the distinct rows whose weight or match count can differ from the last epoch's. */
-  public IntList getTouchedRows() {
+  public PagedIntList getTouchedRows() {
     return touchedRows;
   }
 
@@ -294,8 +295,8 @@ public final class KeyedRows implements JoinSide {
     for (int index = 0; index < count; index++) {
       table.setWord(rows[index], touchWord, 0);
     }
-    if (touchedRows.isEmpty() && touchedRows.getArray().length > 64 * Batch.TARGET_ROW_COUNT) {
-      touchedRows = new IntList();
+    if (touchedRows.isEmpty() && touchedRows.getCapacity() > 64 * Batch.TARGET_ROW_COUNT) {
+      touchedRows.freePages();
       touchStates.freePages();
     }
     table.deleteZeroWeightRows(rows, count);
@@ -315,14 +316,16 @@ public final class KeyedRows implements JoinSide {
     return (hasMatch(row) == isMatched ? getWeight(row) : 0) - oldWeight;
   }
 
-  /** The list's array also holds the rows that were taken but not finished. */
+  /** The list's pages also hold the rows that were taken but not finished. */
   private void clearTouchWords() {
     touchStates.freePages();
-    for (int row : touchedRows.getArray()) {
+    for (int index = 0; index < touchedRows.getCapacity(); index++) {
+      int row = touchedRows.get(index);
       if (row < table.getRowLimit()) {
         table.setWord(row, touchWord, 0);
       }
     }
+    touchedRows.freePages();
   }
 
   private boolean hasMatch(int row) {

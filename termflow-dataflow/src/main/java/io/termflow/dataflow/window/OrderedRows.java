@@ -47,7 +47,7 @@ final class OrderedRows {
 
   /** Appends some rows whose weight changes to {@code changedRows}, and indexes the new ones. */
   void linkChangedRows(IntList changedRows) {
-    IntList touchedRows = rows.getTouchedRows();
+    var touchedRows = rows.getTouchedRows();
     int count = 0;
     for (int end = Math.min(touchedRows.size(), linkedCount + rowIds.length);
         linkedCount < end;
