@@ -6,11 +6,16 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Value;
+import io.termflow.core.codec.RecordCodec;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.log.client.EncodedBatches;
 import io.termflow.log.client.RemoteLogClient;
+import io.termflow.log.state.LogCommand;
+import io.termflow.log.state.PartitionBounds;
+import io.termflow.log.state.ProducerTable.LastWrite;
 import io.termflow.protocol.message.LogMessage.DeleteRows;
+import io.termflow.protocol.message.LogMessage.GetSequences;
 import io.termflow.protocol.message.LogMessage.InsertRows;
 import io.termflow.protocol.message.LogMessage.PartitionData;
 import io.termflow.protocol.message.LogMessage.UpdateRows;
@@ -110,6 +115,36 @@ final class PartitionHandoverTest {
     assertEquals(SqlState.UNIQUE_VIOLATION, log.awaitError(client.write(table, insert, null)));
     assertEquals(Map.of("p", 1L), log.await(client.getSequences(table)));
     assertRows(table, 10);
+  }
+
+  /** Has the encoding of a {@link PartitionDescription}'s handover. */
+  private record Handover(
+      PartitionBounds bounds,
+      List<LastWrite> writes,
+      long writeFence,
+      List<LogCommand.RecordClockLag> clockLags) {}
+
+  /** Long producer names give the records the size that many statement outcomes would. */
+  @Test
+  void adoptsWriteRecordsThatExceedOneEntry() {
+    Map<String, Long> expectedSequences = new HashMap<>();
+    List<LastWrite> writes = new ArrayList<>();
+    for (int index = 0; index < 200; index++) {
+      var producer = new LogCommand.ProducerKey(TABLE_ID, index + "p".repeat(20_000));
+      writes.add(new LastWrite(producer, 1, new WriteResult(0, 0, 0), null, List.of(), null, null));
+      expectedSequences.put(producer.name(), 1L);
+    }
+    PartitionDescription sealed =
+        log.await(client.callLeader(0, new SealPartition(expectPartition())));
+    var handover =
+        new Handover(
+            RecordCodec.decode(Handover.class, sealed.handover()).bounds(), writes, 0, List.of());
+
+    log.await(
+        client.callLeader(1, new AdoptPartition(RecordCodec.encode(Handover.class, handover))));
+
+    var adopted = log.await(client.callLeader(1, new GetSequences(TABLE_ID)));
+    assertTrue(expectedSequences.equals(adopted.sequences()), "the target lacks write records");
   }
 
   @Test

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class BlockAllocator {
   private static final int FILE_NUMBER_BITS = 24;
 
+  /** Keeps a release within one entry; the next round releases further files. */
+  private static final int MAX_RELEASED_FILE_COUNT = 100_000;
+
   private final LogState state;
   private final long fileBytes;
 
@@ -92,6 +95,7 @@ final class BlockAllocator {
         state.getRowFiles().getFiles().stream()
             .filter(this::isUnused)
             .map(RowFile::fileId)
+            .limit(MAX_RELEASED_FILE_COUNT)
             .toList();
     Set<Long> closedDiscardedIds = discardedFileIds.headSet(getFirstOpenFileId());
     if (fileIds.isEmpty() && closedDiscardedIds.isEmpty() && hasReleased) {

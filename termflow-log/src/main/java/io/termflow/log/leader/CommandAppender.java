@@ -8,6 +8,7 @@ import io.termflow.log.state.LogCommand;
 import io.termflow.log.state.LogCommand.LogEntry;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Message.Done;
+import io.termflow.protocol.model.KafkaPosition;
 import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
@@ -23,7 +24,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class CommandAppender {
   private static final int MAX_ENTRY_BYTES = ConsensusGroup.MAX_ENTRY_BYTES / 2;
-  private static final int COMMAND_OVERHEAD_BYTES = 256;
+  private static final int COMMAND_OVERHEAD_BYTES = 128;
+
+  /** A move logs a statement's record again, with its end offset and owner, and must not fail. */
+  private static final int MOVE_MARGIN_BYTES = 128;
+
   private static final int MAX_ESTIMATED_ITEM_COUNT = 1000;
 
   private final EventLoop loop;
@@ -49,7 +54,10 @@ final class CommandAppender {
    * 54000, and submits nothing, if it does not fit in an entry.
    */
   CompletableFuture<Done> submitCommand(LogCommand command) {
-    int commandBytes = COMMAND_OVERHEAD_BYTES + estimateBytes(command);
+    int commandBytes =
+        COMMAND_OVERHEAD_BYTES
+            + estimateBytes(command)
+            + (command instanceof LogCommand.CommitStatement ? MOVE_MARGIN_BYTES : 0);
     if (commandBytes > ConsensusGroup.MAX_ENTRY_BYTES) {
       throw new TermflowException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
@@ -89,7 +97,9 @@ final class CommandAppender {
   private static int estimateBytes(LogCommand command) {
     if (command instanceof LogCommand.CommitStatement commit
         && commit.blocks().size() + commit.outcomes().size() <= MAX_ESTIMATED_ITEM_COUNT) {
+      KafkaPosition position = commit.kafkaPosition();
       return commit.lastPiece().length
+          + (position == null ? 0 : RecordCodec.encode(KafkaPosition.class, position).length)
           + 32 * (commit.blocks().size() + commit.outcomes().size())
           + 3 * commit.producer().name().length();
     }

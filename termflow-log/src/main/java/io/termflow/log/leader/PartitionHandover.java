@@ -16,12 +16,9 @@ import io.termflow.protocol.message.ReconfigurationMessage.PartitionGeneration;
 import io.termflow.protocol.message.ReconfigurationMessage.PreloadIndex;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Gatherers;
 
 /** A leader's steps in the move of a partition, as its source or its target. */
 public final class PartitionHandover {
-  private static final int WRITES_PER_COMMAND = 500;
-
   /** {@code bounds} has the generation after the move. */
   private record Handover(
       PartitionBounds bounds,
@@ -94,12 +91,10 @@ public final class PartitionHandover {
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "the leader has not copied " + handover.bounds().id() + " yet");
     }
-    handover.writes().stream()
-        .gather(Gatherers.windowFixed(WRITES_PER_COMMAND))
-        .forEach(
-            writes -> {
-              var _ = appender.submitCommand(new LogCommand.MergeWrites(writes));
-            });
+    // Each write has fit in an entry before, and the appender groups the commands by size.
+    for (ProducerTable.LastWrite write : handover.writes()) {
+      var _ = appender.submitCommand(new LogCommand.MergeWrites(List.of(write)));
+    }
     if (handover.writeFence() > 0) {
       var _ =
           appender.submitCommand(
