@@ -459,7 +459,9 @@ public final class ClusterState {
 
   private void replaceViews(CatalogMessage.ReplaceViews change, long wallMicros) {
     if (change.requiresCatchUp()) {
-      change.replacementIds().forEach(this::checkCaughtUp);
+      change.replacementIds().entrySet().stream()
+          .filter(entry -> !change.unreadableViewIds().contains(entry.getKey()))
+          .forEach(entry -> checkCaughtUp(entry.getKey(), entry.getValue()));
     }
     catalog.replaceViews(
         change, view -> describePredecessor(view, change.requiresCatchUp()), wallMicros);

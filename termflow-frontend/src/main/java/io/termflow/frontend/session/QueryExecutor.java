@@ -155,10 +155,28 @@ final class QueryExecutor {
         execution.memory.releaseAll();
         LockSupport.parkNanos(RETRY_DELAY_NANOS);
         execution.loadEpochs();
+        checkViewIsRecoverable();
         if (execution.awaitRebuilds()) {
           deadlineMillis = cluster.getMonotonicMillis() + STATEMENT_RETRY_MILLIS;
         }
       }
+    }
+  }
+
+  /** Throws if the failed read was of a lost epoch that no rebuild is going to replace. */
+  private void checkViewIsRecoverable() {
+    Relation.View view = unavailableView;
+    if (view == null || session.isInTransaction()) {
+      return;
+    }
+    ViewEpoch epoch = execution.getEpoch(view);
+    if (epoch.isLost() && !epoch.isRebuilding()) {
+      throw new TermflowException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "every checkpoint copy of materialized view \""
+              + view.name()
+              + "\" is lost, and it cannot be rebuilt: "
+              + epoch.lastError());
     }
   }
 

@@ -22,10 +22,13 @@ import io.termflow.protocol.model.ViewState;
 import io.termflow.protocol.read.EpochClient;
 import io.termflow.sql.binder.ViewDefinition;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -48,6 +51,7 @@ final class ViewReplacement {
   private static final long POLL_NANOS = 10_000_000;
 
   private final CatalogCache catalogCache;
+  private final DefectiveViews defectiveViews;
   private final Cancellation cancellation;
   private final Consumer<String> noticeSink;
   private final ClusterGateway cluster;
@@ -59,6 +63,12 @@ final class ViewReplacement {
 
   /** The committed input of each replacement, by the id of the view that it replaces. */
   private final Map<Long, List<PartitionRange>> readRanges = new LinkedHashMap<>();
+
+  /** The views whose replacements keep their queries. */
+  private final Set<Long> copiedViewIds = new HashSet<>();
+
+  /** The unreadable views whose copies have failed. Waiting for those would protect no reader. */
+  private final Set<Long> unreadableViewIds = new TreeSet<>();
 
   ViewReplacement(
       Services services,
@@ -72,6 +82,7 @@ final class ViewReplacement {
     this.allowsRemovedRows = allowsRemovedRows;
     cluster = services.cluster();
     catalogCache = services.catalogCache();
+    defectiveViews = services.defectiveViews();
   }
 
   /**
@@ -163,8 +174,7 @@ final class ViewReplacement {
             properties.put(
                 id, id == replaced.id() ? keptProperties : List.of(ViewProperty.values()));
           });
-      switchViews(
-          new CatalogMessage.ReplaceViews(ids, properties, /* requiresCatchUp= */ true), replaced);
+      switchViews(ids, properties, replaced);
     } catch (TermflowException failure) {
       Relation first = replacements.get(replaced.id());
       if (first != null) {
@@ -191,12 +201,16 @@ final class ViewReplacement {
   }
 
   /** Under continuous input, the replacements reach the old views only while those are paused. */
-  private void switchViews(CatalogMessage.ReplaceViews change, Relation.View replaced) {
+  private void switchViews(
+      Map<Long, Long> ids, Map<Long, List<ViewProperty>> properties, Relation.View replaced) {
     List<Long> oldIds = List.copyOf(replacements.keySet());
     long nextPauseMillis = Long.MIN_VALUE;
     try {
       while (true) {
         long waitMillis = awaitReplacements();
+        var change =
+            new CatalogMessage.ReplaceViews(
+                ids, properties, /* requiresCatchUp= */ true, List.copyOf(unreadableViewIds));
         if (haveAllCaughtUp() && trySwitch(change, replaced)) {
           return;
         }
@@ -239,6 +253,7 @@ final class ViewReplacement {
                 .toList(),
             cancellation);
     return replacements.entrySet().stream()
+        .filter(entry -> !unreadableViewIds.contains(entry.getKey()))
         .noneMatch(
             entry ->
                 EpochClient.findView(epochs, entry.getValue().id()) instanceof ViewEpoch replacement
@@ -342,6 +357,7 @@ final class ViewReplacement {
    */
   private Relation bindStoredView(Relation view) {
     checkBinding(view);
+    copiedViewIds.add(view.id());
     SessionCatalog names =
         SessionCatalog.createForStoredViews(
             oldCatalog.createProvisional(
@@ -401,11 +417,22 @@ final class ViewReplacement {
       waitMillis = elapsedMillis;
     }
     Epochs epochs = cluster.getEpochs(ids, cancellation);
+    unreadableViewIds.clear();
     replacements.forEach(
         (replacedId, replacement) -> {
           Relation replaced = oldCatalog.getRelation(replacedId);
           ViewEpoch epoch = EpochClient.findView(epochs, replacement.id());
-          if (epoch != null && epoch.errorState() != null && !hasCaughtUp(epoch, replacedId)) {
+          if (epoch != null
+              && epoch.errorState() != null
+              && copiedViewIds.contains(replacedId)
+              && isUnreadable(replacedId)) {
+            checkRemovedRows(
+                replaced,
+                cluster.getOffsets(listStreams((Relation.View) replacement), cancellation));
+            unreadableViewIds.add(replacedId);
+          } else if (epoch != null
+              && epoch.errorState() != null
+              && !hasCaughtUp(epoch, replacedId)) {
             throw new TermflowException(
                 epoch.errorState(),
                 "the replacement of materialized view \""
@@ -423,18 +450,27 @@ final class ViewReplacement {
     return waitMillis;
   }
 
+  /** Returns whether every read of the view fails, because of its plan or of an error. */
+  private boolean isUnreadable(long viewId) {
+    return defectiveViews.findDefect(oldCatalog, viewId) != null
+        || (findEpoch(viewId) instanceof ViewEpoch epoch
+            && epoch.errorState() != null
+            && (epoch.committed() == null || epoch.isLost()));
+  }
+
+  private @Nullable ViewEpoch findEpoch(long viewId) {
+    return EpochClient.findView(cluster.getEpochs(List.of(viewId), cancellation), viewId);
+  }
+
   /** Returns whether a replacement that a suspended input holds back is as recent as its view. */
   private boolean hasCaughtUp(ViewEpoch replacement, long replacedId) {
-    ViewEpoch replaced =
-        EpochClient.findView(cluster.getEpochs(List.of(replacedId), cancellation), replacedId);
-    return replacement.state() != ViewState.SUSPENDED && !isBehind(replacement, replaced);
+    return replacement.state() != ViewState.SUSPENDED
+        && !isBehind(replacement, findEpoch(replacedId));
   }
 
   /** {@code newRanges} start at the first offsets that the replacement reads. */
   private void checkRemovedRows(Relation replaced, List<PartitionRange> newRanges) {
-    ViewEpoch epoch =
-        EpochClient.findView(
-            cluster.getEpochs(List.of(replaced.id()), cancellation), replaced.id());
+    ViewEpoch epoch = findEpoch(replaced.id());
     if (allowsRemovedRows || epoch == null || epoch.committed() == null) {
       return;
     }

@@ -147,12 +147,14 @@ public sealed interface CatalogMessage extends Message {
    * @param keptProperties what each replacement takes from its view as that is at the switch
    * @param requiresCatchUp whether each replacement must have reached the epoch that its view
    *     serves; false in older logs
+   * @param unreadableViewIds the views that serve no epoch, so that none must be reached
    */
   @StoredName("ReplaceViews")
   record ReplaceViews(
       Map<Long, Long> replacementIds,
       @Added Map<Long, List<ViewProperty>> keptProperties,
-      @Added boolean requiresCatchUp)
+      @Added boolean requiresCatchUp,
+      @Added List<Long> unreadableViewIds)
       implements CatalogChange {
     public boolean keepsProperty(long viewId, ViewProperty property) {
       return keptProperties.getOrDefault(viewId, List.of()).contains(property);

@@ -1,0 +1,14 @@
+# PROMISE-37: two inputs of one dependent block each other's replacement (open)
+
+Found by an independent tester of the operator's tools.
+
+**Symptom.** A view joins two others. If both are suspended, or retention has removed rows of a table that both read,
+`CREATE OR REPLACE` of either fails with `55000`. Nothing is changed.
+
+**Cause.** The dependent's copy needs a prefix that both inputs share, and gets one only if both are replaced in one step.
+No statement does that.
+
+**Rejected fix.** [HANG-42](hang-42-suspended-dependent-blocks-repair.md) switches to a failed copy only if the old dependent is
+unreadable. Here it still serves an epoch, which the switch would take from its readers.
+
+**Test.** `reproductions/operations/two_suspended_inputs_block_replacement.py` is an expected failure.
