@@ -20,7 +20,8 @@ and for one dry run. Repeated events on reused keys can be reported although the
 
 **Open.** If Debezium repeats a transaction within which rows shared a key, the table can lack such a row or keep a deleted one. That is reported as
 `UNVERIFIED`, unless the repeat starts while the key is shared and the reader no longer knows that: a restarted one knows the latest 256 such keys.
-`debezium_repeated_shared_key_loses_row.py` is the expected failure. A row whose deletion was compacted away stays, and is reported.
+A restart also loses the replaced rows above 128 KiB, with one report for their transaction. The expected failures are
+`debezium_repeated_shared_key_loses_row.py` and `debezium_restart_during_large_key_shift_loses_rows.py`. A row whose deletion was compacted away stays, and is reported.
 
 **Tests.** In `reproductions/clients`: `debezium_random_shared_keys.py`, `debezium_restart_during_key_swap_loses_row.py`, `debezium_rewritten_row_ignores_deletion.py`,
 `debezium_separated_tombstone_deletes_other_row.py`, `debezium_migration_ignores_deletion.py`, `debezium_overlapping_keys_lose_row.py`,
