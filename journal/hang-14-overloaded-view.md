@@ -12,7 +12,8 @@ sets the target from the time that earlier epochs took to commit. A task's own b
 A minimal epoch after every second slow one measures the fixed cost, so that a view with costly epochs does not shrink them until it stalls.
 
 **Limits.** An epoch has at least one stored block and one whole statement of each partition. If rows suddenly cost much more, [one or two epochs](hang-32-row-limit-of-cheap-rows.md)
-still have the old size. The first epoch of a new view has a row limit only if its one input is append-only. An independent
+still have the old size (`costly_backlog_after_cheap_rows_commits_nothing.py`, an expected failure).
+The first epoch of a new view has a row limit only if its one input is append-only. An independent
 tester showed that a limit on some inputs made `CREATE` exceed a state limit, and that a dimension table's load raised the limit too far.
 A view on views takes all changes of its inputs in one epoch, so under overload its commits become rarer
 (`overloaded_dependent_commits_nothing.py`, an expected failure). Stepping through older input epochs was rejected without an

@@ -33,3 +33,6 @@ handles the whole value. `reproductions/guards/views_of_large_row_delay_other_vi
 In a long queue, the usage of those tasks decays below that of a light one. With every third slice of the `Scheduler` ignoring that
 decay, the delay was 1.3 to 1.9 s, against 1.9 to 2.8 s. These were three runs each on saturated cores, and the effect at full load
 was not measured, so the change was not kept.
+
+Another attempt let the jobs without a recent slice of over 8 ms go first after each such slice. The delay was 1.8 to 3.7 s in four
+runs on saturated cores, against 5.4 s in one run without it. That still exceeds the limit, so it was not kept either.
