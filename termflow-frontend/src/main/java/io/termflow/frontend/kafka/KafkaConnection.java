@@ -23,6 +23,8 @@ import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,12 @@ final class KafkaConnection {
    */
   static final int POLL_RECORD_COUNT = 512;
 
+  private static final int MIN_FETCH_BYTES = 16 << 10;
+  private static final int MAX_FETCH_BYTES = 16 << 20;
+
+  /** A consumer receives a broker's next response while the previous one is being parsed. */
+  private static final int RESPONSES_PER_BROKER = 2;
+
   private static final Pattern SECRET_KEY =
       Pattern.compile(".*(password|secret|jaas|user\\.info|keystore\\.key).*");
 
@@ -47,11 +55,18 @@ final class KafkaConnection {
   private final PollLimiter pollLimiter;
   private final MetadataObserver metadataObserver;
 
+  /** The memory for the fetch responses of all readers: an eighth of the frontend's heap. */
+  private final long totalFetchBytes;
+
+  /** How many brokers can lead partitions at a time, as of the latest {@link #describeTopic}. */
+  private volatile long brokerCount = 1;
+
   /** Reads the connection file, if {@code source} names one, from {@code directory}. */
   KafkaConnection(KafkaSource source, Path directory, Budget budget) {
     pollLimiter = new PollLimiter(budget.createReservation("kafka_records"));
     metadataObserver = new MetadataObserver(pollLimiter);
     this.source = source;
+    totalFetchBytes = budget.getCapacityBytes() / 16 * 3;
     settings.putAll(
         Map.of(
             "client.id",
@@ -63,7 +78,7 @@ final class KafkaConnection {
             "receive.buffer.bytes",
             "-1",
             "fetch.max.bytes",
-            Integer.toString(16 << 20)));
+            Integer.toString(MAX_FETCH_BYTES)));
     if (source.bootstrapServers() != null) {
       settings.put("bootstrap.servers", source.bootstrapServers());
     } else {
@@ -114,10 +129,26 @@ final class KafkaConnection {
     return Admin.create(settings);
   }
 
+  /**
+   * Returns the {@code fetch.max.bytes} of one of the frontend's {@code readerCount} readers. Only
+   * a new consumer can apply another value, so the count is rounded up to a power of two.
+   */
+  int computeMaxFetchBytes(int readerCount) {
+    long shareCount = Long.highestOneBit(2L * Math.max(1, readerCount) - 1);
+    long shareBytes = totalFetchBytes / (shareCount * brokerCount * RESPONSES_PER_BROKER);
+    int configuredBytes =
+        (Integer)
+            ConfigDef.parseType(
+                "fetch.max.bytes", settings.getProperty("fetch.max.bytes"), ConfigDef.Type.INT);
+    return (int) Math.min(configuredBytes, Math.max(MIN_FETCH_BYTES, shareBytes));
+  }
+
   /** {@code maxRecordCount} lowers the records per poll, unless it is null. */
-  KafkaConsumer<ByteBuffer, ByteBuffer> createConsumer(@Nullable Integer maxRecordCount) {
+  KafkaConsumer<ByteBuffer, ByteBuffer> createConsumer(
+      @Nullable Integer maxRecordCount, int maxFetchBytes) {
     Properties consumerSettings = new Properties();
     consumerSettings.putAll(settings);
+    consumerSettings.put("fetch.max.bytes", Integer.toString(maxFetchBytes));
     if (maxRecordCount != null) {
       consumerSettings.put("max.poll.records", maxRecordCount.toString());
     }
@@ -150,7 +181,22 @@ final class KafkaConnection {
         .allTopicNames()
         .toCompletionStage()
         .toCompletableFuture()
-        .thenApply(topics -> Objects.requireNonNull(topics.get(source.topic())));
+        .thenApply(
+            topics -> {
+              TopicDescription topic = Objects.requireNonNull(topics.get(source.topic()));
+              brokerCount = countBrokers(topic);
+              return topic;
+            });
+  }
+
+  private static long countBrokers(TopicDescription topic) {
+    long replicaBrokerCount =
+        topic.partitions().stream()
+            .flatMap(partition -> partition.replicas().stream())
+            .map(Node::id)
+            .distinct()
+            .count();
+    return Math.max(1, Math.min(replicaBrokerCount, topic.partitions().size()));
   }
 
   /** Returns the messages of {@code failure} and its causes, without any secret of the settings. */

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.CloseOptions;
@@ -37,9 +38,11 @@ final class KafkaReader {
   private volatile Relation.Table table;
   private final int readerIndex;
   private final Path connectionDirectory;
+  private final IntSupplier frontendReaderCount;
   private final AtomicLong errorCount = new AtomicLong();
   private volatile ReaderStatus status;
   private volatile boolean isStopped;
+  private int maxFetchBytes;
   private long backoffNanos = MIN_BACKOFF_NANOS;
 
   /** Whether the last session failed, and no later one has stored a record or caught up. */
@@ -52,7 +55,12 @@ final class KafkaReader {
   private @Nullable Integer maxWriteRecordCount;
 
   KafkaReader(
-      ClusterGateway cluster, Relation.Table table, int readerIndex, Path connectionDirectory) {
+      ClusterGateway cluster,
+      Relation.Table table,
+      int readerIndex,
+      Path connectionDirectory,
+      IntSupplier frontendReaderCount) {
+    this.frontendReaderCount = frontendReaderCount;
     this.cluster = cluster;
     this.table = table;
     this.readerIndex = readerIndex;
@@ -76,6 +84,11 @@ final class KafkaReader {
 
   boolean isStopped() {
     return isStopped;
+  }
+
+  /** Returns whether the session must end, because its consumer needs another fetch size. */
+  boolean isFetchSizeOutdated(KafkaConnection connection) {
+    return connection.computeMaxFetchBytes(frontendReaderCount.getAsInt()) != maxFetchBytes;
   }
 
   /** Sets the definition for the next session. */
@@ -149,8 +162,11 @@ final class KafkaReader {
   private void runSession(KafkaConnection connection) {
     Admin admin = connection.createAdmin();
     try {
+      // The fetch size depends on the number of the topic's brokers.
+      connection.describeTopic(admin).join();
+      maxFetchBytes = connection.computeMaxFetchBytes(frontendReaderCount.getAsInt());
       KafkaConsumer<ByteBuffer, ByteBuffer> consumer =
-          connection.createConsumer(maxWriteRecordCount);
+          connection.createConsumer(maxWriteRecordCount, maxFetchBytes);
       try {
         new ReaderSession(cluster, table, readerIndex, connection, admin, consumer, errorCount)
             .copyRecords(this, maxWriteRecordCount != null);

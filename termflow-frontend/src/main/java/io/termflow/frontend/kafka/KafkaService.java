@@ -51,6 +51,7 @@ public final class KafkaService implements Connection.Handler {
 
   private final ClusterGateway cluster;
   private final Map<ReaderId, KafkaReader> readers = new ConcurrentHashMap<>();
+  private volatile int assignedReaderCount;
 
   public KafkaService(ClusterGateway cluster) {
     this.cluster = cluster;
@@ -216,6 +217,7 @@ public final class KafkaService implements Connection.Handler {
         Objects.requireNonNull(readers.remove(id)).stop();
       }
     }
+    assignedReaderCount = assigned.size();
     assigned.forEach(
         (id, table) ->
             readers.computeIfAbsent(
@@ -223,7 +225,11 @@ public final class KafkaService implements Connection.Handler {
                 _ -> {
                   KafkaReader reader =
                       new KafkaReader(
-                          cluster, table, id.readerIndex(), getConnectionDirectory(config));
+                          cluster,
+                          table,
+                          id.readerIndex(),
+                          getConnectionDirectory(config),
+                          () -> assignedReaderCount);
                   reader.start();
                   return reader;
                 }));

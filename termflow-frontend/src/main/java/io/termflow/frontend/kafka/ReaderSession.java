@@ -139,8 +139,9 @@ final class ReaderSession {
   }
 
   /**
-   * Runs until {@code reader} stops or the table is altered or truncated, or throws. With {@code
-   * storesEachPoll}, it also ends after a while, so that the reader can try larger writes.
+   * Runs until {@code reader} stops, its fetch size changes or the table is altered or truncated,
+   * or throws. With {@code storesEachPoll}, it also ends after a while, so that the reader can try
+   * larger writes.
    */
   void copyRecords(KafkaReader reader, boolean storesEachPoll) {
     applyMetadata(connection.describeTopic(admin).join());
@@ -149,7 +150,9 @@ final class ReaderSession {
         && !(storesEachPoll && System.nanoTime() - startNanos > SMALL_WRITES_NANOS)) {
       refreshMetadata();
       pollRecords();
-      if (isTableTruncated || !latestTable.equals(table)) {
+      if (isTableTruncated
+          || !latestTable.equals(table)
+          || reader.isFetchSizeOutdated(connection)) {
         reader.setTable(latestTable);
         writers.values().forEach(PartitionWriter::storeRecords);
         return;
