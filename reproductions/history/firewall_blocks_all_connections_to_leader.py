@@ -1,4 +1,3 @@
-# Expected failure: HANG-1
 """Exits 1 if all views stop while a firewall drops the connections that any other node opens to the coordinator leader (P4, NODE-2, HANG-1).
 
 The leader's own connections pass, so it keeps its Raft leadership. The followers have no session with it, so it must request their probes on its own connections.

@@ -10,9 +10,11 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.log.client.RemoteLogClient;
 import io.termflow.protocol.client.NodeSession;
+import io.termflow.protocol.client.PeerProbe;
 import io.termflow.protocol.message.MembershipMessage.GetLeader;
 import io.termflow.protocol.message.MembershipMessage.Heartbeat;
 import io.termflow.protocol.message.MembershipMessage.LeaderStatus;
+import io.termflow.protocol.message.MembershipMessage.ProbePeers;
 import io.termflow.protocol.message.MembershipMessage.RelayProbe;
 import io.termflow.protocol.message.MembershipMessage.WitnessReport;
 import io.termflow.protocol.message.Message;
@@ -21,6 +23,7 @@ import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.EntryPosition;
 import io.termflow.protocol.runtime.ClusterClock;
 import io.termflow.protocol.runtime.Connection;
+import io.termflow.protocol.runtime.ConnectionPool;
 import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeEnvironment;
@@ -63,6 +66,7 @@ public final class CoordinatorNode {
   private final EventLoop loop;
   private final ClusterClock clock;
   private final RemoteLogClient log;
+  private final ConnectionPool probeConnections;
   private final WitnessReports reports = new WitnessReports();
 
   /** The connections that the current leader has served. */
@@ -81,6 +85,7 @@ public final class CoordinatorNode {
     this.environment = environment;
     loop = environment.createEventLoop("coordinator");
     clock = new ClusterClock(loop);
+    probeConnections = new ConnectionPool(loop, Connection.Handler.NONE);
     log =
         new RemoteLogClient(
             loop,
@@ -107,8 +112,7 @@ public final class CoordinatorNode {
         new NodeSession.Listener() {
           @Override
           public boolean isRecovering() {
-            ConsensusGroup member = node.group;
-            return member == null || member.isRecovering();
+            return node.isRecovering();
           }
 
           @Override
@@ -169,6 +173,11 @@ public final class CoordinatorNode {
     return leader != null;
   }
 
+  private boolean isRecovering() {
+    ConsensusGroup member = group;
+    return member == null || member.isRecovering();
+  }
+
   private LeaderStatus describeStatus() {
     ConsensusGroup member = group;
     return new LeaderStatus(
@@ -187,8 +196,7 @@ public final class CoordinatorNode {
   }
 
   private void recordReport(Connection connection, WitnessReport report) {
-    ConsensusGroup member = group;
-    if (reports.addReport(connection, report) && (member == null || member.isRecovering())) {
+    if (reports.addReport(connection, report) && isRecovering()) {
       LOGGER.info(
           "log server {} has seen entry {} of the coordinators, in term {}",
           report.nodeId(),
@@ -273,6 +281,12 @@ public final class CoordinatorNode {
         }
         subscribers.add(connection);
         return CompletableFuture.completedFuture(describeStatus());
+      } else if (request instanceof RelayProbe relay) {
+        return probeRelay.relayProbe(relay);
+      } else if (request instanceof ProbePeers probe && !isRecovering()) {
+        // The response makes this node a candidate for the leadership.
+        return PeerProbe.probePeers(
+            loop, peer -> probeConnections.getConnection(peer.address()), probe);
       } else if (leader == null) {
         throw new TermflowException(
             SqlState.CANNOT_CONNECT_NOW,

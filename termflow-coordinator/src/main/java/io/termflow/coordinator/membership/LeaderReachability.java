@@ -41,6 +41,9 @@ public final class LeaderReachability {
   /** For how long after a probe's timeout a busy coordinator's response is awaited. */
   private static final long RESPONSE_TIMEOUT_MILLIS = 2000;
 
+  /** The same for a late coordinator, whose process may be paused for many rounds. */
+  private static final long LATE_RESPONSE_TIMEOUT_MILLIS = 1000;
+
   /** Bounds the deferral of failures for one probe or transfer, whose end also ends it. */
   private static final long MAX_DEFERRAL_MILLIS = 3000;
 
@@ -94,18 +97,21 @@ public final class LeaderReachability {
             .filter(
                 node ->
                     node.info().role() != Role.COORDINATOR
-                        && membership.isLate(node.getNodeId())
+                        && isLate(node)
                         && getDueMillis(node) <= clock.getMillis())
             .sorted(Comparator.comparingLong(this::getDueMillis))
             .limit(MAX_SUSPECT_COUNT)
             .toList();
+    // A node that is late only briefly, as under overload or packet loss, gets no further work.
+    List<NodeRecord> repeatedSuspects =
+        suspects.stream().filter(node -> schedules.containsKey(node.getNodeId())).toList();
     List<NodeRecord> followers = suspects.isEmpty() ? List.of() : listFollowers();
     if (followers.isEmpty()) {
       return;
     }
-    // A node that is late only briefly, as under overload or packet loss, gets no further work.
-    List<NodeRecord> repeatedSuspects =
-        suspects.stream().filter(node -> schedules.containsKey(node.getNodeId())).toList();
+    if (repeatedSuspects.isEmpty() && !followers.stream().allMatch(this::isLate)) {
+      followers = followers.stream().filter(follower -> !isLate(follower)).toList();
+    }
     suspects.forEach(this::postponeProbe);
     isProbing = true;
     long timeoutMillis = CoordinatorTiming.PARTITION_TIMEOUT.getMillis();
@@ -157,9 +163,23 @@ public final class LeaderReachability {
             node ->
                 node.info().role() == Role.COORDINATOR
                     && !node.getNodeId().equals(ownNodeId)
-                    && !membership.isLate(node.getNodeId())
                     && !membership.isRecovering(node.getNodeId()))
         .toList();
+  }
+
+  private boolean isLate(NodeRecord node) {
+    return membership.isLate(node.getNodeId());
+  }
+
+  /** A follower wins an election only if it can connect to a majority of the coordinators. */
+  private boolean reachesMajority(SilentPeers silent) {
+    List<String> coordinatorIds =
+        nodes.getNodes().stream()
+            .filter(node -> node.info().role() == Role.COORDINATOR)
+            .map(NodeRecord::getNodeId)
+            .toList();
+    return 2 * coordinatorIds.stream().filter(silent.nodeIds()::contains).count()
+        < coordinatorIds.size();
   }
 
   /**
@@ -183,12 +203,15 @@ public final class LeaderReachability {
             NodeProbes.createRequest(coordinators, timeoutMillis));
     Map<NodeRecord, SilentPeers> results = new LinkedHashMap<>();
     List<RelayedResults> relayedResults = new ArrayList<>();
-    long callTimeoutMillis = timeoutMillis + RESPONSE_TIMEOUT_MILLIS;
     for (NodeRecord coordinator : coordinators) {
-      Connection connection = membership.findConnection(coordinator.getNodeId());
-      if (connection == null) {
-        continue;
-      }
+      // A firewall at this node also blocks its followers' sessions, but not its own connections.
+      Connection session =
+          isLate(coordinator) ? null : membership.findConnection(coordinator.getNodeId());
+      Connection connection =
+          session == null ? connections.getConnection(coordinator.info().address()) : session;
+      long callTimeoutMillis =
+          timeoutMillis
+              + (session == null ? LATE_RESPONSE_TIMEOUT_MILLIS : RESPONSE_TIMEOUT_MILLIS);
       CompletableFuture<?> responses =
           sources.isEmpty()
               ? CompletableFuture.completedFuture(true)
@@ -207,6 +230,10 @@ public final class LeaderReachability {
     return CompletableFuture.allOf(probes.toArray(CompletableFuture<?>[]::new))
         .handle(
             (_, _) -> {
+              results
+                  .entrySet()
+                  .removeIf(
+                      result -> isLate(result.getKey()) && !reachesMajority(result.getValue()));
               Map<NodeRecord, Set<String>> unreachableIds = new LinkedHashMap<>();
               results.forEach(
                   (follower, silent) ->
