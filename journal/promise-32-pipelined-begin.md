@@ -10,7 +10,7 @@ That statement then failed, and left the session in an aborted block.
 **Fix.** Its response is withheld until the next statement is bound, which updates the roles. If anything needs the response
 earlier, the roles are requested then. A refusal is the error of `BEGIN`, and leaves no block.
 
-**Failed attempt.** A separate request for each `BEGIN` raised the benchmark's median read latency from 8 ms to 23 ms, and the p99 of its
-staleness from 0.7 s to 4.5 s (one run each, 1,000 reads per second on three cores).
+**Rejected.** A separate request for each `BEGIN` would add a round trip to every block of a driver, which was one cause of
+[PROMISE-2](promise-2-fixes-delay-views-at-full-load.md).
 
 **Test.** `reproductions/guards/pipelined_begin_admits_dropped_role.py`.
