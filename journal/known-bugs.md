@@ -45,6 +45,8 @@ the [README](../README.md#known-issues) says what remains.
 | LOSS-35 | Fixed | [a drain left all copies of a pinned epoch on one host](loss-35-handover-to-one-host.md) |
 | LOSS-36 | Fixed | [the removal of a log group lost updates of keyed tables](loss-36-log-group-removal.md) |
 | LOSS-37 | Fixed | [compaction left an outdated large value without a report](loss-37-compacted-large-value.md) |
+| LOSS-38 | Fixed | [Avro records were skipped while the schema registry lagged](loss-38-lagging-schema-registry.md) |
+| LOSS-39 | Fixed | [MySQL changes were skipped after a truncate and a failover](loss-39-mysql-failover-after-truncate.md) |
 
 ## Wrong answers
 
@@ -100,7 +102,10 @@ the [README](../README.md#known-issues) says what remains.
 | WRONG-49 | Fixed | [a query after an UPDATE saw part of a concurrent write](wrong-49-scans-of-changed-table.md) |
 | WRONG-50 | Fixed | [the repeat of a block read its inserted rows twice](wrong-50-repeated-block-reads-rows-twice.md) |
 | WRONG-51 | Fixed | [an emptied log server brought a previous cluster's rows into a new one](wrong-51-emptied-member-copies-previous-cluster.md) |
-| WRONG-52 | Fixed | [a Debezium timestamp(3) beside a timestamp(6) was stored in 1970](wrong-52-mixed-timestamp-precisions.md) |
+| WRONG-52 | **Open** | [a Debezium timestamp(3) beside a timestamp(6) was stored in 1970](wrong-52-mixed-timestamp-precisions.md) |
+| WRONG-53 | Fixed | [SET TIME ZONE INTERVAL had the opposite sign](wrong-53-interval-time-zone.md) |
+| WRONG-54 | Fixed | [`INSERT ... SELECT` stored values from a discarded run of an earlier `UPDATE`](wrong-54-insert-from-discarded-run.md) |
+| WRONG-55 | Fixed | [an open Kafka transaction moved a table's start back](wrong-55-kafka-start-in-open-transaction.md) |
 
 ## Security
 
@@ -123,14 +128,15 @@ the [README](../README.md#known-issues) says what remains.
 | CRASH-8 | Fixed | [the epochs that were retained for subscribers ended the coordinator](crash-8-subscription-history.md) |
 | CRASH-9 | Fixed | [one reader of large rows ended a small log server](crash-9-reads-of-large-rows.md) |
 | CRASH-10 | **Open** | [views over wide rows ended healthy workers](crash-10-wide-rows.md) |
-| CRASH-11 | **Open** | [slow calls of many views on one large value end a worker](crash-11-queued-evaluations.md) |
+| CRASH-11 | Fixed | [slow calls of many views on one large value ended a worker](crash-11-queued-evaluations.md) |
+| CRASH-12 | Fixed | [a backlog of many Kafka tables ended the frontend](crash-12-kafka-fetch-buffers.md) |
 
 ## Hangs
 
 | Id | State | Bug |
 |---|---|---|
-| HANG-1 | **Open** | [a partition at the coordinator leader stopped and reset every view](hang-1-leader-without-workers.md) |
-| HANG-2 | **Open** | [one slow expression stalled other views](hang-2-slow-expressions.md) |
+| HANG-1 | Fixed | [a partition at the coordinator leader stopped and reset every view](hang-1-leader-without-workers.md) |
+| HANG-2 | Fixed | [one slow expression stalled other views](hang-2-slow-expressions.md) |
 | HANG-3 | Fixed | [a case-insensitive pattern hung every worker in turn](hang-3-case-insensitive-pattern.md) |
 | HANG-4 | Fixed | [a worker without the log, and leaders without the frontends](hang-4-partial-partitions.md) |
 | HANG-5 | **Open** | [full log disks never recovered](hang-5-full-log-disks.md) |
@@ -164,8 +170,13 @@ the [README](../README.md#known-issues) says what remains.
 | HANG-33 | Fixed | [the chunk handover kept selecting a worker with a full disk](hang-33-handover-to-full-disk.md) |
 | HANG-34 | Fixed | [a drain waited for a copy on a full disk](hang-34-drain-waits-for-full-disk.md) |
 | HANG-35 | Fixed | [a drain moved nothing while all other workers were quarantined](hang-35-drain-waits-for-quarantine.md) |
-| HANG-36 | **Open** | [one dimension update exhausts the heap of a spilled join](hang-36-dimension-update.md) |
-| HANG-37 | **Open** | [abandoned FLUSH statements occupy every connection](hang-37-abandoned-flushes.md) |
+| HANG-36 | Fixed | [one dimension update exhausted the heap of a spilled join](hang-36-dimension-update.md) |
+| HANG-37 | Fixed | [abandoned FLUSH statements occupied every connection](hang-37-abandoned-flushes.md) |
+| HANG-38 | Fixed | [frequent elections of a log leader stopped retention](hang-38-elections-stop-retention.md) |
+| HANG-39 | Fixed | [an exception blocked all later batched requests](hang-39-request-batcher.md) |
+| HANG-40 | Fixed | [MySQL key changes stalled the Kafka reader](hang-40-mysql-key-changes.md) |
+| HANG-41 | Fixed | [large write records left a moved partition sealed](hang-41-large-write-records-block-move.md) |
+| HANG-42 | Fixed | [a suspended dependent kept a view unreadable after an upgrade](hang-42-suspended-dependent-blocks-repair.md) |
 
 ## Other promises
 
@@ -203,4 +214,11 @@ the [README](../README.md#known-issues) says what remains.
 | PROMISE-27 | **Open** | [a correct windowed view on two ranges of a table is refused after an upgrade](promise-27-windowed-view-on-two-ranges.md) |
 | PROMISE-28 | Fixed | [other programs' entries in a shared data directory lost their modes](promise-28-foreign-entry-modes.md) |
 | PROMISE-29 | Fixed | [a pipelined BEGIN refused a role that had regained LOGIN](promise-29-restored-role.md) |
-| PROMISE-30 | **Open** | [many views with a slow call delay another view](promise-30-aborted-evaluations.md) |
+| PROMISE-30 | Fixed | [many views with a slow call delayed another view](promise-30-aborted-evaluations.md) |
+| PROMISE-31 | Fixed | [a cut between two hosts reset views when the handover was late or refused](promise-31-late-handover-resets-views.md) |
+| PROMISE-32 | Fixed | [a pipelined BEGIN admitted a dropped role](promise-32-pipelined-begin.md) |
+| PROMISE-33 | Fixed | [DROP CASCADE in a block gave 2BP01](promise-33-block-drop-cascade.md) |
+| PROMISE-34 | Fixed | [a full catalog refused a block that shrinks it](promise-34-full-catalog.md) |
+| PROMISE-35 | Fixed | [Avro records were skipped for a hyphen in their namespace](promise-35-avro-names.md) |
+| PROMISE-36 | Fixed | [a read of a permanently lost view waited for 60 s](promise-36-read-of-lost-view.md) |
+| PROMISE-37 | **Open** | [two inputs of one dependent block each other's replacement](promise-37-two-inputs-block-replacement.md) |
