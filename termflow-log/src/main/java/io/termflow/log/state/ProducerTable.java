@@ -9,6 +9,7 @@ import io.termflow.protocol.message.LogMessage.ProducerOwner;
 import io.termflow.protocol.message.LogMessage.ProducerPosition;
 import io.termflow.protocol.message.LogMessage.StatementOutcome;
 import io.termflow.protocol.message.LogMessage.WriteResult;
+import io.termflow.protocol.message.PackedOutcomes;
 import io.termflow.protocol.model.KafkaPosition;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -36,6 +37,10 @@ public final class ProducerTable {
       @Added List<StatementOutcome> outcomes,
       @Added @Nullable ProducerOwner owner,
       @Added @Nullable KafkaPosition kafkaPosition) {
+    public LastWrite {
+      outcomes = PackedOutcomes.packOutcomes(outcomes);
+    }
+
     public long getMoveCount() {
       return owner == null ? 0 : owner.moveCount();
     }
@@ -55,6 +60,18 @@ public final class ProducerTable {
 
   private final Map<ProducerKey, LastWrite> named = new LinkedHashMap<>();
   private final LinkedHashMap<ProducerKey, LastWrite> generated = new LinkedHashMap<>();
+  private long namedOutcomeBytes;
+
+  /** Returns {@link PackedOutcomes#estimateBytes} of all named producers. */
+  public long getNamedOutcomeBytes() {
+    return namedOutcomeBytes;
+  }
+
+  /** Returns {@link PackedOutcomes#estimateBytes} of the latest write of {@code producer}. */
+  public long estimateOutcomeBytes(ProducerKey producer) {
+    LastWrite last = getLastWrite(producer);
+    return last == null ? 0 : PackedOutcomes.estimateBytes(last.outcomes());
+  }
 
   public @Nullable LastWrite getLastWrite(ProducerKey producer) {
     return (producer.tableId() == ProducerKey.GENERATED ? generated : named).get(producer);
@@ -111,6 +128,8 @@ public final class ProducerTable {
 
   void recordWrite(LastWrite write) {
     if (write.producer().tableId() != ProducerKey.GENERATED) {
+      namedOutcomeBytes +=
+          PackedOutcomes.estimateBytes(write.outcomes()) - estimateOutcomeBytes(write.producer());
       named.put(write.producer(), write);
       return;
     }
@@ -135,6 +154,11 @@ public final class ProducerTable {
   }
 
   void removeTable(long tableId) {
+    namedOutcomeBytes -=
+        named.keySet().stream()
+            .filter(producer -> producer.tableId() == tableId)
+            .mapToLong(this::estimateOutcomeBytes)
+            .sum();
     named.keySet().removeIf(producer -> producer.tableId() == tableId);
   }
 

@@ -11,6 +11,7 @@ import io.termflow.core.codec.ByteReader;
 import io.termflow.core.codec.ByteWriter;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.value.ValueOrder;
+import io.termflow.log.limits.StatementMemory;
 import io.termflow.protocol.model.Relation;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,10 +31,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * The current rows of a table with a primary key, ordered by SQL comparison of that key. They are
  * in pages of consecutive keys, and the least recently used pages go to a {@link PageFile}. Only
- * the lowest key of each page stays in memory. Callers hold {@link #lock}.
+ * the page directory, with a lower bound for the keys of each page, stays in memory. Callers hold
+ * {@link #lock}.
  */
 final class KeyedRows {
   private static final long MAX_PAGE_BYTES = 16 << 10;
+
+  /** The map entry, {@link Page} and slot, beyond the overhead in {@link #estimateBytes}. */
+  private static final long DIRECTORY_ENTRY_BYTES = 72;
+
+  /** A table with less than the inverse of this as its share of all directories can always grow. */
+  private static final int SMALL_DIRECTORY_DIVISOR = 256;
 
   /**
    * It has {@code rows} while it is in memory, and a {@code slot} while the file's copy is valid.
@@ -61,9 +69,13 @@ final class KeyedRows {
   /** Holds the keys below those of {@code pagesByLowestKey}. */
   private final Page firstPage = new Page(new ArrayList<>());
 
-  private final NavigableMap<Value[], Page> pagesByLowestKey = new TreeMap<>(this::compareKeys);
+  /** Its keys come from {@link #computeSeparator}, and its probes from {@link #extractKey}. */
+  private final NavigableMap<Value[], Page> pagesByLowestKey =
+      new TreeMap<>(this::compareSeparators);
+
   private final LinkedHashSet<Page> residentPages = new LinkedHashSet<>(List.of(firstPage));
   private long rowCount;
+  private long directoryBytes;
 
   /** Other threads read it without the lock, only to choose a table to evict from. */
   private long residentBytes;
@@ -115,7 +127,7 @@ final class KeyedRows {
     List<Value[]> rows = new ArrayList<>();
     long byteCount = 0;
     Iterator<Page> laterPages =
-        (probe == null ? pagesByLowestKey : pagesByLowestKey.tailMap(probe, false))
+        (probe == null ? pagesByLowestKey : pagesByLowestKey.tailMap(extractKey(probe), false))
             .values()
             .iterator();
     for (Page page = probe == null ? firstPage : findPage(probe); ; page = laterPages.next()) {
@@ -143,6 +155,17 @@ final class KeyedRows {
     return new TreeSet<>(this::compareKeys);
   }
 
+  /** Fails with 53200 if the page directories are at their limit, unless this one is small. */
+  void checkCanGrow(StatementMemory memory) {
+    long totalBytes = cache.getDirectoryBytes();
+    if (directoryBytes > totalBytes / SMALL_DIRECTORY_DIVISOR) {
+      memory.checkRetainedBytes(
+          totalBytes,
+          "the primary key indexes of \"" + table.name() + "\" and the other tables",
+          "delete rows");
+    }
+  }
+
   void addRow(Value[] row) {
     Page page = findPage(row);
     List<Value[]> rows = loadRows(page);
@@ -164,7 +187,9 @@ final class KeyedRows {
     rowCount--;
     recordChange(page, -estimateBytes(rows.remove(index)));
     if (rows.isEmpty() && page != firstPage) {
-      pagesByLowestKey.remove(pagesByLowestKey.floorKey(row));
+      Value[] separator = requireNonNull(pagesByLowestKey.floorKey(extractKey(row)));
+      pagesByLowestKey.remove(separator);
+      addDirectoryBytes(-DIRECTORY_ENTRY_BYTES - estimateBytes(separator));
       residentPages.remove(page);
     }
   }
@@ -198,6 +223,7 @@ final class KeyedRows {
   void discardRows() {
     cache.removeTable(this);
     addResidentBytes(-residentBytes);
+    addDirectoryBytes(-directoryBytes);
     residentPages.clear();
     pagesByLowestKey.clear();
     file.deleteFile();
@@ -218,7 +244,7 @@ final class KeyedRows {
   }
 
   private Page findPage(Value[] probe) {
-    Map.Entry<Value[], Page> entry = pagesByLowestKey.floorEntry(probe);
+    Map.Entry<Value[], Page> entry = pagesByLowestKey.floorEntry(extractKey(probe));
     return entry == null ? firstPage : entry.getValue();
   }
 
@@ -266,15 +292,55 @@ final class KeyedRows {
 
   private void splitPage(Page page, List<Value[]> rows) {
     List<Value[]> upperRows = rows.subList(rows.size() / 2, rows.size());
-    Value[] lowestKey = new Value[table.columns().size()];
-    for (int column : keyColumns) {
-      lowestKey[column] = upperRows.getFirst()[column];
-    }
+    Value[] lowestKey = computeSeparator(rows.get(rows.size() / 2 - 1), upperRows.getFirst());
     Page upper = new Page(new ArrayList<>(upperRows));
     upperRows.clear();
     page.byteCount -= upper.byteCount;
     pagesByLowestKey.put(lowestKey, upper);
     residentPages.addLast(upper);
+    addDirectoryBytes(DIRECTORY_ENTRY_BYTES + estimateBytes(lowestKey));
+  }
+
+  /**
+   * Returns a short prefix of the key of {@code upperRow} that is above that of {@code lowerRow}.
+   */
+  private Value[] computeSeparator(Value[] lowerRow, Value[] upperRow) {
+    Value[] lowerKey = extractKey(lowerRow);
+    Value[] upperKey = extractKey(upperRow);
+    int index = 0;
+    while (keyOrders[index].compareValues(lowerKey[index], upperKey[index]) == 0) {
+      index++;
+    }
+    if (keyOrders[index] == ValueOrder.BYTES) {
+      byte[] bytes = upperKey[index].getBytes();
+      upperKey[index] =
+          Value.of(Arrays.copyOf(bytes, Arrays.mismatch(lowerKey[index].getBytes(), bytes) + 1));
+    }
+    return Arrays.copyOf(upperKey, index + 1);
+  }
+
+  private Value[] extractKey(Value[] row) {
+    Value[] key = new Value[keyColumns.length];
+    for (int index = 0; index < key.length; index++) {
+      key[index] = row[keyColumns[index]];
+    }
+    return key;
+  }
+
+  /** A prefix precedes the keys that start with it. */
+  private int compareSeparators(Value[] left, Value[] right) {
+    for (int index = 0; index < Math.min(left.length, right.length); index++) {
+      int order = keyOrders[index].compareValues(left[index], right[index]);
+      if (order != 0) {
+        return order;
+      }
+    }
+    return Integer.compare(left.length, right.length);
+  }
+
+  private void addDirectoryBytes(long byteCount) {
+    directoryBytes += byteCount;
+    cache.addDirectoryBytes(byteCount);
   }
 
   private void addResidentBytes(long byteCount) {

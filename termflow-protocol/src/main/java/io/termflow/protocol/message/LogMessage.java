@@ -75,6 +75,10 @@ public sealed interface LogMessage extends Message {
       long rowCount,
       @Added List<StatementOutcome> outcomes,
       @Added @Nullable KafkaPosition kafkaPosition) {
+    public ProducerPosition {
+      outcomes = PackedOutcomes.packOutcomes(outcomes);
+    }
+
     /** Returns what one statement reported. A write without outcomes is a single statement. */
     public StatementOutcome getOutcome(int index) {
       return index < outcomes.size()

@@ -1,0 +1,71 @@
+package io.termflow.log;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.batch.Value;
+import io.termflow.protocol.message.LogMessage.ConflictAction;
+import io.termflow.protocol.message.LogMessage.DeleteRows;
+import io.termflow.protocol.message.LogMessage.InsertRows;
+import io.termflow.protocol.message.LogMessage.RecordWriteId;
+import io.termflow.protocol.message.LogMessage.StatementOutcome;
+import io.termflow.protocol.message.LogMessage.WriteId;
+import io.termflow.protocol.model.Relation;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** The data that a log server cannot evict: stored outcomes and page directories. */
+class RetainedMemoryTest {
+  private static final Relation.Table TABLE = SimulatedLog.createTable(1, 1, false, -1);
+
+  @Test
+  void refusesOnlyGrowthOfOutcomesAtTheLimit() {
+    SimulatedLog log = new SimulatedLog(1, 1);
+    log.servers.getFirst().setMemoryBytes(4 << 20);
+    log.restartAfterPowerLoss();
+    var outcomes = new ArrayList<>(Collections.nCopies(40_000, new StatementOutcome(1, null)));
+    outcomes.set(3, new StatementOutcome(128, null));
+    outcomes.set(5, new StatementOutcome(2, SqlState.UNIQUE_VIOLATION));
+    outcomes.set(7, new StatementOutcome(-1, null));
+    var largeWrite = new RecordWriteId(1, outcomes);
+    var smallWrite = new RecordWriteId(1, List.of());
+    log.await(log.client.write(TABLE, largeWrite, new WriteId("a", 1)));
+    log.await(log.client.write(TABLE, largeWrite, new WriteId("b", 1)));
+    log.restartAfterPowerLoss();
+
+    assertEquals(
+        SqlState.OUT_OF_MEMORY,
+        log.awaitError(log.client.write(TABLE, largeWrite, new WriteId("c", 1))));
+    assertEquals(
+        outcomes,
+        log.await(log.client.getPositions(List.of(TABLE))).producers().getFirst().outcomes());
+    log.await(log.client.write(TABLE, largeWrite, new WriteId("a", 2)));
+    log.await(log.client.write(TABLE, smallWrite, new WriteId("b", 2)));
+    log.await(log.client.write(TABLE, largeWrite, new WriteId("c", 1)));
+  }
+
+  @Test
+  void findsCompositeKeysThroughTruncatedSeparators() {
+    SimulatedLog log = new SimulatedLog(1, 1);
+    var table = new Relation.Table(1, "pairs", TABLE.columns(), List.of(1, 0), 1, -1);
+    List<List<Value>> rows = new ArrayList<>();
+    for (int index = 0; index < 3_000; index++) {
+      String label = Integer.toBinaryString(1 + index / 3).substring(1).replace('1', 'é');
+      rows.add(List.of(Value.of(index % 3 - 1), Value.of(label), Value.NULL));
+    }
+    Collections.shuffle(rows, new Random(1));
+    var insert =
+        new InsertRows(
+            SimulatedLog.createInsert(table, rows).rows(),
+            new ConflictAction(List.of(), null),
+            "UTC");
+
+    assertEquals(3_000, log.await(log.client.write(table, insert, null)).rowCount());
+    assertEquals(0, log.await(log.client.write(table, insert, null)).rowCount());
+    assertEquals(
+        3_000, log.await(log.client.write(table, new DeleteRows(null, "UTC"), null)).rowCount());
+  }
+}
