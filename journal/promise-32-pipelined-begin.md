@@ -13,4 +13,7 @@ earlier, the roles are requested then. A refusal is the error of `BEGIN`, and le
 **Rejected.** A separate request for each `BEGIN` would add a round trip to every block of a driver, which was one cause of
 [PROMISE-2](promise-2-fixes-delay-views-at-full-load.md).
 
-**Test.** `reproductions/guards/pipelined_begin_admits_dropped_role.py`.
+An independent tester of the fix found that a statement which arrived during a slow request shared that request's check.
+Only input that precedes the request does now.
+
+**Tests.** `pipelined_begin_admits_dropped_role.py` and `disconnect_check_skips_role_check.py` in `reproductions/guards/`.

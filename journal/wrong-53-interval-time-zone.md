@@ -10,4 +10,7 @@ With `HOUR TO MINUTE` or `HOUR`, the statement was a syntax error.
 **Fix.** The text is parsed as an interval, and the setting becomes `<+03>-03`, as in PostgreSQL. A view that was created
 under the wrong zone keeps it, because its definition stores only the offset.
 
-**Test.** `reproductions/sql/interval_time_zone_has_opposite_sign.sql`.
+An independent tester of the fix found that `SET TIME ZONE 3` stored `3`, which `AT TIME ZONE` reads with the opposite sign.
+A number is now stored under its POSIX name too.
+
+**Tests.** `interval_time_zone_has_opposite_sign.sql` and `numeric_time_zone_setting_has_opposite_sign.sql` in `reproductions/sql/`.

@@ -1,4 +1,4 @@
-"""Exits 1 if a read of a view whose checkpoint is lost for good blocks for over 20 s, instead of reporting that.
+"""Exits 1 if a read of a view whose checkpoint is lost for good blocks for over 20 s, or does not fail with 55000.
 
 The only worker returns with an empty directory after retention has removed the view's input, so the view is SUSPENDED
 and no rebuild runs. --control keeps the worker's directory.
@@ -21,10 +21,10 @@ def has_bug():
         check_setup(wait_until(lambda: cluster.run_sql("SELECT state FROM termflow.views WHERE term > 1") == expected, 40),
                     f"the state is not {expected}")
         start_time = time.time()
-        result = cluster.try_sql("TABLE total", 70)
+        results = [cluster.try_sql(query, 70) for query in ("TABLE total", "BEGIN; TABLE total")]
         elapsed_seconds = time.time() - start_time
-        print(f"after {elapsed_seconds:.1f} s: {result}")
-        return elapsed_seconds > 20
+        print(f"after {elapsed_seconds:.1f} s: {results}")
+        return elapsed_seconds > 20 or any(str(result).startswith("ERROR 55000") == IS_CONTROL for result in results)
 
 
 run_main(has_bug)

@@ -18,14 +18,18 @@ public final class TimeZones {
           "(?:[a-z]{3,}|<[^>]*>)?([+-]?)([0-9]{1,2})(?::([0-9]{1,2}))?(?::([0-9]{1,2}))?");
 
   private static final Pattern INTERVAL_SETTING = Pattern.compile("(?i)interval *'([^']*)'");
+  private static final Pattern HOURS_SETTING = Pattern.compile("[+-]?[0-9]{1,2}(\\.[0-9]+)?");
 
   private TimeZones() {}
 
   /**
-   * Returns the POSIX name of a TimeZone setting such as {@code INTERVAL '+03:00'}, which is east
+   * Returns the POSIX name of a TimeZone setting such as {@code 3} or {@code INTERVAL '+03:00'}, which is east
    * of Greenwich, and any other {@code value} unchanged.
    */
-  public static String convertIntervalSetting(String value) {
+  public static String convertOffsetSetting(String value) {
+    if (HOURS_SETTING.matcher(value).matches()) {
+      return formatPosixName(parseHours(value));
+    }
     Matcher setting = INTERVAL_SETTING.matcher(value);
     if (!setting.matches()) {
       return value;
@@ -36,7 +40,15 @@ public final class TimeZones {
           SqlState.INVALID_PARAMETER_VALUE,
           "time zone " + value + " must not include months or days");
     }
-    long seconds = interval.micros() / 1_000_000;
+    return formatPosixName(interval.micros() / 1_000_000);
+  }
+
+  /** Returns seconds. */
+  private static long parseHours(String hours) {
+    return (long) (Double.parseDouble(hours) * 3600);
+  }
+
+  private static String formatPosixName(long seconds) {
     String magnitude =
         seconds == 0 ? "00" : createOffset(seconds).getId().substring(1).replaceFirst(":00$", "");
     return (seconds < 0 ? "<-%s>+%s" : "<+%s>-%s").formatted(magnitude, magnitude);
@@ -46,8 +58,8 @@ public final class TimeZones {
    * Resolves a value of the TimeZone setting. {@code ZoneId.of} restores the result from its id.
    */
   public static ZoneId parseZone(String name) {
-    if (name.matches("[+-]?[0-9]{1,2}(\\.[0-9]+)?")) {
-      return createOffset((long) (Double.parseDouble(name) * 3600));
+    if (HOURS_SETTING.matcher(name).matches()) {
+      return createOffset(parseHours(name));
     }
     ZoneId region =
         Regions.BY_LOWER_CASE_NAME.containsKey(name.toLowerCase(Locale.ROOT))

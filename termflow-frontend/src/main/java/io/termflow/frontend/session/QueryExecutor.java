@@ -143,6 +143,9 @@ final class QueryExecutor {
       try {
         return findOrComputeResult();
       } catch (TermflowException failure) {
+        if (failure.getSqlState() == SqlState.SERIALIZATION_FAILURE) {
+          checkViewIsRecoverable();
+        }
         if (failure instanceof TransactionLimitException && !session.isInTransaction()) {
           session.implicit.commitAtLimit();
         } else if (failure.getSqlState() == SqlState.UNDEFINED_TABLE && session.isInTransaction()) {
@@ -155,7 +158,6 @@ final class QueryExecutor {
         execution.memory.releaseAll();
         LockSupport.parkNanos(RETRY_DELAY_NANOS);
         execution.loadEpochs();
-        checkViewIsRecoverable();
         if (execution.awaitRebuilds()) {
           deadlineMillis = cluster.getMonotonicMillis() + STATEMENT_RETRY_MILLIS;
         }
@@ -166,7 +168,7 @@ final class QueryExecutor {
   /** Throws if the failed read was of a lost epoch that no rebuild is going to replace. */
   private void checkViewIsRecoverable() {
     Relation.View view = unavailableView;
-    if (view == null || session.isInTransaction()) {
+    if (view == null) {
       return;
     }
     ViewEpoch epoch = execution.getEpoch(view);

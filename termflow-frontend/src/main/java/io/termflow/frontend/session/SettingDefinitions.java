@@ -123,7 +123,7 @@ final class SettingDefinitions {
   }
 
   private static String normalizeZone(String value) {
-    String name = TimeZones.convertIntervalSetting(value);
+    String name = TimeZones.convertOffsetSetting(value);
     var _ = TimeZones.parseZone(name);
     return name;
   }

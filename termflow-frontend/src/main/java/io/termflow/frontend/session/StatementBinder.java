@@ -47,9 +47,10 @@ final class StatementBinder {
    * had arrived before the last check of the catalog version.
    */
   void refreshRoles() {
-    if (roleCheckReceiveCount != session.client.getReceiveCount()) {
+    long receiveCount = session.client.getReceiveCount();
+    if (roleCheckReceiveCount != receiveCount) {
       catalogCache.refreshIfReachable();
-      roleCheckReceiveCount = session.client.getReceiveCount();
+      roleCheckReceiveCount = receiveCount;
     }
   }
 
@@ -70,13 +71,14 @@ final class StatementBinder {
       long nowMicros,
       MemoryPool.Reservation memory) {
     StatementPlan plan = bindWithCachedCatalog(statement);
-    long receiveCount = statement.isWrite() ? session.client.getReceiveCount() : -1;
+    // A wait for the coordinator can receive input that is newer than its response.
+    long receiveCount = session.client.getReceiveCount();
     Execution execution;
     try {
       execution = new Execution(session, statement, plan, parameters, nowMicros, memory);
       // The inserts of a batch that had arrived before a check share its result.
       boolean isChecked =
-          receiveCount >= 0
+          statement.isWrite()
               && receiveCount == checkedReceiveCount
               && plan.binding().statement() instanceof BoundStatement.Insert insert
               && !(insert.source() instanceof BoundStatement.QueryRows)
@@ -84,8 +86,8 @@ final class StatementBinder {
       if (isChecked || (execution.readsOnlyPinnedViews() && hasCurrentPlainViews(plan))) {
         return execution;
       } else if (execution.loadEpochs() <= plan.catalog().getVersion()) {
-        checkedReceiveCount = receiveCount;
-        roleCheckReceiveCount = session.client.getReceiveCount();
+        checkedReceiveCount = statement.isWrite() ? receiveCount : -1;
+        roleCheckReceiveCount = receiveCount;
         return execution;
       }
     } catch (TermflowException failure) {
