@@ -177,6 +177,7 @@ the [README](../README.md#known-issues) says what remains.
 | HANG-40 | Fixed | [MySQL key changes stalled the Kafka reader](hang-40-mysql-key-changes.md) |
 | HANG-41 | Fixed | [large write records left a moved partition sealed](hang-41-large-write-records-block-move.md) |
 | HANG-42 | Fixed | [a suspended dependent kept a view unreadable after an upgrade](hang-42-suspended-dependent-blocks-repair.md) |
+| HANG-43 | **Open** | [a firewall at a log leader stops all writes](hang-43-log-leader-behind-firewall.md) |
 
 ## Other promises
 
@@ -222,3 +223,4 @@ the [README](../README.md#known-issues) says what remains.
 | PROMISE-35 | Fixed | [Avro records were skipped for a hyphen in their namespace](promise-35-avro-names.md) |
 | PROMISE-36 | Fixed | [a read of a permanently lost view waited for 60 s](promise-36-read-of-lost-view.md) |
 | PROMISE-37 | **Open** | [two inputs of one dependent block each other's replacement](promise-37-two-inputs-block-replacement.md) |
+| PROMISE-38 | **Open** | [a firewall at the coordinator leader's host resets the views of other hosts](promise-38-firewall-at-leader-host.md) |

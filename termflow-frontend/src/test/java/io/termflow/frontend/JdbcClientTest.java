@@ -455,7 +455,8 @@ class JdbcClientTest {
     assertFails(
         "54000",
         "SELECT length(string_agg(repeat('x', 10000 + i % 2), ',')) FROM generate_series(1, 20000) i");
-    String prefixes = "SELECT string_agg(i::text, ',') OVER (ORDER BY i) s FROM generate_series(1, 20000) i";
+    String prefixes =
+        "SELECT string_agg(i::text, ',') OVER (ORDER BY i) s FROM generate_series(1, 20000) i";
     assertFails("53200", prefixes);
     assertEquals("108893", query("SELECT max(length(s)) FROM (" + prefixes + ") q"));
     assertFails("53200", "SELECT repeat('x', 15000) || i FROM generate_series(1, 4000) i");

@@ -23,8 +23,8 @@ public final class TimeZones {
   private TimeZones() {}
 
   /**
-   * Returns the POSIX name of a TimeZone setting such as {@code 3} or {@code INTERVAL '+03:00'}, which is east
-   * of Greenwich, and any other {@code value} unchanged.
+   * Returns the POSIX name of a TimeZone setting such as {@code 3} or {@code INTERVAL '+03:00'},
+   * which is east of Greenwich, and any other {@code value} unchanged.
    */
   public static String convertOffsetSetting(String value) {
     if (HOURS_SETTING.matcher(value).matches()) {
