@@ -130,6 +130,8 @@ the [README](../README.md#known-issues) says what remains.
 | CRASH-10 | **Open** | [views over wide rows ended healthy workers](crash-10-wide-rows.md) |
 | CRASH-11 | Fixed | [slow calls of many views on one large value ended a worker](crash-11-queued-evaluations.md) |
 | CRASH-12 | Fixed | [a backlog of many Kafka tables ended the frontend](crash-12-kafka-fetch-buffers.md) |
+| CRASH-13 | Fixed | [the stored outcomes of producers ended a log server](crash-13-stored-outcomes.md) |
+| CRASH-14 | Fixed | [the page directory of a keyed table ended a log server](crash-14-page-directory.md) |
 
 ## Hangs
 
@@ -224,3 +226,4 @@ the [README](../README.md#known-issues) says what remains.
 | PROMISE-36 | Fixed | [a read of a permanently lost view waited for 60 s](promise-36-read-of-lost-view.md) |
 | PROMISE-37 | **Open** | [two inputs of one dependent block each other's replacement](promise-37-two-inputs-block-replacement.md) |
 | PROMISE-38 | **Open** | [a firewall at the coordinator leader's host resets the views of other hosts](promise-38-firewall-at-leader-host.md) |
+| PROMISE-39 | **Open** | [a log server's memory limits the size of a keyed table](promise-39-memory-limits-keyed-table.md) |

@@ -61,7 +61,7 @@
                 <id>default-test</id>
                 <configuration>
                   <excludes>
-                    <exclude>io/termflow/testkit/simulation/*</exclude>
+                    <exclude>io/termflow/testkit/simulation/*Test</exclude>
                   </excludes>
                 </configuration>
               </execution>
