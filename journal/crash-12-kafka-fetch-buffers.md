@@ -8,7 +8,7 @@ An independent tester of the connectors found it.
 **Cause.** Each consumer fetched up to 16 MiB from each broker, and only the records of a poll were reserved.
 
 **Fix.** The readers of a frontend share an eighth of its heap for fetch responses. Each divides its share by two responses for each
-broker of its topic. A reader whose fetch size changes stores its records and starts a new session.
+broker of its topic. A reader whose fetch size changes replaces its consumer.
 
 **Cost.** Idle readers have a share too, so many tables make each fetch smaller. All readers reconnect when their number passes a power
 of two, once their fetches are below 16 MiB. A session starts with one more metadata request. The effect on the rate was not measured.

@@ -8,6 +8,6 @@ An independent tester of the connectors found it.
 
 **Fix.** Events with different `server_id`s are ordered by time, if the source's time and the connector's agree.
 
-**Limit.** If the replica's clock still shows a time before the truncate, the offsets decide as before.
+**Limit.** If the replica's clock still shows a time before the truncate, the offsets decide, and each skipped event is `UNVERIFIED`.
 
 **Test.** `reproductions/clients/debezium_failover_after_truncate_loses_changes.py`.

@@ -60,7 +60,6 @@ final class DebeziumDecoder {
           JSON.valueToTree(UNAVAILABLE.chars().mapToObj(TemporalNumbers::formatDate).toList()));
 
   private static final Pattern BINLOG_NUMBER = Pattern.compile("\\.(\\d{1,8})$");
-  private static final int BINLOG_OFFSET_BITS = 36;
 
   private final Relation.Table table;
   private final RecordDecoder rows;
@@ -93,7 +92,8 @@ final class DebeziumDecoder {
       Matcher binlog = BINLOG_NUMBER.matcher(source.path("file").asText());
       if (binlog.find() && source.hasNonNull("pos")) {
         logOffset =
-            (Long.parseLong(binlog.group(1)) << BINLOG_OFFSET_BITS) + source.path("pos").asLong();
+            (Long.parseLong(binlog.group(1)) << ChangePosition.BINLOG_OFFSET_BITS)
+                + source.path("pos").asLong();
         // A binlog has the start of a statement, which committed before the connector read it.
         latestTimeMillis = Math.max(timeMillis, payload.path("ts_ms").asLong());
       }
@@ -161,8 +161,17 @@ final class DebeziumDecoder {
   boolean isKeyUpdate(Event event) {
     return event.operation().equals("u")
         && findKey(event, "before") instanceof String oldKey
-        && findKey(event, "after") instanceof String newKey
-        && !oldKey.equals(newKey);
+        && (hasNullKey(event, "after")
+            || (findKey(event, "after") instanceof String newKey && !oldKey.equals(newKey)));
+  }
+
+  /**
+   * Returns whether a key column is NULL in {@code member}, so that the table cannot have that row.
+   */
+  boolean hasNullKey(Event event, String member) {
+    return event.payload().path(member).properties().stream()
+            .anyMatch(field -> field.getValue().isNull() && isKeyColumn(field.getKey()))
+        && findKey(event, member) == null;
   }
 
   /** Adds a row that has only the key before {@code event}. */

@@ -92,7 +92,7 @@ public final class RowChangeParser {
     RowImage before = null;
     if (event.isDeletion() || event.operation().equals("u")) {
       before = parseImage(event, "before", recordKey);
-      if (before == null && after != null) {
+      if (before == null && after != null && !debezium.hasNullKey(event, "before")) {
         before = new RowImage(after.key(), after.identity(), null);
       }
     }

@@ -1,9 +1,11 @@
 package io.termflow.frontend.kafka;
 
 import io.termflow.protocol.model.KafkaPosition.ChangePosition;
+import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.Objects;
 import java.util.function.ToLongFunction;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +47,7 @@ final class DebeziumTruncate {
     for (PartitionWriter writer : writers) {
       ReadPosition position = writer.position;
       if (applied != null && position.isTruncatePending && applied.equals(position.truncate)) {
-        if (position.latestChange != null && position.latestChange.isAfter(applied)) {
+        if (position.latestChange != null && position.latestChange.canBeAfter(applied)) {
           long offset =
               Math.min(
                   position.offset,
@@ -69,7 +71,25 @@ final class DebeziumTruncate {
     return applied != null && !truncate.isAfter(applied);
   }
 
-  private static @Nullable ChangePosition findApplied(Collection<PartitionWriter> writers) {
+  /**
+   * Reports {@code record} if its position {@code event} can be on either side of {@code truncate}.
+   */
+  static void reportUncertainOrder(
+      PartitionWriter writer,
+      ConsumerRecord<ByteBuffer, ByteBuffer> record,
+      ChangePosition event,
+      @Nullable ChangePosition truncate) {
+    if (truncate != null && event.isOrderUncertain(truncate)) {
+      writer.addError(
+          writer.createError(
+              KafkaError.Kind.UNVERIFIED,
+              record,
+              "the binlog positions and the times of this event and the latest truncate disagree on their order, as after a failover or a repeat; the event is treated as "
+                  + (event.isAfter(truncate) ? "later" : "earlier, and skipped")));
+    }
+  }
+
+  static @Nullable ChangePosition findApplied(Collection<PartitionWriter> writers) {
     return writers.stream()
         .filter(writer -> !writer.position.isTruncatePending)
         .map(writer -> writer.position.truncate)

@@ -7,7 +7,6 @@ import io.termflow.protocol.message.KafkaMessage.PartitionStatus;
 import io.termflow.protocol.message.KafkaMessage.ReaderState;
 import io.termflow.protocol.message.KafkaMessage.ReaderStatus;
 import io.termflow.protocol.model.Relation;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -18,8 +17,6 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.consumer.CloseOptions;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,7 +39,6 @@ final class KafkaReader {
   private final AtomicLong errorCount = new AtomicLong();
   private volatile ReaderStatus status;
   private volatile boolean isStopped;
-  private int maxFetchBytes;
   private long backoffNanos = MIN_BACKOFF_NANOS;
 
   /** Whether the last session failed, and no later one has stored a record or caught up. */
@@ -86,9 +82,8 @@ final class KafkaReader {
     return isStopped;
   }
 
-  /** Returns whether the session must end, because its consumer needs another fetch size. */
-  boolean isFetchSizeOutdated(KafkaConnection connection) {
-    return connection.computeMaxFetchBytes(frontendReaderCount.getAsInt()) != maxFetchBytes;
+  int getFrontendReaderCount() {
+    return frontendReaderCount.getAsInt();
   }
 
   /** Sets the definition for the next session. */
@@ -164,14 +159,17 @@ final class KafkaReader {
     try {
       // The fetch size depends on the number of the topic's brokers.
       connection.describeTopic(admin).join();
-      maxFetchBytes = connection.computeMaxFetchBytes(frontendReaderCount.getAsInt());
-      KafkaConsumer<ByteBuffer, ByteBuffer> consumer =
-          connection.createConsumer(maxWriteRecordCount, maxFetchBytes);
-      try {
-        new ReaderSession(cluster, table, readerIndex, connection, admin, consumer, errorCount)
-            .copyRecords(this, maxWriteRecordCount != null);
-      } finally {
-        consumer.close(CloseOptions.timeout(Duration.ZERO));
+      try (var session =
+          new ReaderSession(
+              cluster,
+              table,
+              readerIndex,
+              connection,
+              admin,
+              connection.computeMaxFetchBytes(getFrontendReaderCount()),
+              maxWriteRecordCount,
+              errorCount)) {
+        session.copyRecords(this, maxWriteRecordCount != null);
       }
     } finally {
       admin.close(Duration.ZERO);

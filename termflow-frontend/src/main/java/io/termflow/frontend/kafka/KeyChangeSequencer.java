@@ -114,7 +114,7 @@ final class KeyChangeSequencer {
     }
   }
 
-  private final Consumer<ByteBuffer, ByteBuffer> consumer;
+  private final Supplier<Consumer<ByteBuffer, ByteBuffer>> consumer;
   private final Map<TopicPartition, PartitionWriter> writers;
   private final KeyChangeParser parser;
   private final StoredRows storedRows;
@@ -131,7 +131,7 @@ final class KeyChangeSequencer {
   private boolean isStopped;
 
   KeyChangeSequencer(
-      Consumer<ByteBuffer, ByteBuffer> consumer,
+      Supplier<Consumer<ByteBuffer, ByteBuffer>> consumer,
       Map<TopicPartition, PartitionWriter> writers,
       KeyChangeParser parser,
       StoredRows storedRows,
@@ -174,9 +174,13 @@ final class KeyChangeSequencer {
             .filter(queue -> queue.records.size() > 2)
             .map(queue -> queue.partition)
             .toList();
-    consumer.resume(
-        consumer.paused().stream().filter(partition -> !paused.contains(partition)).toList());
-    consumer.pause(paused);
+    consumer
+        .get()
+        .resume(
+            consumer.get().paused().stream()
+                .filter(partition -> !paused.contains(partition))
+                .toList());
+    consumer.get().pause(paused);
   }
 
   long getQueuedBytes() {
@@ -423,7 +427,7 @@ final class KeyChangeSequencer {
                 entry ->
                     queues.containsKey(entry.getKey())
                         || entry.getValue().latestRecordMillis > deadlineMillis
-                        || consumer.currentLag(entry.getKey()).orElse(1) <= 0);
+                        || consumer.get().currentLag(entry.getKey()).orElse(1) <= 0);
   }
 
   /** Decodes a creation before its deletion. */

@@ -51,7 +51,8 @@ final class PollLimiter extends ByteBufferDeserializer {
 
   @Override
   public void close() {
-    memory.close();
+    // The reservation stays open, because the next consumer of the session uses it.
+    memory.setReservedBytes(0);
   }
 
   private void checkLimit() {

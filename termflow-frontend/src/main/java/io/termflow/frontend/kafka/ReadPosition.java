@@ -153,7 +153,8 @@ final class ReadPosition {
       rewindOffset =
           samples.reversed().entrySet().stream()
               .filter(
-                  sample -> sample.getValue().filter(change -> change.isAfter(pending)).isEmpty())
+                  sample ->
+                      sample.getValue().filter(change -> change.canBeAfter(pending)).isEmpty())
               .mapToLong(Map.Entry::getKey)
               .findFirst()
               .orElse(startOffset);

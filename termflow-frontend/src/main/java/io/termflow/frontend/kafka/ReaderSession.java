@@ -42,6 +42,7 @@ import java.util.function.UnaryOperator;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -54,7 +55,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Copies one reader's partitions into the log, from the stored positions until the first failure.
  */
-final class ReaderSession {
+final class ReaderSession implements AutoCloseable {
   private static final long METADATA_INTERVAL_NANOS = 2_000_000_000L;
   private static final long STATUS_INTERVAL_NANOS = 250_000_000;
   private static final long SMALL_WRITES_NANOS = 10_000_000_000L;
@@ -84,7 +85,7 @@ final class ReaderSession {
   private final int readerIndex;
   private final KafkaConnection connection;
   private final Admin admin;
-  private final Consumer<ByteBuffer, ByteBuffer> consumer;
+  private final @Nullable Integer maxPollRecordCount;
   private final RecordDecoder decoder;
   private final ChangeDecoder changeDecoder;
   private final AtomicLong errorCount;
@@ -98,6 +99,8 @@ final class ReaderSession {
   /** Each partition's latest Debezium event, if that is a deletion. */
   private final Map<TopicPartition, Deletion> latestDeletions = new HashMap<>();
 
+  private Consumer<ByteBuffer, ByteBuffer> consumer;
+  private int maxFetchBytes;
   private boolean isTableTruncated;
   private String topicId = "";
   private Relation.Table latestTable;
@@ -113,7 +116,8 @@ final class ReaderSession {
       int readerIndex,
       KafkaConnection connection,
       Admin admin,
-      Consumer<ByteBuffer, ByteBuffer> consumer,
+      int maxFetchBytes,
+      @Nullable Integer maxPollRecordCount,
       AtomicLong errorCount) {
     this.cluster = cluster;
     this.table = table;
@@ -121,7 +125,8 @@ final class ReaderSession {
     this.readerIndex = readerIndex;
     this.connection = connection;
     this.admin = admin;
-    this.consumer = consumer;
+    this.maxFetchBytes = maxFetchBytes;
+    this.maxPollRecordCount = maxPollRecordCount;
     this.errorCount = errorCount;
     source = Objects.requireNonNull(table.kafka());
     compactionCheck = new CompactionCheck(admin, table);
@@ -135,13 +140,23 @@ final class ReaderSession {
         new SharedKeyTracker(
             new RowChangeParser(table, jsonConverter), storedRows, writers.values());
     keyChanges =
-        new KeyChangeSequencer(consumer, writers, keyParser, storedRows, this::decodeRecords);
+        new KeyChangeSequencer(
+            this::getConsumer, writers, keyParser, storedRows, this::decodeRecords);
+    consumer = connection.createConsumer(maxPollRecordCount, maxFetchBytes);
+  }
+
+  private Consumer<ByteBuffer, ByteBuffer> getConsumer() {
+    return consumer;
+  }
+
+  @Override
+  public void close() {
+    consumer.close(CloseOptions.timeout(Duration.ZERO));
   }
 
   /**
-   * Runs until {@code reader} stops, its fetch size changes or the table is altered or truncated,
-   * or throws. With {@code storesEachPoll}, it also ends after a while, so that the reader can try
-   * larger writes.
+   * Runs until {@code reader} stops or the table is altered or truncated, or throws. With {@code
+   * storesEachPoll}, it also ends after a while, so that the reader can try larger writes.
    */
   void copyRecords(KafkaReader reader, boolean storesEachPoll) {
     applyMetadata(connection.describeTopic(admin).join());
@@ -149,10 +164,9 @@ final class ReaderSession {
     while (!reader.isStopped()
         && !(storesEachPoll && System.nanoTime() - startNanos > SMALL_WRITES_NANOS)) {
       refreshMetadata();
+      applyFetchSize(connection.computeMaxFetchBytes(reader.getFrontendReaderCount()));
       pollRecords();
-      if (isTableTruncated
-          || !latestTable.equals(table)
-          || reader.isFetchSizeOutdated(connection)) {
+      if (isTableTruncated || !latestTable.equals(table)) {
         reader.setTable(latestTable);
         writers.values().forEach(PartitionWriter::storeRecords);
         return;
@@ -170,6 +184,21 @@ final class ReaderSession {
         statusNanos = System.nanoTime();
         reader.reportProgress(describePartitions());
       }
+    }
+  }
+
+  /** Replaces only the consumer, because a new session would lack the unstored Debezium history. */
+  private void applyFetchSize(int fetchBytes) {
+    if (fetchBytes == maxFetchBytes) {
+      return;
+    }
+    consumer.close(CloseOptions.timeout(Duration.ZERO));
+    consumer = connection.createConsumer(maxPollRecordCount, fetchBytes);
+    maxFetchBytes = fetchBytes;
+    if (!writers.isEmpty()) {
+      writers.keySet().forEach(keyChanges::discardRecords);
+      consumer.assign(writers.keySet());
+      seekPartitions(writers.keySet());
     }
   }
 
@@ -393,7 +422,7 @@ final class ReaderSession {
                 record.key(),
                 record.value(),
                 event ->
-                    position.isTruncated(event)
+                    checkTruncated(writer, record, event)
                         || repeats.checkEvent(position, record.value(), event),
                 () -> findOldRow(partition, record, previousRow));
       } catch (TermflowException failure) {
@@ -460,6 +489,15 @@ final class ReaderSession {
     return true;
   }
 
+  /** Returns whether to skip {@code record}, and reports it if that depends on an assumption. */
+  private static boolean checkTruncated(
+      PartitionWriter writer,
+      ConsumerRecord<ByteBuffer, ByteBuffer> record,
+      ChangePosition change) {
+    DebeziumTruncate.reportUncertainOrder(writer, record, change, writer.position.truncate);
+    return writer.position.isTruncated(change);
+  }
+
   /** See {@link SharedKeyTracker#applyEvent}. */
   private void restoreSharedKey(
       PartitionWriter writer, ConsumerRecord<ByteBuffer, ByteBuffer> record, boolean isMalformed) {
@@ -516,6 +554,8 @@ final class ReaderSession {
       ConsumerRecord<ByteBuffer, ByteBuffer> record,
       ChangePosition truncate) {
     applyMetadata(connection.describeTopic(admin).join());
+    DebeziumTruncate.reportUncertainOrder(
+        writer, record, truncate, DebeziumTruncate.findApplied(writers.values()));
     if (writers.size() > 1 && truncate.logOffset() == ChangePosition.NO_OFFSET) {
       writer.addError(createMalformed(record, UNORDERED_TRUNCATE_MESSAGE));
     } else if (!DebeziumTruncate.isApplied(truncate, writers.values())) {

@@ -63,6 +63,9 @@ public record KafkaPosition(
       long logOffset, long timeMillis, long latestTimeMillis, long serverId) {
     public static final long NO_OFFSET = Long.MAX_VALUE;
 
+    /** The higher bits of a binlog's {@code logOffset} are the number of its file. */
+    public static final int BINLOG_OFFSET_BITS = 36;
+
     /** Counts as after every other position. */
     public static final ChangePosition UNKNOWN = new ChangePosition(NO_OFFSET, 0, 0, 0);
 
@@ -71,21 +74,54 @@ public record KafkaPosition(
 
     /** Distant times decide, because the offsets restart if the source database is replaced. */
     public boolean isAfter(ChangePosition other) {
-      if (serverId != other.serverId && serverId != 0 && other.serverId != 0) {
-        // After a failover, the offsets are those of another server's binlog.
-        if (latestTimeMillis > other.latestTimeMillis && timeMillis >= other.timeMillis) {
-          return true;
-        } else if (latestTimeMillis < other.latestTimeMillis && timeMillis <= other.timeMillis) {
-          return false;
-        }
-      }
-      return timeMillis != 0
-              && other.timeMillis != 0
-              && (logOffset == NO_OFFSET
-                  || timeMillis - other.latestTimeMillis > MAX_CLOCK_ERROR_MILLIS
-                  || other.timeMillis - latestTimeMillis > MAX_CLOCK_ERROR_MILLIS)
+      return isDistantFrom(other)
+              || (logOffset == NO_OFFSET && timeMillis != 0 && other.timeMillis != 0)
+              || isLikelyInOtherBinlog(other)
           ? timeMillis > other.timeMillis
           : logOffset > other.logOffset;
+    }
+
+    public boolean canBeAfter(ChangePosition other) {
+      return isAfter(other) || isOrderUncertain(other);
+    }
+
+    /**
+     * Returns whether the connector read two binlog events against the order of their offsets, and
+     * no server's clock confirms the offsets. Either one is a repeat, or they are from two binlogs:
+     * an event does not identify its binlog, and keeps its {@code serverId} in a replica's.
+     */
+    public boolean isOrderUncertain(ChangePosition other) {
+      int offsetOrder = Long.signum(logOffset - other.logOffset);
+      return isBinlogChange()
+          && other.isBinlogChange()
+          && !isDistantFrom(other)
+          && offsetOrder * Long.signum(latestTimeMillis - other.latestTimeMillis) < 0
+          && (serverId != other.serverId
+              || offsetOrder * Long.signum(timeMillis - other.timeMillis) <= 0);
+    }
+
+    private boolean isLikelyInOtherBinlog(ChangePosition other) {
+      return isOrderUncertain(other)
+          && Long.signum(logOffset - other.logOffset) * Long.signum(timeMillis - other.timeMillis)
+              < 0
+          && (serverId != other.serverId
+              || ((logOffset >> BINLOG_OFFSET_BITS) != (other.logOffset >> BINLOG_OFFSET_BITS)
+                  && computeGapMillis(other) > 0));
+    }
+
+    private boolean isBinlogChange() {
+      return serverId != 0 && logOffset != NO_OFFSET && timeMillis != 0;
+    }
+
+    private boolean isDistantFrom(ChangePosition other) {
+      return timeMillis != 0
+          && other.timeMillis != 0
+          && computeGapMillis(other) > MAX_CLOCK_ERROR_MILLIS;
+    }
+
+    /** Returns the distance between the two ranges of commit times; negative if they overlap. */
+    private long computeGapMillis(ChangePosition other) {
+      return Math.max(timeMillis - other.latestTimeMillis, other.timeMillis - latestTimeMillis);
     }
 
     /** Returns whether neither the offset nor the time exceeds that of {@code other}. */
