@@ -138,7 +138,10 @@ final class ReaderSession implements AutoCloseable {
     repeats = new RepeatFilter(keyParser);
     sharedKeys =
         new SharedKeyTracker(
-            new RowChangeParser(table, jsonConverter), storedRows, writers.values());
+            new RowChangeParser(table, jsonConverter),
+            storedRows,
+            writers.values(),
+            cluster.getMemoryBudget());
     keyChanges =
         new KeyChangeSequencer(
             this::getConsumer, writers, keyParser, storedRows, this::decodeRecords);

@@ -4,6 +4,8 @@ import static io.termflow.frontend.kafka.KeyChangeHistory.hashValues;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.batch.Value;
+import io.termflow.core.budget.Budget;
+import io.termflow.core.budget.Reservation;
 import io.termflow.protocol.model.SharedKeys;
 import io.termflow.protocol.model.SharedKeys.SharedKey;
 import io.termflow.protocol.model.SharedKeys.SourceRow;
@@ -25,6 +27,11 @@ import org.jspecify.annotations.Nullable;
 final class SharedKeyHistory {
   private static final long MAX_BYTES = 16 << 20;
 
+  /** Holds any snapshot, whatever the frontend's other histories use. */
+  private static final long MIN_BYTES = 256 << 10;
+
+  private static final String BUDGET_CONSUMER = "kafka_shared_keys";
+
   /** Every write of one partition contains the snapshot. */
   private static final long MAX_STORED_BYTES = 128 << 10;
 
@@ -39,6 +46,44 @@ final class SharedKeyHistory {
   private final Map<Integer, SourceTransaction> latestTransactions = new HashMap<>();
   private SharedKeys snapshot = new SharedKeys(0, List.of(), List.of());
   private long byteCount;
+  private final Budget budget;
+  private final Reservation memory;
+  private long maxBytes = MAX_BYTES;
+
+  /** Above this {@code byteCount}, the oldest entry is evicted if its transaction has ended. */
+  private long maxBytesAfterTransaction = MAX_BYTES;
+
+  private boolean hasEvictedEarly;
+
+  SharedKeyHistory(Budget budget) {
+    this.budget = budget;
+    memory = budget.createReservation(BUDGET_CONSUMER);
+  }
+
+  /** All histories share a quarter of the budget, of which ended transactions can occupy half. */
+  void updateLimits() {
+    updateReservation();
+    long otherBytes = budget.getUsedBytesByConsumer().getOrDefault(BUDGET_CONSUMER, 0L) - byteCount;
+    maxBytes = Math.clamp(budget.getCapacityBytes() / 4 - otherBytes, MIN_BYTES, MAX_BYTES);
+    maxBytesAfterTransaction =
+        Math.clamp(budget.getCapacityBytes() / 8 - otherBytes, MIN_BYTES, MAX_BYTES);
+    hasEvictedEarly = false;
+  }
+
+  void updateReservation() {
+    memory.setReservedBytes(byteCount);
+  }
+
+  void releaseMemory() {
+    memory.close();
+  }
+
+  /**
+   * Returns whether the budget has evicted an ended transaction's rows since {@link #updateLimits}.
+   */
+  boolean hasEvictedEarly() {
+    return hasEvictedEarly;
+  }
 
   @Nullable SharedKey findEntry(List<Value> key) {
     return entries.isEmpty() ? null : entries.get(hashValues(key));
@@ -46,12 +91,20 @@ final class SharedKeyHistory {
 
   void putEntry(SharedKey entry) {
     byteCount += estimateBytes(entry) - estimateBytes(entries.putLast(entry.keyHash(), entry));
-    while (byteCount > MAX_BYTES && entries.size() > 1) {
-      SharedKey evicted = requireNonNull(entries.pollFirstEntry()).getValue();
-      byteCount -= estimateBytes(evicted);
-      if (!evicted.replacedRows().isEmpty() && isOpen(evicted.transaction())) {
-        incompleteTransactions.add(evicted.transaction());
+    while (entries.size() > 1) {
+      SharedKey oldest = requireNonNull(entries.firstEntry()).getValue();
+      boolean isOpen = isOpen(oldest.transaction());
+      if (byteCount <= (isOpen ? maxBytes : maxBytesAfterTransaction)) {
+        return;
       }
+      if (!oldest.replacedRows().isEmpty()) {
+        if (isOpen) {
+          incompleteTransactions.add(oldest.transaction());
+        } else {
+          hasEvictedEarly |= byteCount <= MAX_BYTES;
+        }
+      }
+      byteCount -= estimateBytes(entries.remove(oldest.keyHash()));
     }
   }
 

@@ -4,6 +4,7 @@ import static io.termflow.frontend.kafka.KeyChangeHistory.hashValues;
 import static io.termflow.protocol.model.SharedKeys.UNKNOWN;
 
 import io.termflow.core.batch.Value;
+import io.termflow.core.budget.Budget;
 import io.termflow.frontend.copy.RowChangeParser;
 import io.termflow.frontend.copy.RowChangeParser.RowChange;
 import io.termflow.frontend.copy.RowChangeParser.RowImage;
@@ -30,13 +31,15 @@ import org.jspecify.annotations.Nullable;
 final class SharedKeyTracker {
   private static final String UNVERIFIED_MESSAGE =
       "several source rows may have shared this event's key, and the events do not show which of them remain, so the table can lack that key's row or have a deleted one; use the source's primary key as the table's";
+  private static final String EVICTION_MESSAGE =
+      "the frontend lacks the memory for the rows that earlier transactions have replaced, so the table can lose those that still share a key in the source; raise the frontend's --memory, or use the source's primary key as the table's";
   private static final String TOMBSTONE_MESSAGE =
       "the tombstone does not follow its deletion event, and its record key is not the table's primary key, so ";
 
   private final RowChangeParser parser;
   private final StoredRows storedRows;
   private final Collection<PartitionWriter> writers;
-  private final SharedKeyHistory history = new SharedKeyHistory();
+  private final SharedKeyHistory history;
 
   /** The events of the current batch by offset; empty if its rows cannot share a key. */
   private final Map<Long, RowChange> changes = new HashMap<>();
@@ -50,10 +53,18 @@ final class SharedKeyTracker {
   private boolean isUnverified;
 
   SharedKeyTracker(
-      RowChangeParser parser, StoredRows storedRows, Collection<PartitionWriter> writers) {
+      RowChangeParser parser,
+      StoredRows storedRows,
+      Collection<PartitionWriter> writers,
+      Budget budget) {
     this.parser = parser;
     this.storedRows = storedRows;
     this.writers = writers;
+    history = new SharedKeyHistory(budget);
+  }
+
+  void releaseMemory() {
+    history.releaseMemory();
   }
 
   /** Precedes the decoding of {@code records}, and reads the rows that they can replace. */
@@ -75,6 +86,7 @@ final class SharedKeyTracker {
       changes.clear();
       return;
     }
+    history.updateLimits();
     writers.forEach(other -> history.loadSnapshot(other.position.sharedKeys));
     Set<List<Value>> keys = new LinkedHashSet<>();
     for (RowChange change : changes.values()) {
@@ -95,6 +107,7 @@ final class SharedKeyTracker {
 
   /** Precedes a write of the current batch. A snapshot must not cover unstored events. */
   void updatePosition(ReadPosition position) {
+    history.updateReservation();
     if (areEarlierBatchesStored) {
       history.saveSnapshot(position);
     }
@@ -145,6 +158,7 @@ final class SharedKeyTracker {
     history.recordTransaction(transaction);
     boolean canBeRepeat = writer.position.canBeRepeat(change.position());
     isUnverified = false;
+    boolean isEvictionReported = history.hasEvictedEarly();
     List<Value> remainingRow = null;
     if (change.before() != null) {
       removeRow(change.before(), change.keepsKey(), transaction, canBeRepeat);
@@ -159,6 +173,9 @@ final class SharedKeyTracker {
     }
     if (isUnverified) {
       writer.addError(writer.createError(KafkaError.Kind.UNVERIFIED, record, UNVERIFIED_MESSAGE));
+    }
+    if (history.hasEvictedEarly() && !isEvictionReported) {
+      writer.addError(writer.createError(KafkaError.Kind.UNVERIFIED, record, EVICTION_MESSAGE));
     }
     return remainingRow;
   }
