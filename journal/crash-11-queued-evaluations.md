@@ -12,7 +12,7 @@ limited the number of such tasks. Keeping the reservation longer would not suffi
 a large input, these tasks share a fifth of the heap. A response that does not fit is discarded, and is read again when it fits.
 
 **Cost.** Such input is transferred twice. While long calls fill that memory, other views with slow expressions wait for input of
-over 256 KiB. Views without slow expressions never wait.
+over 256 KiB, unless it fits [a reserve](hang-45-input-of-unrelated-views.md). Views without slow expressions never wait.
 
 **Limits.** Large values that an earlier operator computes or takes from its state, or that arrive through an exchange, are not counted.
 

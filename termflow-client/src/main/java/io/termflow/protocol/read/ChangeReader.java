@@ -23,7 +23,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
-import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -107,17 +107,17 @@ public final class ChangeReader {
   }
 
   /**
-   * Like {@link #readNextPart()}. If {@code canRetainBytes} rejects the size of the part, the part
+   * Like {@link #readNextPart()}. If {@code canRetainPart} rejects its batches, the part
    * yields no rows, and the next call reads it again.
    */
-  public CompletableFuture<List<Batch>> readNextPart(LongPredicate canRetainBytes) {
+  public CompletableFuture<List<Batch>> readNextPart(Predicate<List<Batch>> canRetainPart) {
     int taskIndex = taskIndexes.element();
     if (slices.isEmpty()) {
       long stateBytes =
           Math.max(getStateBytes(step.from(), taskIndex), getStateBytes(step.to(), taskIndex));
       addSlices(RowSlice.ALL, stateBytes / SLICE_STATE_BYTES);
     }
-    PartRead read = new PartRead(taskIndex, slices.element(), canRetainBytes);
+    PartRead read = new PartRead(taskIndex, slices.element(), canRetainPart);
     read.start();
     return read.result;
   }
@@ -162,7 +162,7 @@ public final class ChangeReader {
     final CompletableFuture<List<Batch>> result = new CompletableFuture<>();
     private final int taskIndex;
     private final RowSlice slice;
-    private final LongPredicate canRetainBytes;
+    private final Predicate<List<Batch>> canRetainPart;
     private final List<Batch> batches = new ArrayList<>();
 
     /** The size of the slice's state in both epochs. */
@@ -171,8 +171,8 @@ public final class ChangeReader {
     private long receivedBytes;
     private boolean isTooLarge;
 
-    PartRead(int taskIndex, RowSlice slice, LongPredicate canRetainBytes) {
-      this.canRetainBytes = canRetainBytes;
+    PartRead(int taskIndex, RowSlice slice, Predicate<List<Batch>> canRetainPart) {
+      this.canRetainPart = canRetainPart;
       this.taskIndex = taskIndex;
       this.slice = slice;
       expectedBytes =
@@ -340,7 +340,7 @@ public final class ChangeReader {
       if (result.isDone()) {
         return;
       }
-      if (!canRetainBytes.test(batches.stream().mapToLong(Batch::estimateBytes).sum())) {
+      if (!canRetainPart.test(batches)) {
         discardRows();
         result.complete(batches);
         return;

@@ -1,24 +1,40 @@
 package io.termflow.worker.runtime;
 
+import static java.util.Objects.requireNonNull;
+
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.timing.WorkerTiming;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Limits the input that tasks with slow expressions retain while evaluations run in the background.
  * The limit applies from when such an evaluation retains a large input until no task waits. An
  * evaluation waits for no task, so the limit cannot cause a deadlock.
+ *
+ * <p>Whether an input causes a long evaluation is unknown before its admission. So that slow views
+ * do not block unrelated ones, there are two reserves of {@code maxBytes / 4}: one for relations
+ * and one for row sizes that use little of the memory.
  */
 public final class EvaluationInputMemory {
   /** Input of this size never waits, so that slow views do not delay light views. */
   private static final long SMALL_INPUT_BYTES = 256 << 10;
 
-  private record Waiter(Account account, long byteCount, Runnable onAdmitted) {}
+  /** Describes one response. Of several relations, {@code relationId} has the largest part. */
+  public record InputSummary(long relationId, long rowCount, long byteCount) {
+    /** Returns the base-4 logarithm of the mean row size. */
+    int getRowSizeClass() {
+      return (Long.SIZE - 1 - Long.numberOfLeadingZeros(byteCount / Math.max(1, rowCount))) / 2;
+    }
+  }
+
+  private record Waiter(Account account, InputSummary input, Runnable onAdmitted) {}
 
   private final EventLoop loop;
   private final long maxBytes;
@@ -40,33 +56,30 @@ public final class EvaluationInputMemory {
   }
 
   /** A stalled task does not count, because it may depend on a task that waits for admission. */
-  private long countActiveBytes() {
+  private Usage measureUsage() {
     long minActivityMillis =
         loop.getMonotonicMillis() - WorkerTiming.INPUT_IDLE_TIMEOUT.getMillis();
     boolean isAnyEvaluating = false;
-    long activeBytes = 0;
+    Usage usage = new Usage();
     for (Account account : largeAccounts) {
       boolean isEvaluating = account.isEvaluating.getAsBoolean();
       isAnyEvaluating |= isEvaluating;
       if (isEvaluating || account.activityMillis > minActivityMillis) {
-        activeBytes += account.getBytes();
+        usage.addBytes(requireNonNull(account.dominantInput), account.getBytes());
       }
     }
-    return isAnyEvaluating || !waiters.isEmpty() ? activeBytes : 0;
-  }
-
-  /** An input must fit twice, so that the largest inputs leave memory for smaller ones. */
-  private boolean canAdmit(long byteCount, long activeBytes) {
-    return activeBytes <= Math.max(maxBytes / 4, maxBytes - 2 * byteCount);
+    return isAnyEvaluating || !waiters.isEmpty() ? usage : new Usage();
   }
 
   private void admitWaiters() {
     isPollScheduled = false;
-    long activeBytes = countActiveBytes();
+    Usage usage = measureUsage();
     for (Waiter waiter : List.copyOf(waiters.values())) {
-      if (canAdmit(waiter.byteCount(), activeBytes) && waiters.remove(waiter.account(), waiter)) {
-        activeBytes += waiter.byteCount();
-        waiter.account().setAdmittedBytes(waiter.byteCount());
+      InputSummary input = waiter.input();
+      if (usage.canAdmit(input) && waiters.remove(waiter.account(), waiter)) {
+        usage.addBytes(input, input.byteCount());
+        waiter.account().updateDominantInput(input);
+        waiter.account().setAdmittedBytes(input.byteCount());
         waiter.onAdmitted().run();
       }
     }
@@ -77,6 +90,32 @@ public final class EvaluationInputMemory {
     if (!isPollScheduled && !waiters.isEmpty()) {
       isPollScheduled = true;
       loop.schedule(WorkerTiming.MEMORY_POLL_INTERVAL.getMillis(), this::admitWaiters);
+    }
+  }
+
+  /** The bytes of the active accounts. */
+  private final class Usage {
+    private final Map<Long, Long> bytesByRelationId = new HashMap<>();
+    private final Map<Integer, Long> bytesByRowSizeClass = new HashMap<>();
+    private long totalBytes;
+
+    void addBytes(InputSummary input, long byteCount) {
+      bytesByRelationId.merge(input.relationId(), byteCount, Long::sum);
+      bytesByRowSizeClass.merge(input.getRowSizeClass(), byteCount, Long::sum);
+      totalBytes += byteCount;
+    }
+
+    /** An input must fit twice, so that the largest inputs leave memory for smaller ones. */
+    boolean canAdmit(InputSummary input) {
+      long limitBytes =
+          maxBytes
+              + getReserveBytes(bytesByRelationId.getOrDefault(input.relationId(), 0L))
+              + getReserveBytes(bytesByRowSizeClass.getOrDefault(input.getRowSizeClass(), 0L));
+      return totalBytes <= Math.max(maxBytes / 4, limitBytes - 2 * input.byteCount());
+    }
+
+    private long getReserveBytes(long groupBytes) {
+      return groupBytes <= maxBytes / 8 ? maxBytes / 4 : 0;
     }
   }
 
@@ -92,28 +131,32 @@ public final class EvaluationInputMemory {
 
     private long activityMillis;
 
+    /** The input under whose relation and row size all bytes of this account are counted. */
+    private @Nullable InputSummary dominantInput;
+
     private Account(BooleanSupplier hasSlowExpressions, BooleanSupplier isEvaluating) {
       this.hasSlowExpressions = hasSlowExpressions;
       this.isEvaluating = isEvaluating;
     }
 
     /** If this returns false, the caller must discard the input and {@link #awaitAdmission}. */
-    public boolean tryRetainInput(long byteCount) {
+    public boolean tryRetainInput(InputSummary input) {
       // A repeated read also returns the rows that were written meanwhile.
-      if (byteCount > Math.max(SMALL_INPUT_BYTES, 2 * admittedBytes)
+      if (input.byteCount() > Math.max(SMALL_INPUT_BYTES, 2 * admittedBytes)
           && hasSlowExpressions.getAsBoolean()
-          && !canAdmit(byteCount, countActiveBytes())) {
+          && !measureUsage().canAdmit(input)) {
         return false;
       }
-      retainedBytes += byteCount;
+      updateDominantInput(input);
+      retainedBytes += input.byteCount();
       setAdmittedBytes(0);
       return true;
     }
 
-    /** Runs {@code onAdmitted} when {@code byteCount} bytes of input can be read again. */
-    public void awaitAdmission(long byteCount, Runnable onAdmitted) {
+    /** Runs {@code onAdmitted} when {@code input} can be read again. */
+    public void awaitAdmission(InputSummary input, Runnable onAdmitted) {
       setAdmittedBytes(0);
-      waiters.put(this, new Waiter(this, byteCount, onAdmitted));
+      waiters.put(this, new Waiter(this, input, onAdmitted));
       schedulePoll();
     }
 
@@ -135,6 +178,12 @@ public final class EvaluationInputMemory {
       fedBytes = 0;
       setAdmittedBytes(0);
       waiters.remove(this);
+    }
+
+    private void updateDominantInput(InputSummary input) {
+      if (dominantInput == null || input.byteCount() >= retainedBytes / 2) {
+        dominantInput = input;
+      }
     }
 
     private void setAdmittedBytes(long byteCount) {

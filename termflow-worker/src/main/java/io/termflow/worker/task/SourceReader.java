@@ -20,6 +20,7 @@ import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.timing.WorkerTiming;
 import io.termflow.worker.runtime.EvaluationInputMemory;
+import io.termflow.worker.runtime.EvaluationInputMemory.InputSummary;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -374,19 +375,36 @@ final class SourceReader {
       isFetching = false;
       return;
     }
-    long responseBytes = 0;
-    for (PartitionData data : response) {
-      for (List<Batch> batches : data.batches()) {
-        responseBytes += batches.isEmpty() ? 0 : DecodingList.estimateBytes(batches);
-      }
-    }
-    memory.recordResponse(responseBytes);
-    if (evaluationMemory.tryRetainInput(responseBytes)) {
+    InputSummary input = summarizeResponse(requested, response);
+    memory.recordResponse(input.byteCount());
+    if (evaluationMemory.tryRetainInput(input)) {
       handleResponse(requested, response);
     } else {
-      memory.releaseInput(responseBytes);
-      evaluationMemory.awaitAdmission(responseBytes, () -> sendFetch(requested, reads));
+      memory.releaseInput(input.byteCount());
+      evaluationMemory.awaitAdmission(input, () -> sendFetch(requested, reads));
     }
+  }
+
+  private static InputSummary summarizeResponse(
+      List<Partition> requested, List<PartitionData> response) {
+    long rowCount = 0;
+    long totalBytes = 0;
+    long maxScanBytes = 0;
+    long tableId = 0;
+    for (int index = 0; index < requested.size(); index++) {
+      for (List<Batch> batches : response.get(index).batches()) {
+        if (!batches.isEmpty()) {
+          long scanBytes = DecodingList.estimateBytes(batches);
+          rowCount += DecodingList.countRows(batches);
+          totalBytes += scanBytes;
+          if (scanBytes > maxScanBytes) {
+            maxScanBytes = scanBytes;
+            tableId = requested.get(index).tableId;
+          }
+        }
+      }
+    }
+    return new InputSummary(tableId, rowCount, totalBytes);
   }
 
   /**

@@ -15,6 +15,7 @@ import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.read.ChangeReader;
 import io.termflow.protocol.timing.WorkerTiming;
 import io.termflow.worker.runtime.EvaluationInputMemory;
+import io.termflow.worker.runtime.EvaluationInputMemory.InputSummary;
 import io.termflow.worker.runtime.ViewInputMemory;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -52,8 +53,8 @@ final class ViewSourceReader {
   private @Nullable CompletableFuture<?> pendingRead;
   private long epoch;
 
-  /** The size of the current part if it was discarded for lack of memory, or else 0. */
-  private long discardedBytes;
+  /** Describes the current part if it was discarded for lack of memory. */
+  private @Nullable InputSummary discardedPart;
 
   private boolean isFetching;
   private boolean isClosed;
@@ -172,8 +173,9 @@ final class ViewSourceReader {
       return;
     }
     isFetching = true;
-    discardedBytes = 0;
-    CompletableFuture<List<Batch>> part = source.reader().readNextPart(this::tryRetainPart);
+    discardedPart = null;
+    CompletableFuture<List<Batch>> part =
+        source.reader().readNextPart(batches -> tryRetainPart(source, batches));
     pendingRead = part;
     services
         .loop()
@@ -184,8 +186,8 @@ final class ViewSourceReader {
               memory.finishPart(batches.stream().mapToLong(Batch::estimateBytes).sum());
               // Timers and abandoned requests keep the part reachable.
               batches.clear();
-              if (discardedBytes > 0 && !isClosed) {
-                evaluationMemory.awaitAdmission(discardedBytes, this::continueReading);
+              if (discardedPart != null && !isClosed) {
+                evaluationMemory.awaitAdmission(discardedPart, this::continueReading);
               } else {
                 continueReading();
               }
@@ -193,9 +195,14 @@ final class ViewSourceReader {
             this::handleFailure);
   }
 
-  private boolean tryRetainPart(long byteCount) {
-    boolean isRetained = evaluationMemory.tryRetainInput(byteCount);
-    discardedBytes = isRetained ? 0 : byteCount;
+  private boolean tryRetainPart(Source source, List<Batch> batches) {
+    InputSummary part =
+        new InputSummary(
+            deployment.plan().sources().get(source.index()).relationId(),
+            batches.stream().mapToLong(Batch::rowCount).sum(),
+            batches.stream().mapToLong(Batch::estimateBytes).sum());
+    boolean isRetained = evaluationMemory.tryRetainInput(part);
+    discardedPart = isRetained ? null : part;
     return isRetained;
   }
 
