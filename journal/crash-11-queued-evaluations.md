@@ -11,6 +11,9 @@ limited the number of such tasks. Keeping the reservation longer would not suffi
 **Fix.** `EvaluationInputMemory` counts the input of tasks with slow expressions until it is processed. While an evaluation retains
 a large input, these tasks share a fifth of the heap. A response that does not fit is discarded, and is read again when it fits.
 
+At first the limit began only with an evaluation. On busy cores, 12 to 19 reads of an input view completed before that, and exhausted
+the heap. It now always applies to input whose mean row size exceeds 256 KiB, and a repeated read is checked again when it completes.
+
 **Cost.** Such input is transferred twice. While long calls fill that memory, other views with slow expressions wait for input of
 over 256 KiB, unless it fits [a reserve](hang-45-input-of-unrelated-views.md). Views without slow expressions never wait.
 

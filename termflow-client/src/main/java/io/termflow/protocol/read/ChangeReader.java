@@ -107,8 +107,8 @@ public final class ChangeReader {
   }
 
   /**
-   * Like {@link #readNextPart()}. If {@code canRetainPart} rejects its batches, the part
-   * yields no rows, and the next call reads it again.
+   * Like {@link #readNextPart()}. If {@code canRetainPart} rejects its batches, the part yields no
+   * rows, and the next call reads it again.
    */
   public CompletableFuture<List<Batch>> readNextPart(Predicate<List<Batch>> canRetainPart) {
     int taskIndex = taskIndexes.element();

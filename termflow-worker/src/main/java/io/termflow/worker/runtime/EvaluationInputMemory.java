@@ -11,12 +11,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Limits the input that tasks with slow expressions retain while evaluations run in the background.
- * The limit applies from when such an evaluation retains a large input until no task waits. An
- * evaluation waits for no task, so the limit cannot cause a deadlock.
+ * The limit applies from when such an evaluation retains a large input until no task waits, and
+ * always to large rows. An evaluation waits for no task, so the limit cannot cause a deadlock.
  *
  * <p>Whether an input causes a long evaluation is unknown before its admission. So that slow views
  * do not block unrelated ones, there are two reserves of {@code maxBytes / 4}: one for relations
@@ -56,24 +57,28 @@ public final class EvaluationInputMemory {
   }
 
   /** A stalled task does not count, because it may depend on a task that waits for admission. */
-  private Usage measureUsage() {
+  private Usage measureUsage(ToLongFunction<Account> getBytes) {
     long minActivityMillis =
         loop.getMonotonicMillis() - WorkerTiming.INPUT_IDLE_TIMEOUT.getMillis();
-    boolean isAnyEvaluating = false;
     Usage usage = new Usage();
     for (Account account : largeAccounts) {
-      boolean isEvaluating = account.isEvaluating.getAsBoolean();
-      isAnyEvaluating |= isEvaluating;
-      if (isEvaluating || account.activityMillis > minActivityMillis) {
-        usage.addBytes(requireNonNull(account.dominantInput), account.getBytes());
+      if (account.isEvaluating.getAsBoolean() || account.activityMillis > minActivityMillis) {
+        usage.addBytes(requireNonNull(account.dominantInput), getBytes.applyAsLong(account));
       }
     }
-    return isAnyEvaluating || !waiters.isEmpty() ? usage : new Usage();
+    return usage;
+  }
+
+  /** Large rows for many tasks can arrive together, before the first evaluation starts. */
+  private boolean isLimited(InputSummary input) {
+    return input.byteCount() > SMALL_INPUT_BYTES * input.rowCount()
+        || !waiters.isEmpty()
+        || largeAccounts.stream().anyMatch(account -> account.isEvaluating.getAsBoolean());
   }
 
   private void admitWaiters() {
     isPollScheduled = false;
-    Usage usage = measureUsage();
+    Usage usage = measureUsage(Account::getBytes);
     for (Waiter waiter : List.copyOf(waiters.values())) {
       InputSummary input = waiter.input();
       if (usage.canAdmit(input) && waiters.remove(waiter.account(), waiter)) {
@@ -141,10 +146,10 @@ public final class EvaluationInputMemory {
 
     /** If this returns false, the caller must discard the input and {@link #awaitAdmission}. */
     public boolean tryRetainInput(InputSummary input) {
-      // A repeated read also returns the rows that were written meanwhile.
-      if (input.byteCount() > Math.max(SMALL_INPUT_BYTES, 2 * admittedBytes)
+      if (input.byteCount() > SMALL_INPUT_BYTES
           && hasSlowExpressions.getAsBoolean()
-          && !measureUsage().canAdmit(input)) {
+          && isLimited(input)
+          && !hasMemoryFor(input)) {
         return false;
       }
       updateDominantInput(input);
@@ -178,6 +183,17 @@ public final class EvaluationInputMemory {
       fedBytes = 0;
       setAdmittedBytes(0);
       waiters.remove(this);
+    }
+
+    /**
+     * An admitted read is checked again, because it stops counting when it stalls. It precedes the
+     * reads that are still pending, or else slow reads could displace each other forever.
+     */
+    private boolean hasMemoryFor(InputSummary input) {
+      // A repeated read also returns the rows that were written meanwhile.
+      boolean isAdmitted = input.byteCount() <= 2 * admittedBytes;
+      return measureUsage(account -> isAdmitted ? account.retainedBytes : account.getBytes())
+          .canAdmit(input);
     }
 
     private void updateDominantInput(InputSummary input) {
