@@ -1,4 +1,4 @@
-# CRASH-13: the stored outcomes of producers ended a log server
+# CRASH-13: the stored outcomes of producers end a log server
 
 An independent tester of client histories found it.
 
@@ -7,11 +7,11 @@ An independent tester of client histories found it.
 
 **Cause.** `LastWrite` kept one object per statement, without a limit.
 
-**Fix.** `PackedOutcomes` stores a small row count in one byte; the formats are unchanged. The leader refuses a write with `53200`,
-before it runs, if it would take the outcomes of the named producers past their limit. Repeats, small writes and writes no larger than
-the producer's previous one are accepted.
+**Partial fix.** `PackedOutcomes` stores a row count up to 127 in one byte; the formats are unchanged.
 
-**Remaining.** The outcomes of generated producers are packed, but only their number of producers is limited. The named outcomes have
-their own limit and no reservation in the budget. A pipeline with a write id still fetches the outcomes of all producers of its table.
+**Failed attempt.** A limit on the outcomes was undone together with that of [CRASH-14](crash-14-page-directory.md), whose error it shared.
 
-**Tests.** `RetainedMemoryTest.refusesOnlyGrowthOfOutcomesAtTheLimit`.
+**Remaining.** No budget counts the outcomes, and errors and larger row counts are not packed. A pipeline with a write id
+fetches the outcomes of all producers of its table.
+
+**Tests.** `RetainedMemoryTest.storesOutcomesPacked`. `reproductions/log/stored_outcomes_fill_log_heap.py` is an expected failure.

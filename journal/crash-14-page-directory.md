@@ -1,4 +1,4 @@
-# CRASH-14: the page directory of a keyed table ended a log server
+# CRASH-14: the page directory of a keyed table ends a log server
 
 An independent tester of client histories found it.
 
@@ -6,12 +6,13 @@ An independent tester of client histories found it.
 
 **Cause.** `KeyedRows` kept the whole lowest key of each page, in an array with an element per column, outside the budget.
 
-**Fix.** The directory keeps only the key prefix that separates two pages, and `PageCache` reserves it. At its limit, a statement that
-grows a large table gets `53200` before it changes anything. `DELETE` and `DROP TABLE` release the memory.
+**Partial fix.** The directory keeps only the key prefix that separates two pages. Each lookup copies its key columns; that cost is not measured.
 
-A limit of a quarter of the heap was too high at 128 MB: a scan from disk then ended the server. Small heaps get an eighth.
+**Failed attempt.** `4b83e1dc` also refused growth with `53200` at a limit for all directories. An independent tester showed that a cluster
+of the same size then could not restore a backup, that a query of two small writes committed only the first, and that 300 small tables
+bypassed the limit. Those effects are worse than the exit, so the limit was undone.
 
-**Cost.** Memory still limits a table's size, because the directory is not paged. A directory above a sixteenth of the heap reduces the
-memory for statements. Each lookup copies its key columns; that cost is not measured.
+**Remaining.** Long keys that differ only at their end still fill the heap. The directory must be paged to disk.
 
-**Tests.** `reproductions/log/page_directory_exhausts_log_heap.py`, `RetainedMemoryTest.findsCompositeKeysThroughTruncatedSeparators`.
+**Tests.** `page_directory_exhausts_log_heap.py` in `reproductions/log/`, and `RetainedMemoryTest.findsCompositeKeysThroughTruncatedSeparators`.
+`common_key_prefixes_fill_log_heap.py` is an expected failure.

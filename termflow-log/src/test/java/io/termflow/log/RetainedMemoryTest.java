@@ -10,6 +10,7 @@ import io.termflow.protocol.message.LogMessage.InsertRows;
 import io.termflow.protocol.message.LogMessage.RecordWriteId;
 import io.termflow.protocol.message.LogMessage.StatementOutcome;
 import io.termflow.protocol.message.LogMessage.WriteId;
+import io.termflow.protocol.message.PackedOutcomes;
 import io.termflow.protocol.model.Relation;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -22,29 +23,19 @@ class RetainedMemoryTest {
   private static final Relation.Table TABLE = SimulatedLog.createTable(1, 1, false, -1);
 
   @Test
-  void refusesOnlyGrowthOfOutcomesAtTheLimit() {
+  void storesOutcomesPacked() {
     SimulatedLog log = new SimulatedLog(1, 1);
-    log.servers.getFirst().setMemoryBytes(4 << 20);
-    log.restartAfterPowerLoss();
     var outcomes = new ArrayList<>(Collections.nCopies(40_000, new StatementOutcome(1, null)));
     outcomes.set(3, new StatementOutcome(128, null));
     outcomes.set(5, new StatementOutcome(2, SqlState.UNIQUE_VIOLATION));
     outcomes.set(7, new StatementOutcome(-1, null));
     var largeWrite = new RecordWriteId(1, outcomes);
-    var smallWrite = new RecordWriteId(1, List.of());
     log.await(log.client.write(TABLE, largeWrite, new WriteId("a", 1)));
-    log.await(log.client.write(TABLE, largeWrite, new WriteId("b", 1)));
     log.restartAfterPowerLoss();
 
-    assertEquals(
-        SqlState.OUT_OF_MEMORY,
-        log.awaitError(log.client.write(TABLE, largeWrite, new WriteId("c", 1))));
-    assertEquals(
-        outcomes,
-        log.await(log.client.getPositions(List.of(TABLE))).producers().getFirst().outcomes());
-    log.await(log.client.write(TABLE, largeWrite, new WriteId("a", 2)));
-    log.await(log.client.write(TABLE, smallWrite, new WriteId("b", 2)));
-    log.await(log.client.write(TABLE, largeWrite, new WriteId("c", 1)));
+    var stored = log.await(log.client.getPositions(List.of(TABLE))).producers().getFirst().outcomes();
+    assertEquals(outcomes, stored);
+    assertEquals(PackedOutcomes.class, stored.getClass());
   }
 
   @Test

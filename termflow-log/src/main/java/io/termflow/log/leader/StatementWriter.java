@@ -17,7 +17,6 @@ import io.termflow.log.table.PageCache;
 import io.termflow.protocol.message.LogMessage.BlockAddress;
 import io.termflow.protocol.message.LogMessage.Continuation;
 import io.termflow.protocol.message.LogMessage.Mutation;
-import io.termflow.protocol.message.LogMessage.MutationSequence;
 import io.termflow.protocol.message.LogMessage.RecordWriteId;
 import io.termflow.protocol.message.LogMessage.ReturnedRows;
 import io.termflow.protocol.message.LogMessage.StatementOutcome;
@@ -28,10 +27,8 @@ import io.termflow.protocol.message.LogMessage.WriteResult;
 import io.termflow.protocol.message.LogMessage.WriteStatement;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Message.Done;
-import io.termflow.protocol.message.PackedOutcomes;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.runtime.EventLoop;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -52,9 +49,6 @@ import org.jspecify.annotations.Nullable;
 final class StatementWriter {
   private static final long PRELOAD_STEP_MILLIS = 1_000;
   private static final long MAX_UNWRITTEN_BYTES = 128 << 20;
-
-  /** A write that adds at most this to the stored outcomes is accepted at their limit too. */
-  private static final long SMALL_OUTCOME_BYTES = 256;
 
   /** An error can quote a value of any size. */
   private static final int MAX_REFUSAL_LENGTH = 4096;
@@ -175,7 +169,6 @@ final class StatementWriter {
     }
     checkContinuation(statement);
     checkWriteFence(statement);
-    checkOutcomeMemory(statement);
     if (state.getUnwrittenBytes() > MAX_UNWRITTEN_BYTES) {
       throw new TermflowException(
           SqlState.CANNOT_CONNECT_NOW,
@@ -284,31 +277,6 @@ final class StatementWriter {
               + ", not "
               + continuation.previousSequence()
               + ", because another writer has continued it");
-    }
-  }
-
-  /** It precedes the execution, so it assumes that the row counts of a report are small. */
-  private void checkOutcomeMemory(Statement statement) {
-    Mutation mutation = statement.request().mutation();
-    if (statement.request().isGeneratedId()) {
-      return;
-    }
-    int reportedCount =
-        mutation.storesRowCounts() && mutation instanceof MutationSequence sequence
-            ? sequence.steps().size()
-            : 0;
-    long addedBytes =
-        PackedOutcomes.estimateBytes(mutation.listOutcomes())
-            + PackedOutcomes.estimateBytes(
-                Collections.nCopies(reportedCount, new StatementOutcome(0, null)))
-            - state.getProducers().estimateOutcomeBytes(statement.getProducer());
-    if (addedBytes > SMALL_OUTCOME_BYTES) {
-      statement
-          .memory()
-          .checkRetainedBytes(
-              state.getProducers().getNamedOutcomeBytes() + addedBytes,
-              "the stored row counts of the producers' latest writes",
-              "reuse the producer names of termflow.write_id, send fewer statements per write");
     }
   }
 

@@ -60,18 +60,6 @@ public final class ProducerTable {
 
   private final Map<ProducerKey, LastWrite> named = new LinkedHashMap<>();
   private final LinkedHashMap<ProducerKey, LastWrite> generated = new LinkedHashMap<>();
-  private long namedOutcomeBytes;
-
-  /** Returns {@link PackedOutcomes#estimateBytes} of all named producers. */
-  public long getNamedOutcomeBytes() {
-    return namedOutcomeBytes;
-  }
-
-  /** Returns {@link PackedOutcomes#estimateBytes} of the latest write of {@code producer}. */
-  public long estimateOutcomeBytes(ProducerKey producer) {
-    LastWrite last = getLastWrite(producer);
-    return last == null ? 0 : PackedOutcomes.estimateBytes(last.outcomes());
-  }
 
   public @Nullable LastWrite getLastWrite(ProducerKey producer) {
     return (producer.tableId() == ProducerKey.GENERATED ? generated : named).get(producer);
@@ -128,8 +116,6 @@ public final class ProducerTable {
 
   void recordWrite(LastWrite write) {
     if (write.producer().tableId() != ProducerKey.GENERATED) {
-      namedOutcomeBytes +=
-          PackedOutcomes.estimateBytes(write.outcomes()) - estimateOutcomeBytes(write.producer());
       named.put(write.producer(), write);
       return;
     }
@@ -154,11 +140,6 @@ public final class ProducerTable {
   }
 
   void removeTable(long tableId) {
-    namedOutcomeBytes -=
-        named.keySet().stream()
-            .filter(producer -> producer.tableId() == tableId)
-            .mapToLong(this::estimateOutcomeBytes)
-            .sum();
     named.keySet().removeIf(producer -> producer.tableId() == tableId);
   }
 

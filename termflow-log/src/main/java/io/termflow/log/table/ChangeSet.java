@@ -84,12 +84,6 @@ final class ChangeSet {
     return added;
   }
 
-  boolean growsTable() {
-    return added.size() > removed.size()
-        || added.stream().mapToLong(KeyedRows::estimateBytes).sum()
-            > removed.stream().mapToLong(KeyedRows::estimateBytes).sum();
-  }
-
   long getAffectedRowCount() {
     return affectedRowCount;
   }

@@ -11,7 +11,6 @@ import io.termflow.core.codec.ByteReader;
 import io.termflow.core.codec.ByteWriter;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.value.ValueOrder;
-import io.termflow.log.limits.StatementMemory;
 import io.termflow.protocol.model.Relation;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,12 +35,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class KeyedRows {
   private static final long MAX_PAGE_BYTES = 16 << 10;
-
-  /** The map entry, {@link Page} and slot, beyond the overhead in {@link #estimateBytes}. */
-  private static final long DIRECTORY_ENTRY_BYTES = 72;
-
-  /** A table with less than the inverse of this as its share of all directories can always grow. */
-  private static final int SMALL_DIRECTORY_DIVISOR = 256;
 
   /**
    * It has {@code rows} while it is in memory, and a {@code slot} while the file's copy is valid.
@@ -75,7 +68,6 @@ final class KeyedRows {
 
   private final LinkedHashSet<Page> residentPages = new LinkedHashSet<>(List.of(firstPage));
   private long rowCount;
-  private long directoryBytes;
 
   /** Other threads read it without the lock, only to choose a table to evict from. */
   private long residentBytes;
@@ -155,17 +147,6 @@ final class KeyedRows {
     return new TreeSet<>(this::compareKeys);
   }
 
-  /** Fails with 53200 if the page directories are at their limit, unless this one is small. */
-  void checkCanGrow(StatementMemory memory) {
-    long totalBytes = cache.getDirectoryBytes();
-    if (directoryBytes > totalBytes / SMALL_DIRECTORY_DIVISOR) {
-      memory.checkRetainedBytes(
-          totalBytes,
-          "the primary key indexes of \"" + table.name() + "\" and the other tables",
-          "delete rows");
-    }
-  }
-
   void addRow(Value[] row) {
     Page page = findPage(row);
     List<Value[]> rows = loadRows(page);
@@ -187,9 +168,7 @@ final class KeyedRows {
     rowCount--;
     recordChange(page, -estimateBytes(rows.remove(index)));
     if (rows.isEmpty() && page != firstPage) {
-      Value[] separator = requireNonNull(pagesByLowestKey.floorKey(extractKey(row)));
-      pagesByLowestKey.remove(separator);
-      addDirectoryBytes(-DIRECTORY_ENTRY_BYTES - estimateBytes(separator));
+      pagesByLowestKey.remove(pagesByLowestKey.floorKey(extractKey(row)));
       residentPages.remove(page);
     }
   }
@@ -223,7 +202,6 @@ final class KeyedRows {
   void discardRows() {
     cache.removeTable(this);
     addResidentBytes(-residentBytes);
-    addDirectoryBytes(-directoryBytes);
     residentPages.clear();
     pagesByLowestKey.clear();
     file.deleteFile();
@@ -298,7 +276,6 @@ final class KeyedRows {
     page.byteCount -= upper.byteCount;
     pagesByLowestKey.put(lowestKey, upper);
     residentPages.addLast(upper);
-    addDirectoryBytes(DIRECTORY_ENTRY_BYTES + estimateBytes(lowestKey));
   }
 
   /**
@@ -336,11 +313,6 @@ final class KeyedRows {
       }
     }
     return Integer.compare(left.length, right.length);
-  }
-
-  private void addDirectoryBytes(long byteCount) {
-    directoryBytes += byteCount;
-    cache.addDirectoryBytes(byteCount);
   }
 
   private void addResidentBytes(long byteCount) {

@@ -369,9 +369,6 @@ public final class KeyedTable {
       }
       changes.checkRowCount(expectedRowCount);
     }
-    if (changes.growsTable()) {
-      rows.checkCanGrow(memory);
-    }
     List<Batch> removed = createBatches(changes.getRemoved(), -1, memory);
     List<Batch> added = createBatches(changes.getAdded(), 1, memory);
     List<EncodedBatch> encoded =

@@ -2,7 +2,6 @@ package io.termflow.log.table;
 
 import io.termflow.core.budget.Budget;
 import io.termflow.core.budget.Reservation;
-import io.termflow.log.limits.StatementMemory;
 import io.termflow.protocol.runtime.Disk;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -15,13 +14,10 @@ public final class PageCache {
 
   private final Disk disk;
   private final Reservation reservation;
-  private final Reservation directoryReservation;
-  private final long directoryLimitBytes;
   private final long capacityBytes;
   private final ObjLongConsumer<String> diskReservation;
   private final List<KeyedRows> tables = new CopyOnWriteArrayList<>();
   private final AtomicLong fileCount = new AtomicLong();
-  private final AtomicLong directoryBytes = new AtomicLong();
 
   /**
    * Deletes the page files of an earlier process, which blocks. {@code diskReservation} receives a
@@ -33,8 +29,6 @@ public final class PageCache {
     this.disk = disk;
     this.capacityBytes = capacityBytes;
     reservation = budget.createReservation("keyed_tables");
-    directoryReservation = budget.createReservation(StatementMemory.DIRECTORY_CONSUMER);
-    directoryLimitBytes = StatementMemory.getRetainedLimitBytes(budget);
     disk.listFiles(DIRECTORY).forEach(name -> disk.deleteFile(DIRECTORY + "/" + name));
   }
 
@@ -54,20 +48,8 @@ public final class PageCache {
     reservation.setReservedBytes(reservation.getReservedBytes() + byteCount);
   }
 
-  /** An excess over the limit is not reserved, so that a DELETE still finds memory. */
-  synchronized void addDirectoryBytes(long byteCount) {
-    directoryReservation.setReservedBytes(
-        Math.min(directoryBytes.addAndGet(byteCount), directoryLimitBytes));
-  }
-
-  long getDirectoryBytes() {
-    return directoryBytes.get();
-  }
-
-  /** The page directories displace up to half of the pages before they take statement memory. */
   boolean isFull() {
-    return reservation.getReservedBytes()
-        > capacityBytes - Math.min(getDirectoryBytes(), capacityBytes / 2);
+    return reservation.getReservedBytes() > capacityBytes;
   }
 
   /**

@@ -12,10 +12,6 @@ public final class PackedOutcomes extends AbstractList<StatementOutcome> impleme
   private static final int MIN_PACKED_COUNT = 4;
   private static final byte UNPACKED = -1;
 
-  // Both include the encoded copies in a snapshot or response.
-  private static final int PACKED_OUTCOME_BYTES = 6;
-  private static final int UNPACKED_OUTCOME_BYTES = 40;
-
   private final byte[] rowCounts;
   private final int[] unpackedIndexes;
   private final List<StatementOutcome> unpackedOutcomes;
@@ -37,15 +33,6 @@ public final class PackedOutcomes extends AbstractList<StatementOutcome> impleme
     return outcomes instanceof PackedOutcomes || outcomes.size() < MIN_PACKED_COUNT
         ? outcomes
         : new PackedOutcomes(outcomes);
-  }
-
-  /** Returns the memory that a log server needs to store {@code outcomes}. */
-  public static long estimateBytes(List<StatementOutcome> outcomes) {
-    long byteCount = 0;
-    for (StatementOutcome outcome : outcomes) {
-      byteCount += isPackable(outcome) ? PACKED_OUTCOME_BYTES : UNPACKED_OUTCOME_BYTES;
-    }
-    return byteCount;
   }
 
   private static boolean isPackable(StatementOutcome outcome) {
