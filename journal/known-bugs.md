@@ -47,6 +47,9 @@ the [README](../README.md#known-issues) says what remains.
 | LOSS-37 | Fixed | [compaction left an outdated large value without a report](loss-37-compacted-large-value.md) |
 | LOSS-38 | Fixed | [Avro records were skipped while the schema registry lagged](loss-38-lagging-schema-registry.md) |
 | LOSS-39 | Fixed | [MySQL changes were skipped after a truncate and a failover](loss-39-mysql-failover-after-truncate.md) |
+| LOSS-40 | Fixed | [another Kafka table made a Debezium table lose rows](loss-40-fetch-size-restarts-reader.md) |
+| LOSS-41 | **Open** | [changes from a replica's binlog were skipped after a truncate](loss-41-replica-binlog-after-truncate.md) |
+| LOSS-42 | Fixed | [a Debezium update from or to a NULL key lost or kept a row](loss-42-debezium-null-key.md) |
 
 ## Wrong answers
 
@@ -106,6 +109,7 @@ the [README](../README.md#known-issues) says what remains.
 | WRONG-53 | Fixed | [SET TIME ZONE INTERVAL had the opposite sign](wrong-53-interval-time-zone.md) |
 | WRONG-54 | Fixed | [`INSERT ... SELECT` stored values from a discarded run of an earlier `UPDATE`](wrong-54-insert-from-discarded-run.md) |
 | WRONG-55 | Fixed | [an open Kafka transaction moved a table's start back](wrong-55-kafka-start-in-open-transaction.md) |
+| WRONG-56 | Fixed | [a repeated insert of another MySQL server survived a truncate](wrong-56-repeat-survives-truncate.md) |
 
 ## Security
 
@@ -130,8 +134,10 @@ the [README](../README.md#known-issues) says what remains.
 | CRASH-10 | **Open** | [views over wide rows ended healthy workers](crash-10-wide-rows.md) |
 | CRASH-11 | Fixed | [slow calls of many views on one large value ended a worker](crash-11-queued-evaluations.md) |
 | CRASH-12 | Fixed | [a backlog of many Kafka tables ended the frontend](crash-12-kafka-fetch-buffers.md) |
-| CRASH-13 | Fixed | [the stored outcomes of producers ended a log server](crash-13-stored-outcomes.md) |
-| CRASH-14 | Fixed | [the page directory of a keyed table ended a log server](crash-14-page-directory.md) |
+| CRASH-13 | **Open** | [the stored outcomes of producers end a log server](crash-13-stored-outcomes.md) |
+| CRASH-14 | **Open** | [the page directory of a keyed table ends a log server](crash-14-page-directory.md) |
+| CRASH-15 | Fixed | [the replaced rows of many Debezium tables exhausted the heap](crash-15-debezium-replaced-rows.md) |
+| CRASH-16 | **Open** | [a backlog of large batches in many Kafka tables ends the frontend](crash-16-large-kafka-batches.md) |
 
 ## Hangs
 
@@ -180,6 +186,8 @@ the [README](../README.md#known-issues) says what remains.
 | HANG-41 | Fixed | [large write records left a moved partition sealed](hang-41-large-write-records-block-move.md) |
 | HANG-42 | Fixed | [a suspended dependent kept a view unreadable after an upgrade](hang-42-suspended-dependent-blocks-repair.md) |
 | HANG-43 | **Open** | [a firewall at a log leader stops all writes](hang-43-log-leader-behind-firewall.md) |
+| HANG-44 | **Open** | [slow views block similar input of a fast view](hang-44-input-of-same-table.md) |
+| HANG-45 | Fixed | [slow views blocked the input of an unrelated view](hang-45-input-of-unrelated-views.md) |
 
 ## Other promises
 
@@ -226,4 +234,3 @@ the [README](../README.md#known-issues) says what remains.
 | PROMISE-36 | Fixed | [a read of a permanently lost view waited for 60 s](promise-36-read-of-lost-view.md) |
 | PROMISE-37 | **Open** | [two inputs of one dependent block each other's replacement](promise-37-two-inputs-block-replacement.md) |
 | PROMISE-38 | **Open** | [a firewall at the coordinator leader's host resets the views of other hosts](promise-38-firewall-at-leader-host.md) |
-| PROMISE-39 | **Open** | [a log server's memory limits the size of a keyed table](promise-39-memory-limits-keyed-table.md) |

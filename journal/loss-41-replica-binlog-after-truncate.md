@@ -10,4 +10,4 @@ An independent tester of Kafka input found it.
 
 **Cost.** Events do not identify their binlog. Otherwise such a change looks like the repeat of one that the truncate waited for, so it is still skipped, with that report. A real repeat from the truncate's second is reported too.
 
-**Test.** `reproductions/clients/debezium_replica_binlog_after_truncate_loses_changes.py`.
+**Test.** `reproductions/clients/debezium_replica_binlog_after_truncate_loses_changes.py`. `debezium_equal_binlog_number_after_truncate_loses_changes.py` is the expected failure of the skipped case.

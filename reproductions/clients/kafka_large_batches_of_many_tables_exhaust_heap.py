@@ -3,7 +3,7 @@
 
 With --control the backlog has the same size in batches of 45 KB.
 """
-import base64, json, os, re, sys
+import base64, json, os, re, sys, threading
 from harness import *
 from clients_support import *
 
@@ -25,11 +25,15 @@ with (exit_on_setup_failure(), KafkaBroker(17828) as broker,
     for index in range(PARTITION_COUNT * RECORD_COUNT):
         note = base64.b64encode(os.urandom(RECORD_BYTES * 3 // 4)).decode()
         broker.send_records("events", [json.dumps({"id": index, "note": note})], index % PARTITION_COUNT)
+    # A frontend without free memory enforces no statement_timeout.
+    timer = threading.Timer(60, cluster.kill_nodes, ["frontend-0"])
+    timer.start()
     cluster.start_node("frontend-0")
-    assert wait_until(lambda: cluster.find_pid("frontend-0"), 10, 0.02)
+    wait_until(lambda: cluster.find_pid("frontend-0"), 10, 0.02)
     is_finished = wait_until(lambda: not cluster.find_pid("frontend-0") or has_read_records(PARTITION_COUNT * RECORD_COUNT), 70)
     is_alive = bool(cluster.find_pid("frontend-0"))
     print("SELECT 1:", cluster.try_sql("SELECT 1", 5), "offsets:", cluster.try_sql("SELECT sum(next_offset) FROM termflow.kafka_partitions", 5))
+    timer.cancel()
     memory_errors = [line[:200] for line in open(f"{cluster.directory}/logs/frontend-0.log") if re.search("OutOfMemory|GC overhead|heap space", line)]
 print(f"{is_alive=} {is_finished=}", len(memory_errors), memory_errors[-1:])
 sys.exit(bool(memory_errors) or not (is_alive and is_finished))

@@ -33,7 +33,8 @@ class RetainedMemoryTest {
     log.await(log.client.write(TABLE, largeWrite, new WriteId("a", 1)));
     log.restartAfterPowerLoss();
 
-    var stored = log.await(log.client.getPositions(List.of(TABLE))).producers().getFirst().outcomes();
+    var stored =
+        log.await(log.client.getPositions(List.of(TABLE))).producers().getFirst().outcomes();
     assertEquals(outcomes, stored);
     assertEquals(PackedOutcomes.class, stored.getClass());
   }
