@@ -234,3 +234,4 @@ the [README](../README.md#known-issues) says what remains.
 | PROMISE-36 | Fixed | [a read of a permanently lost view waited for 60 s](promise-36-read-of-lost-view.md) |
 | PROMISE-37 | **Open** | [two inputs of one dependent block each other's replacement](promise-37-two-inputs-block-replacement.md) |
 | PROMISE-38 | **Open** | [a firewall at the coordinator leader's host resets the views of other hosts](promise-38-firewall-at-leader-host.md) |
+| PROMISE-39 | **Open** | [the loss of both leaders sometimes delays views by 3.5 s](promise-39-loss-of-both-leaders.md) |
