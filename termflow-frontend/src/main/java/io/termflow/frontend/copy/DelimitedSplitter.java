@@ -131,11 +131,12 @@ final class DelimitedSplitter extends RowSplitter {
     return rowCount;
   }
 
-  /** Discards the buffered data. The next row ends with a line feed, and has no byte order mark. */
+  /** Discards the buffered data. The next row is the first, and ends with a line feed. */
   void discardInput() {
     buffer.position = 0;
     buffer.end = 0;
-    lineNumber = 1;
+    lineNumber = 0;
+    embeddedLineCount = 0;
     lineEnding = '\n';
   }
 

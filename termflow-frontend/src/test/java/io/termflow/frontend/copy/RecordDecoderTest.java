@@ -117,6 +117,14 @@ final class RecordDecoderTest {
   }
 
   @Test
+  void byteOrderMarkOfEachCsvRecordIsSkipped() {
+    assertEquals(
+        List.of("1|a|null", "2|\uFEFFb|null", "3|c|null"),
+        decodeRecords(
+            KafkaSource.Format.CSV, 1, "\uFEFF1,a,", "2,\uFEFFb,", "\uFEFF", "\uFEFF\"3\",c,"));
+  }
+
+  @Test
   void scanAgreesWithJacksonOnMutatedRecords() {
     var random = new Random(1);
     var splitter = new JsonRecordSplitter(COLUMNS, false);
