@@ -1,4 +1,4 @@
-# LOSS-38: Avro records were skipped while the schema registry lagged
+# LOSS-38: Avro records were skipped while the schema registry lagged (open)
 
 An independent tester listed it as a lead.
 
@@ -6,10 +6,15 @@ An independent tester listed it as a lead.
 
 **Cause.** The first such answer counted as final.
 
-**Fix.** `SchemaRegistry` retries for 15 s. It cannot wait forever, because an invalid record can name an id that never exists.
+**Fix.** `SchemaTimeout` retries for 15 s. A producer registers a schema before it sends a record, so that wait also counts for all records
+below the partitions' end offsets at its start. Every later record gets a wait of its own.
 
-**Cost.** Records with unknown ids pause their reader for 15 s, at most once in 2 minutes.
+**Failed attempt.** After a timeout, unknown ids failed at once for 2 minutes. One invalid record then lost the valid ones of a briefly lagging registry.
 
-**Limit.** A record is still `MALFORMED` if the registry denies its schema for longer, or in those 2 minutes.
+**Cost.** While records with unknown ids keep arriving, their reader advances only every 15 s.
 
-**Test.** `reproductions/clients/avro_record_skipped_while_registry_lags.py`.
+**Open.** A record is still `MALFORMED` if the registry denies its schema for over 15 s. No fix is possible: a lagging registry and an id that never
+exists give the same answers for any finite time. Waiting without a limit lets one invalid record stop the table, and storing the record later breaks its partition's order.
+
+**Tests.** In `reproductions/clients`: `avro_record_skipped_while_registry_lags.py` and `avro_record_skipped_after_unknown_schema_id.py`.
+`avro_record_skipped_after_long_registry_lag.py` is the expected failure.

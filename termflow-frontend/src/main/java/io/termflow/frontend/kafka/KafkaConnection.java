@@ -111,7 +111,7 @@ final class KafkaConnection {
   }
 
   /** Returns null for a text format. */
-  @Nullable UnaryOperator<byte[]> createJsonConverter() {
+  @Nullable UnaryOperator<byte[]> createJsonConverter(SchemaTimeout timeout) {
     if (source.format() != KafkaSource.Format.AVRO) {
       return null;
     }
@@ -121,7 +121,8 @@ final class KafkaConnection {
           SqlState.CONFIG_FILE_ERROR,
           "Kafka connection \"" + source.connection() + "\" has no schema.registry.url");
     }
-    SchemaRegistry registry = new SchemaRegistry(url, settings.getProperty("basic.auth.user.info"));
+    SchemaRegistry registry =
+        new SchemaRegistry(url, settings.getProperty("basic.auth.user.info"), timeout);
     return record -> AvroTranscoder.convertToJson(record, registry::getSchema);
   }
 

@@ -160,7 +160,7 @@ final class LegacyPositionCheck {
     Mutation change;
     try {
       change =
-          new ChangeDecoder(table, rows, connection.createJsonConverter())
+          new ChangeDecoder(table, rows, connection.createJsonConverter(new SchemaTimeout(Map::of)))
               .appendRecord(record.key(), record.value(), _ -> false, () -> null);
     } catch (TermflowException _) {
       return writer.getErrorEndOffset() == record.offset() + 1;

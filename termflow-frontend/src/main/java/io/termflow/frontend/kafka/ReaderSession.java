@@ -91,6 +91,7 @@ final class ReaderSession implements AutoCloseable {
   private final AtomicLong errorCount;
   private final Map<TopicPartition, PartitionWriter> writers = new LinkedHashMap<>();
   private final CompactionCheck compactionCheck;
+  private final SchemaTimeout schemaTimeout;
   private final StoredRows storedRows;
   private final KeyChangeSequencer keyChanges;
   private final RepeatFilter repeats;
@@ -131,7 +132,8 @@ final class ReaderSession implements AutoCloseable {
     source = Objects.requireNonNull(table.kafka());
     compactionCheck = new CompactionCheck(admin, table);
     decoder = new RecordDecoder(table, source);
-    UnaryOperator<byte[]> jsonConverter = connection.createJsonConverter();
+    schemaTimeout = new SchemaTimeout(() -> StartOffsets.findEnds(admin, writers.keySet()));
+    UnaryOperator<byte[]> jsonConverter = connection.createJsonConverter(schemaTimeout);
     changeDecoder = new ChangeDecoder(table, decoder, jsonConverter);
     storedRows = new StoredRows(cluster, table);
     var keyParser = new KeyChangeParser(table, jsonConverter);
@@ -349,6 +351,7 @@ final class ReaderSession implements AutoCloseable {
     Checks.checkState(
         records.nextOffsets().keySet().containsAll(records.partitions()),
         "the consumer returned records without their next offset");
+    schemaTimeout.recordPoll(records.nextOffsets());
     if (source.isDebezium()) {
       keyChanges.addRecords(records);
     } else {
@@ -624,6 +627,7 @@ final class ReaderSession implements AutoCloseable {
                 cluster.getWallMicros()));
       }
     }
+    schemaTimeout.resetTimeout();
     seekPartitions(failure.partitions());
   }
 

@@ -15,7 +15,6 @@ import java.util.Base64;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Set;
-import java.util.concurrent.locks.LockSupport;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.NameValidator;
 import org.apache.avro.Schema;
@@ -29,17 +28,15 @@ final class SchemaRegistry {
   private static final int MAX_CACHED_COUNT = 64;
   private static final int MAX_REFERENCE_COUNT = 256;
   private static final int SCHEMA_NOT_FOUND = 40403;
-  private static final long NOT_FOUND_TIMEOUT_NANOS = 15_000_000_000L;
-  private static final long RETRY_INTERVAL_NANOS = 250_000_000;
-  private static final long RETRY_PAUSE_NANOS = 120_000_000_000L;
   private static final ObjectMapper JSON = new ObjectMapper();
 
   private final String url;
   private final @Nullable String userInfo;
   private final LinkedHashMap<Integer, Schema> schemas = new LinkedHashMap<>();
-  private long nextRetryNanos = System.nanoTime();
+  private final SchemaTimeout timeout;
 
-  SchemaRegistry(String url, @Nullable String userInfo) {
+  SchemaRegistry(String url, @Nullable String userInfo, SchemaTimeout timeout) {
+    this.timeout = timeout;
     this.url = url.replaceFirst("/$", "");
     this.userInfo = userInfo;
   }
@@ -69,7 +66,7 @@ final class SchemaRegistry {
 
   /** Parses the schemas that the one at {@code path} refers to, and then that one. */
   private Schema parseSchema(String path, Schema.Parser parser, Set<String> visitedPaths) {
-    JsonNode response = waitForResponse(path);
+    JsonNode response = timeout.waitForResult(() -> fetchResponse(path));
     if (visitedPaths.size() > MAX_REFERENCE_COUNT) {
       throw new AvroRuntimeException("it has more than " + MAX_REFERENCE_COUNT + " references");
     }
@@ -88,28 +85,6 @@ final class SchemaRegistry {
       }
     }
     return parser.parse(response.path("schema").asText());
-  }
-
-  /**
-   * A lagging registry does not find a new schema. After a timeout, further unknown ids fail at
-   * once for a while, so that invalid records cannot stop the reader.
-   */
-  private JsonNode waitForResponse(String path) {
-    long startNanos = System.nanoTime();
-    boolean canRetry = startNanos - nextRetryNanos >= 0;
-    while (true) {
-      try {
-        return fetchResponse(path);
-      } catch (TermflowException notFound) {
-        if (!canRetry) {
-          throw notFound;
-        } else if (System.nanoTime() - startNanos > NOT_FOUND_TIMEOUT_NANOS) {
-          nextRetryNanos = System.nanoTime() + RETRY_PAUSE_NANOS;
-          throw notFound;
-        }
-        LockSupport.parkNanos(RETRY_INTERVAL_NANOS);
-      }
-    }
   }
 
   private JsonNode fetchResponse(String path) {

@@ -43,7 +43,10 @@ final class SchemaRegistryTest {
     server.start();
     try {
       SchemaRegistry registry =
-          new SchemaRegistry("http://127.0.0.1:" + server.getAddress().getPort(), null);
+          new SchemaRegistry(
+              "http://127.0.0.1:" + server.getAddress().getPort(),
+              null,
+              new SchemaTimeout(Map::of));
       assertEquals(List.of("RED"), registry.getSchema(1).getTypes().getLast().getEnumSymbols());
       assertEquals(
           "schema 2 is not a valid Avro schema: its type is JSON",
