@@ -10,14 +10,20 @@
 | Zones | The runtime merges zones that agree since 1970 | Earlier times use Joda-Time's data, which is equal on all nodes, unlike the system's files | Sampled offsets differed from Debian's for 107 of 591 names. Tijuana and its aliases, `CET`, `MET`, `EET` and `WET` remain |
 | A `RANGE` offset near 2^63 | The bound overflowed | It is numeric | |
 | An infinite `RANGE` offset got `22013` | Its sign was tested against `x - x`, which is NaN | It is accepted | |
+| A `RANGE` offset of NaN was accepted | NaN is not negative | `22013` | |
+| `to_char` with `SP` or without integer digits; a `json` scalar at an empty path | PostgreSQL ignores `SP`, overflows, and keeps leading whitespace | Calls that can have such an argument get a new name, which does the same | |
+| Casts to `name`, `"char"` and `oid` | They were casts to `text` and `bigint` | `CatalogCasts` applies each type's range | |
+| `SELECT 1 AS x, 1 AS y GROUP BY ROLLUP (x)` made `y` NULL | Keys were matched by value | A constant key denotes one entry of the select list | |
 | Signatures that only PostgreSQL has | They got `42883` or `22023` | `0A000` | |
 
 A stored view with one of these functions, or with an affected zone, is replaced.
 
 **What remains.** The C library misrounds about 1 result in 1,000, such as `10 ^ 23`; only a copy of its tables would match that. `cbrt` and the hyperbolic functions
-still use `StrictMath`. `small_differences.sql` has the other open cases, which were not attempted. In its `RANGE` frame of days across a change of the
-UTC offset, Termflow computes each row's own bound, as the equivalent subquery does in both systems. PostgreSQL never moves a bound backwards.
+still use `StrictMath`. Columns and arrays of `name`, `"char"` and `oid` keep the range of `text` and `bigint`: a column would need
+a new stored type, and drivers send `oid[]`, so they are not refused. `small_differences.sql` has the open cases. In its `RANGE` frame of days across a change of the
+UTC offset, Termflow computes each row's own bound, as the equivalent subquery does in both systems. PostgreSQL never moves a bound backwards,
+so its frame depends on earlier rows. That was not copied, and such frames are too common to refuse.
 
 **Cost.** One more library. A power takes about 1 µs instead of 0.15 µs, on a loaded machine; a square is unchanged. A sine takes 0.19 µs instead of 0.01 µs.
 
-**Tests.** `power_differs_in_last_bit.sql`, `trigonometry_differs_in_last_bit.sql`, `degrees_differ_in_last_bit.sql`, `infinite_range_offset_is_refused.sql`, `zone_history_before_1970.sql`, `PlannerCasesTest` and `PlanDefectTest`.
+**Tests.** `power_differs_in_last_bit.sql`, `trigonometry_differs_in_last_bit.sql`, `degrees_differ_in_last_bit.sql`, `infinite_range_offset_is_refused.sql`, `zone_history_before_1970.sql`, `rare_templates_and_casts.sql`, `PlannerTest`, `PlannerCasesTest` and `PlanDefectTest`.

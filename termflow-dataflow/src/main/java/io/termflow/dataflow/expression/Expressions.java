@@ -143,6 +143,21 @@ public final class Expressions {
   /** Starts the name of each function of doubles that replaces a less exact one of stored plans. */
   public static final String ROUNDED_PREFIX = "rounded_";
 
+  /**
+   * Marks to_char or a json path operator whose result follows PostgreSQL for rare arguments. The
+   * plain name keeps its results, so that a stored plan retracts the rows that it added.
+   */
+  public static final String REVISED_PREFIX = "revised_";
+
+  /** Truncates text to 63 bytes. */
+  public static final String CAST_TO_NAME = "cast_to_name";
+
+  /** Converts text or an integer to the text of a single byte. */
+  public static final String CAST_TO_CHAR = "cast_to_char";
+
+  /** (value, minValue): converts a bigint of at least minValue to an unsigned 32-bit number. */
+  public static final String CAST_TO_OID = "cast_to_oid";
+
   /** Like a cast of a numeric to double precision, but an underflow yields 0. */
   public static final String NEAREST_DOUBLE = "nearest_double";
 

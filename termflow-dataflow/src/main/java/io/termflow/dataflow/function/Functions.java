@@ -67,6 +67,7 @@ public final class Functions {
     ArrayFunctions.defineOverloads(name, functions);
     QuantifiedComparison.defineOverloads(name, functions);
     ByteaFunctions.defineOverloads(name, functions);
+    CatalogCasts.defineOverloads(name, functions);
     if (!functions.overloads.isEmpty()) {
       OVERLOADS.put(name, functions.overloads);
     }

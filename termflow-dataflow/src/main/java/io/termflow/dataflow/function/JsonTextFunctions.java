@@ -42,6 +42,10 @@ final class JsonTextFunctions {
           functions
               .define(extracted, JSON, TypeKind.TEXT_ARRAY)
               .computeObject(row -> followPath(row, JsonFunctions.getPath(row)));
+      case Expressions.REVISED_PREFIX + "#>", Expressions.REVISED_PREFIX + "#>>" ->
+          functions
+              .define(extracted, JSON, TypeKind.TEXT_ARRAY)
+              .computeObject(JsonTextFunctions::extractPath);
       case "json_extract_path", "json_extract_path_text" ->
           functions
               .define(extracted, JSON, TEXT)
@@ -105,6 +109,21 @@ final class JsonTextFunctions {
 
   private static boolean isArray(String document) {
     return JsonText.getTypeName(document).equals("array");
+  }
+
+  /** With an empty path, PostgreSQL keeps the leading whitespace of a scalar that it copies. */
+  private static @Nullable String extractPath(Arguments row) {
+    List<Value> path = JsonFunctions.getPath(row);
+    String result = followPath(row, path);
+    if (!path.isEmpty() || result == null) {
+      return result;
+    }
+    return switch (JsonText.getTypeName(row.getString(0))) {
+      case "object", "array" -> result;
+      case "string" ->
+          row.getResultType().kind() == TEXT ? result : row.getString(0).stripTrailing();
+      default -> row.getString(0).stripTrailing();
+    };
   }
 
   private static @Nullable String followPath(Arguments row, List<Value> path) {

@@ -21,8 +21,10 @@ final class NumberTemplate {
   private final String integerPattern;
   private final String fractionPattern;
   private final String suffix;
+  private final boolean alwaysOverflows;
 
-  NumberTemplate(String template) {
+  /** If {@code requiresIntegerDigit}, every value overflows a template without integer digits. */
+  NumberTemplate(String template, boolean requiresIntegerDigit) {
     Matcher parts = SYNTAX.matcher(template);
     if (!parts.matches() || (parts.group(4).isEmpty() && parts.group(5) == null)) {
       throw TermflowException.createUnsupported("number template \"" + template + "\"");
@@ -33,6 +35,7 @@ final class NumberTemplate {
     integerPattern = parts.group(4).replaceAll("[gG]", ",");
     fractionPattern = Objects.requireNonNullElse(parts.group(5), "");
     suffix = parts.group(6);
+    alwaysOverflows = requiresIntegerDigit && integerPattern.isEmpty();
   }
 
   String formatDecimal(BigDecimal value) {
@@ -70,7 +73,7 @@ final class NumberTemplate {
     if (integer.equals("0") && !fraction.isEmpty()) {
       integer = "";
     }
-    if (integer.length() > positionCount) {
+    if (alwaysOverflows || integer.length() > positionCount) {
       integer = "#".repeat(positionCount);
       fraction = "#".repeat(magnitude.scale());
       hasPoint = !fractionPattern.isEmpty();
@@ -86,6 +89,11 @@ final class NumberTemplate {
     }
     String padding = isFillMode ? "" : " ".repeat(integerPattern.length() - digits.length());
     String sign = isNegative ? "-" : showsPlus ? "+" : isFillMode ? "" : " ";
-    return prefix + padding + sign + digits + (hasPoint ? "." : "") + fraction + suffix;
+    String number = digits + (hasPoint ? "." : "") + fraction;
+    // Without integer digits, PostgreSQL reads S as a trailing sign.
+    return prefix
+        + padding
+        + (alwaysOverflows && showsPlus ? number + sign : sign + number)
+        + suffix;
   }
 }

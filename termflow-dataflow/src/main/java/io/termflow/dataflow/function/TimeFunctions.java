@@ -79,7 +79,8 @@ final class TimeFunctions {
               .define(DATE, TEXT, TEXT)
               .computeLong(
                   row -> new TimeTemplateParser(row.getString(0), getTemplate(row)).toDay());
-      case "to_char" -> {
+      case "to_char", Expressions.REVISED_PREFIX + "to_char" -> {
+        boolean isRevised = name.startsWith(Expressions.REVISED_PREFIX);
         TimeOperators.TIMESTAMP_KINDS.forEach(
             kind ->
                 functions
@@ -88,7 +89,7 @@ final class TimeFunctions {
                         row ->
                             row.getStart(1) == row.getEnd(1) || Infinities.isInfinite(row, 0)
                                 ? null
-                                : getTemplate(row)
+                                : getTemplate(row, isRevised)
                                     .formatTimestamp(
                                         row.getLong(0), TimeOperators.getCalendarZone(row, 0))));
         functions
@@ -97,14 +98,15 @@ final class TimeFunctions {
                 row ->
                     row.getStart(1) == row.getEnd(1)
                         ? null
-                        : getTemplate(row).formatInterval(row.getInterval(0)));
+                        : getTemplate(row, isRevised).formatInterval(row.getInterval(0)));
         for (TypeKind kind : List.of(INTEGER, BIGINT, NUMERIC, TypeKind.REAL, DOUBLE)) {
           functions
               .define(TEXT, kind, TEXT)
               .computeObject(
                   row -> {
                     NumberTemplate template =
-                        row.parseString(1, NumberTemplate.class, NumberTemplate::new);
+                        row.parseString(
+                            1, NumberTemplate.class, text -> new NumberTemplate(text, isRevised));
                     return kind == DOUBLE || kind == TypeKind.REAL
                         ? template.formatDouble(row.getDouble(0), kind == DOUBLE ? 15 : 6)
                         : template.formatDecimal(row.getDecimal(0));
@@ -163,7 +165,12 @@ final class TimeFunctions {
   }
 
   private static TimeTemplate getTemplate(Arguments row) {
-    return row.parseString(1, TimeTemplate.class, TimeTemplate::new);
+    return getTemplate(row, /* ignoresSpellSuffix= */ false);
+  }
+
+  private static TimeTemplate getTemplate(Arguments row, boolean ignoresSpellSuffix) {
+    return row.parseString(
+        1, TimeTemplate.class, text -> new TimeTemplate(text, ignoresSpellSuffix));
   }
 
   private static ZoneId getZone(Arguments row, int index) {

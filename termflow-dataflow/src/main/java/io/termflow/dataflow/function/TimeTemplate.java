@@ -41,7 +41,8 @@ final class TimeTemplate {
 
   private final List<Item> items = new ArrayList<>();
 
-  TimeTemplate(String template) {
+  /** PostgreSQL accepts the suffix SP (spell mode) in place of TH, and does not implement it. */
+  TimeTemplate(String template, boolean ignoresSpellSuffix) {
     boolean isQuoted = false;
     int position = 0;
     while (position < template.length()) {
@@ -59,7 +60,7 @@ final class TimeTemplate {
             template.startsWith("TH", position)
                 ? "TH"
                 : template.startsWith("th", position) ? "th" : "";
-        position += suffix.length();
+        position += ignoresSpellSuffix && template.startsWith("SP", position) ? 2 : suffix.length();
         items.add(new Item(text.toUpperCase(Locale.ROOT), text, isFillMode, suffix));
       } else if (template.startsWith("\"", position)) {
         isQuoted = !isQuoted;

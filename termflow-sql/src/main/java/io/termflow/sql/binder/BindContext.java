@@ -341,6 +341,12 @@ final class BindContext {
     }
     FunctionDefects.findDefect(name, arguments, zone).ifPresent(avoidedDefects::add);
     Expression call = resolver.resolveCall(name, arguments);
+    if (call instanceof Expression.Call original && RevisedCalls.needsRevision(original)) {
+      avoidedDefects.add(PlanDefect.RARE_ARGUMENT);
+      call =
+          new Expression.Call(
+              Expressions.REVISED_PREFIX + original.name(), original.arguments(), original.type());
+    }
     if (name.equals(Expressions.NULLIF) && Expressions.isCall(call, Expressions.CASE)) {
       getComplexity().countTree(arguments.getFirst());
     }

@@ -47,6 +47,9 @@ final class CallBinder {
           Expressions.SUM_OF_COPIES,
           Expressions.PARTIAL_SUM_OF_COPIES,
           Expressions.ADD_SATURATING,
+          Expressions.CAST_TO_NAME,
+          Expressions.CAST_TO_CHAR,
+          Expressions.CAST_TO_OID,
           Expressions.CHECK_SINGLE_ROW);
 
   private static final Set<String> SYSTEM_SCHEMAS =
@@ -74,7 +77,8 @@ final class CallBinder {
     }
     if (Catalog.USER_SCHEMA.equals(schema)
         || INTERNAL_NAMES.contains(name.getName())
-        || name.getName().startsWith(Expressions.ROUNDED_PREFIX)) {
+        || name.getName().startsWith(Expressions.ROUNDED_PREFIX)
+        || name.getName().startsWith(Expressions.REVISED_PREFIX)) {
       throw createError(SqlState.UNDEFINED_FUNCTION, "function " + name + " does not exist");
     }
   }
@@ -146,7 +150,7 @@ final class CallBinder {
       return sessionValue;
     }
     if (arguments.size() == 1 && TypeBinder.isTypeFunction(name)) {
-      return context.resolveCast(arguments.getFirst(), TypeBinder.bindType(TypeName.of(name)));
+      return TypeBinder.bindCast(arguments.getFirst(), TypeName.of(name), context);
     }
     if (name.equals("current_time")) {
       throw TermflowException.createUnsupported(name.toUpperCase(Locale.ROOT));

@@ -200,11 +200,12 @@ final class ExpressionBinder {
       }
     }
     DataType type = TypeBinder.bindType(cast.type());
-    return context.resolveCast(
+    return TypeBinder.bindCast(
         cast.operand() instanceof ArrayConstructor array && type.kind().isArray()
             ? new ArrayBinder(this).bindConstructor(array, type.getElementType())
             : bindExpression(cast.operand()),
-        type);
+        cast.type(),
+        context);
   }
 
   private Expression bindBooleanTest(BooleanTest test) {

@@ -126,10 +126,14 @@ final class Grouping {
     return value;
   }
 
+  /** Returns whether {@code expression} is a key, and there are several grouping sets. */
+  boolean isKeyOfSomeSets(Expression expression) {
+    return sets.size() > 1 && keys.containsKey(expression);
+  }
+
   /** Maps an output or sort expression, which can be a constant that is a key of only some sets. */
   Expression rewriteOutput(Expression expression) {
-    Column key = sets.size() > 1 ? keys.get(expression) : null;
-    return key != null ? key : rewriteExpression(expression);
+    return isKeyOfSomeSets(expression) ? addKey(expression) : rewriteExpression(expression);
   }
 
   /**

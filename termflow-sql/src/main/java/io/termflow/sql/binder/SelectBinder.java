@@ -54,6 +54,9 @@ final class SelectBinder {
   /** The select list, followed by the sort and DISTINCT ON keys that are not in it. */
   private final List<Expression> outputs = new ArrayList<>();
 
+  /** For each constant that is a key of grouping sets, the index of the target that it denotes. */
+  private final Map<Expression, Integer> targetIndexByConstantKey = new HashMap<>();
+
   private SelectBinder(QueryNode query, Select select, Environment environment, Scope scope) {
     this.query = query;
     this.select = select;
@@ -100,8 +103,13 @@ final class SelectBinder {
     outputClause.allowSelectListFunctions(new WindowBinder(outputBinder, select.windows()));
     for (Target target : targets) {
       ExpressionNode node = target.node();
+      Expression value =
+          node == null ? requireNonNull(target.value()) : outputBinder.bindExpression(node);
       outputs.add(
-          node == null ? requireNonNull(target.value()) : outputBinder.bindExpression(node));
+          value instanceof Expression.Literal
+                  && grouping.isKeyOfSomeSets(context.resolveUnknown(value))
+              ? distinguishConstant(context.resolveUnknown(value), outputs.size())
+              : value);
       names.add(
           node == null || !target.name().isEmpty()
               ? target.name()
@@ -230,7 +238,7 @@ final class SelectBinder {
     if (node instanceof ExpressionNode.ColumnReference(QualifiedName name)
         && name.getQualifier() == null
         && scope.findColumn(name) == null) {
-      List<Expression> matches =
+      List<Target> namedTargets =
           targets.stream()
               .filter(
                   target ->
@@ -240,19 +248,36 @@ final class SelectBinder {
                                   ? ColumnNames.deriveName(
                                       requireNonNull(target.node()), outputClause::getSubqueryName)
                                   : target.name()))
-              .map(bindTarget)
-              .distinct()
               .toList();
+      List<Expression> matches = namedTargets.stream().map(bindTarget).distinct().toList();
       if (matches.size() > 1) {
         throw createError(
             SqlState.AMBIGUOUS_COLUMN, "GROUP BY " + quoteName(name) + " is ambiguous");
       }
       if (!matches.isEmpty()) {
-        return matches.getFirst();
+        return distinguishConstant(matches.getFirst(), targets.indexOf(namedTargets.getFirst()));
       }
     }
     int position = findPosition(node, targets.size(), "GROUP BY");
-    return position < 0 ? binder.bindTyped(node) : bindTarget.apply(targets.get(position));
+    return position < 0
+        ? binder.bindTyped(node)
+        : distinguishConstant(bindTarget.apply(targets.get(position)), position);
+  }
+
+  /**
+   * A constant key of grouping sets denotes one target, and is NULL only there. For any other
+   * target with that constant, this returns an expression of the same value that is unique to the
+   * target.
+   */
+  private Expression distinguishConstant(Expression value, int targetIndex) {
+    if (!(value instanceof Expression.Literal)
+        || requireNonNull(select.groupBy()).sets().size() < 2
+        || targetIndexByConstantKey.computeIfAbsent(value, _ -> targetIndex) == targetIndex) {
+      return value;
+    }
+    context.getAvoidedDefects().add(PlanDefect.SHARED_CONSTANT_KEY);
+    Expression index = Expressions.createBigint(targetIndex);
+    return Expressions.createIf(context.resolveCall(Expressions.EQUAL, index, index), value, value);
   }
 
   /** Returns the index in {@link #outputs} of an output name, a position or an expression. */

@@ -8,7 +8,11 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
+import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.plan.Expression;
 import io.termflow.sql.ast.TypeName;
+import io.termflow.sql.optimizer.PlanDefect;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -102,6 +106,32 @@ final class TypeBinder {
     return name.isArray()
         ? new DataType(type.kind().getArrayKind(), modified.precision(), modified.scale())
         : modified;
+  }
+
+  /** A cast to a catalog type also applies the range of that type. */
+  static Expression bindCast(Expression operand, TypeName name, BindContext context) {
+    Expression cast = context.resolveCast(operand, bindType(name));
+    TypeKind sourceKind = operand.type().kind();
+    Expression restricted =
+        switch (name.isArray() ? "" : name.name()) {
+          case "name" -> context.resolveCall(Expressions.CAST_TO_NAME, cast);
+          case "char" ->
+              context.resolveCall(
+                  Expressions.CAST_TO_CHAR, sourceKind == TypeKind.INTEGER ? operand : cast);
+          case "oid" ->
+              context.resolveCall(
+                  Expressions.CAST_TO_OID,
+                  cast,
+                  Expressions.createBigint(sourceKind == TypeKind.BIGINT ? 0 : Integer.MIN_VALUE));
+          default -> null;
+        };
+    if (restricted == null
+        || (cast instanceof Expression.Literal
+            && Expressions.foldConstants(restricted, ZoneOffset.UTC).equals(cast))) {
+      return cast;
+    }
+    context.getAvoidedDefects().add(PlanDefect.CATALOG_TYPE_RANGE);
+    return restricted;
   }
 
   static boolean isObjectIdentifierType(TypeName name) {

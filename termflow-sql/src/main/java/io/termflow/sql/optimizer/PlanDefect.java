@@ -25,6 +25,16 @@ public enum PlanDefect {
       Effect.UNLIKELY,
       "a power, logarithm or trigonometric function of doubles can differ in its last bit"),
   ZONE_HISTORY(3, Effect.UNLIKELY, "a time before 1970 can have had the offset of another zone"),
+  RARE_ARGUMENT(
+      3,
+      Effect.UNLIKELY,
+      "to_char or a json path operator can differ for a rare template or an empty path"),
+  CATALOG_TYPE_RANGE(
+      3, Effect.UNLIKELY, "a cast to name, \"char\" or oid can exceed the range of that type"),
+  SHARED_CONSTANT_KEY(
+      3,
+      Effect.UNLIKELY,
+      "a constant of the select list can be NULL in the grouping sets that lack an equal key"),
   REAL_FRACTION_DIGITS(3, "to_char shows more than 6 digits of a real"),
   SHIFTED_NULLIF(3, "nullif moves a local time that the time zone skips"),
   NARROWED_DEFAULT(3, "lag or lead rounds its default to the column's type"),

@@ -271,6 +271,11 @@ final class WindowPlanner {
     if (literal.value().isNull()) {
       throw new TermflowException(SqlState.NULL_VALUE_NOT_ALLOWED, "frame offset must not be null");
     }
+    if (literal.type().kind() == TypeKind.DOUBLE
+        && Double.isNaN(Double.longBitsToDouble(literal.value().getLong()))) {
+      throw new TermflowException(
+          SqlState.INVALID_PRECEDING_OR_FOLLOWING_SIZE, "frame offset must not be NaN");
+    }
     if (!isPositiveInfinity(literal)
         && context
                 .evaluateConstant(

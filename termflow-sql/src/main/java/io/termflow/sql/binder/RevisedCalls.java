@@ -1,0 +1,39 @@
+package io.termflow.sql.binder;
+
+import io.termflow.core.batch.Value;
+import io.termflow.core.type.DataType;
+import io.termflow.core.type.TypeKind;
+import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.plan.Expression.Call;
+import io.termflow.dataflow.plan.Expression.Literal;
+import io.termflow.dataflow.value.ArrayValue;
+import java.util.regex.Pattern;
+
+/** Selects the calls that need the implementation with {@link Expressions#REVISED_PREFIX}. */
+final class RevisedCalls {
+  /** The suffix SP of a time template, or a number template without integer digits. */
+  private static final Pattern REVISED_TEMPLATE =
+      Pattern.compile("SP|^(?i:FM)?[$%# (sS]*[.dD][09]");
+
+  private RevisedCalls() {}
+
+  /** Returns whether the original implementation can differ from PostgreSQL for {@code call}. */
+  static boolean needsRevision(Call call) {
+    return switch (call.name()) {
+      case "to_char" ->
+          !(call.arguments().getLast() instanceof Literal(Value template, _))
+              || (!template.isNull() && REVISED_TEMPLATE.matcher(template.getString()).find());
+      case "#>", "#>>" ->
+          call.arguments().getFirst().type().kind() == TypeKind.JSON
+              && canBeEmpty(call.arguments().getLast());
+      default -> false;
+    };
+  }
+
+  private static boolean canBeEmpty(Expression array) {
+    return array instanceof Literal(Value value, DataType _)
+        ? !value.isNull() && ArrayValue.fromValue(value).isEmpty()
+        : !Expressions.isCall(array, Expressions.ARRAY);
+  }
+}
