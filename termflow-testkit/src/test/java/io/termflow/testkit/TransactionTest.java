@@ -154,6 +154,23 @@ final class TransactionTest {
     assertEquals("0;1", execute(firstWrite));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"simple", "extended"})
+  void queryReadsThePendingChangesOfEachTable(String mode) throws SQLException {
+    useQueryMode(mode);
+    execute("CREATE TABLE created (id int PRIMARY KEY, amount int)");
+    execute("INSERT INTO items VALUES (1, 10); INSERT INTO created VALUES (1, 20)");
+    String updates =
+        "UPDATE items SET amount = amount + 1; UPDATE created SET amount = amount + 1;";
+    assertEquals(
+        "1;1;2;11,21",
+        execute(
+            updates
+                + "INSERT INTO events SELECT amount FROM items UNION ALL SELECT amount FROM created; SELECT id FROM events ORDER BY id"));
+    assertEquals(
+        "1;1;1|22", execute(updates + "SELECT items.id, created.amount FROM items, created"));
+  }
+
   @Test
   void failedBatchLeavesNoRowInAnyTable() throws SQLException {
     try (Statement statement = connection.createStatement()) {

@@ -321,7 +321,7 @@ final class QueryExecutor {
   private List<BatchSource> openSources(List<DataflowPlan.Source> sources) {
     Map<Long, List<PartitionRange>> tableRanges =
         session.transaction != null ? session.transaction.pinnedTables : new HashMap<>();
-    Map<ScanSpec, List<Batch>> changedRows = null;
+    Map<Long, Map<ScanSpec, List<Batch>>> changedRowsByTable = new HashMap<>();
     List<BatchSource> opened = new ArrayList<>(sources.size());
     for (DataflowPlan.Source source : sources) {
       long id = source.relationId();
@@ -330,8 +330,8 @@ final class QueryExecutor {
         Relation.Table table = (Relation.Table) execution.plan.catalog().getRelation(id);
         PendingWrites writes = session.findPendingWrites(table);
         if (writes != null && writes.hasChangedRows()) {
-          // A transaction writes to one table.
-          changedRows = changedRows != null ? changedRows : readChangedRows(table, writes, sources);
+          Map<ScanSpec, List<Batch>> changedRows =
+              changedRowsByTable.computeIfAbsent(id, _ -> readChangedRows(table, writes, sources));
           opened.add(BatchSource.fromBatches(requireNonNull(changedRows.get(source.scan()))));
         } else {
           opened.add(openTable(table, writes, source.scan(), tableRanges));
