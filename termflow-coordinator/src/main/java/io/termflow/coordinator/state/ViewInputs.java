@@ -55,8 +55,15 @@ public final class ViewInputs {
 
   private static @Nullable String findOwnError(ClusterState state, ViewRecord view) {
     RowFailure failure = state.getRetainedEpochs().findFailure(view.viewId());
-    return failure == null || view.lastError() != null
-        ? view.lastError()
+    String storedError = view.lastError();
+    if (storedError != null) {
+      // The error can precede the switch, at which the view and its inputs lost the suffix.
+      return state.getCatalog().getView(view.viewId()).isReplacement()
+          ? storedError
+          : storedError.replace(Relation.REPLACEMENT_SUFFIX, "");
+    }
+    return failure == null
+        ? null
         : failure.row().message()
             + ", in row "
             + RowFailure.createDescriber(state.getCatalog(), view.viewId())
