@@ -1,4 +1,4 @@
-# HANG-43: a firewall at a log leader stops all writes (open)
+# HANG-43: a firewall at a log leader stops all writes
 
 Found by an independent tester of the fix of HANG-1. `6d0b823e` has it too.
 
@@ -8,6 +8,12 @@ A cut between the leader and all nodes but its followers has the same effect, wi
 **Cause.** `LogLeaderBalancer` sends `TransferLeadership` on a connection that the rule drops too. The leader's own
 connections, to its followers and to the coordinator, still work, so nothing else replaces it.
 
-No fix has been tried. A follower could relay the request.
+**Fix.** The coordinator sends `RequestLeadership` to the successor, which adds the request to its response to the leader's next
+lease renewal. That needs only the connection without which the leader could not lead. While no responsive member of a group leads,
+the frontends also probe its late members, and a dead member counts as unreachable for the coordinator. Successors take turns, and
+from the second round on one that has resigned for being slow is accepted.
 
-**Tests.** `firewall_blocks_all_connections_to_log_leader.py` and `log_leader_reaches_only_followers.py` in `reproductions/history/` are expected failures.
+**Cost.** A leader that the coordinator has declared dead is replaced even if its group still works. The probe between Raft members has a new field.
+
+**Tests.** `PartialPartitionTest.logLeaderWithoutCoordinatorsTransfersItsLeadership`, and `firewall_blocks_all_connections_to_log_leader.py`
+and `log_leader_reaches_only_followers.py` in `reproductions/history/`.

@@ -1,4 +1,3 @@
-# Expected failure: HANG-43
 """Exits 1 if writes stop while a firewall drops the connections that other nodes open to the log leader (P4, NODE-2).
 
 The leader's own connections pass, so it keeps its Raft leadership and its session with the coordinator.

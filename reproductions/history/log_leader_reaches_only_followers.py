@@ -1,4 +1,3 @@
-# Expected failure: HANG-43
 """Exits 1 if writes stop while the log leader reaches only its followers (P4, NODE-2).
 
 It keeps its Raft leadership, and the coordinator, which declares it dead, cannot request a transfer.

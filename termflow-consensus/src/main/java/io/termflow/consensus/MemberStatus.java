@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param isLeaderSilent whether it is a follower that has lost contact with its leader, and can
  *     vote and stand for election
  * @param canTakeOver whether it has recovered, and has not recently resigned for being slow
+ * @param isLeadershipRequested whether it asks the leader that sent the probe for a transfer
  * @param members the latest that it knows; null in the answer to a leader
  */
 record MemberStatus(
@@ -19,4 +20,5 @@ record MemberStatus(
     boolean isLeaseGranted,
     boolean isLeaderSilent,
     boolean canTakeOver,
+    boolean isLeadershipRequested,
     @Nullable MemberSet members) {}

@@ -60,6 +60,8 @@ final class PeerMonitors {
 
     void handleLeaseGrant();
 
+    void handleLeadershipRequest(long term, int memberIndex);
+
     void handleRoleChange();
 
     void handleFailure(Throwable failure);
@@ -321,6 +323,9 @@ final class PeerMonitors {
       if (status.isLeaseGranted()) {
         rounds.addGrant(peerIndex, term, round);
         owner.handleLeaseGrant();
+      }
+      if (status.isLeadershipRequested()) {
+        owner.handleLeadershipRequest(term, peerIndex);
       }
       return status;
     } catch (IOException failure) {

@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -75,6 +76,10 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
   private final Map<Integer, PeerClient> clients = new ConcurrentHashMap<>();
   private final Map<Integer, LogAppender> appenders = new ConcurrentHashMap<>();
   private final Set<Integer> appendingPeers = ConcurrentHashMap.newKeySet();
+
+  /** The term whose leader is to be asked for a transfer, or 0. */
+  private final AtomicLong requestedTerm = new AtomicLong();
+
   private volatile RaftServer.@Nullable Division division;
 
   PeerTransport(
@@ -277,6 +282,7 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
           guard.grantLease(leaderTerm, term),
           false,
           canTakeOver(),
+          requestedTerm.compareAndSet(leaderTerm, 0),
           null);
     }
     MemberStatus status = describeMember(member);
@@ -295,7 +301,15 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
         false,
         isLeaderSilent(member.getInfo()),
         canTakeOver(),
+        false,
         members.getLatestMembers());
+  }
+
+  /** Adds the request to the next response to the leader of {@code term}. */
+  void requestLeadership(long term, boolean isForced) {
+    if (isForced || canTakeOver()) {
+      requestedTerm.set(term);
+    }
   }
 
   private boolean canTakeOver() {

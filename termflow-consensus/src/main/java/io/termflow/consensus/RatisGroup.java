@@ -28,6 +28,7 @@ import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
@@ -289,6 +290,27 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener, Pe
   @Override
   public CompletableFuture<Boolean> forceLeadershipTransfer(long term, Address successor) {
     return submitTransfer(term, successor, true);
+  }
+
+  @Override
+  public void requestLeadership(List<Address> leaders, boolean isForced) {
+    RaftServer.Division member = division;
+    if (member == null) {
+      return;
+    }
+    long term = member.getInfo().getCurrentTerm();
+    RaftPeerId leaderId = member.getInfo().getLeaderId();
+    if (leaderId != null
+        && getMemberSet().getAddresses().get(GroupLayout.parseMemberIndex(leaderId))
+            instanceof Address leader
+        && leaders.contains(leader)) {
+      transport.requestLeadership(term, isForced);
+    }
+  }
+
+  @Override
+  public void handleLeadershipRequest(long term, int memberIndex) {
+    var _ = submitTransfer(term, memberIndex, true);
   }
 
   private CompletableFuture<Boolean> submitTransfer(

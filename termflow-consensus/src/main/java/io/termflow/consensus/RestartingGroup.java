@@ -91,6 +91,11 @@ final class RestartingGroup implements ConsensusGroup {
   }
 
   @Override
+  public void requestLeadership(List<Address> leaders, boolean isForced) {
+    member.requestLeadership(leaders, isForced);
+  }
+
+  @Override
   public List<Address> getMembers() {
     return member.getMembers();
   }

@@ -32,8 +32,9 @@ class VoteGuardTest {
   }
 
   private static void reportPeers(VoteGuard guard) {
-    guard.addPeerStatus(1, new MemberStatus(3, OLDER_ENTRY, true, false, false, true, null));
-    guard.addPeerStatus(2, new MemberStatus(5, LATEST_ENTRY, true, false, false, true, null));
+    guard.addPeerStatus(1, new MemberStatus(3, OLDER_ENTRY, true, false, false, true, false, null));
+    guard.addPeerStatus(
+        2, new MemberStatus(5, LATEST_ENTRY, true, false, false, true, false, null));
   }
 
   @Test
@@ -125,13 +126,14 @@ class VoteGuardTest {
 
   private static void reportEmptyPeer(VoteGuard guard, int peerIndex) {
     guard.addPeerStatus(
-        peerIndex, new MemberStatus(0, LogPosition.EMPTY, false, false, false, false, null));
+        peerIndex, new MemberStatus(0, LogPosition.EMPTY, false, false, false, false, false, null));
   }
 
   @Test
   void oneOfFourNeedsTwoRecoveredPeers() {
     VoteGuard guard = createGuard(4, false);
-    guard.addPeerStatus(1, new MemberStatus(5, LATEST_ENTRY, true, false, false, true, null));
+    guard.addPeerStatus(
+        1, new MemberStatus(5, LATEST_ENTRY, true, false, false, true, false, null));
     assertTrue(guard.needsPeerStatus());
     reportPeers(guard);
     assertFalse(guard.needsPeerStatus());
@@ -141,9 +143,11 @@ class VoteGuardTest {
   void oneOfFiveNeedsThreeRecoveredPeers() {
     VoteGuard guard = createGuard(5, false);
     reportPeers(guard);
-    guard.addPeerStatus(3, new MemberStatus(0, LogPosition.EMPTY, false, false, false, true, null));
+    guard.addPeerStatus(
+        3, new MemberStatus(0, LogPosition.EMPTY, false, false, false, true, false, null));
     assertTrue(guard.needsPeerStatus());
-    guard.addPeerStatus(3, new MemberStatus(5, LATEST_ENTRY, true, false, false, true, null));
+    guard.addPeerStatus(
+        3, new MemberStatus(5, LATEST_ENTRY, true, false, false, true, false, null));
     assertFalse(guard.needsPeerStatus());
   }
 

@@ -30,6 +30,7 @@ import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.ReconfigurationMessage.CopyPartition;
 import io.termflow.protocol.message.ReconfigurationMessage.GroupMembers;
 import io.termflow.protocol.message.ReconfigurationMessage.PartitionCopied;
+import io.termflow.protocol.message.ReconfigurationMessage.RequestLeadership;
 import io.termflow.protocol.message.ReconfigurationMessage.SetMembership;
 import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.EntryPosition;
@@ -338,6 +339,16 @@ final class LogReplica implements ConsensusGroup.StateMachine {
                 .setMembership(leaderTerm, request.address(), request.isMember())
                 .thenRun(this::updatePeers)
                 .thenCompose(_ -> current.getRecoveryTarget()));
+  }
+
+  CompletableFuture<Message.Done> requestLeadership(
+      EventLoop callerLoop, RequestLeadership request) {
+    return callMainLoop(
+        callerLoop,
+        () -> {
+          requireNonNull(group).requestLeadership(request.leaders(), request.isForced());
+          return CompletableFuture.completedFuture(Message.DONE);
+        });
   }
 
   CompletableFuture<GroupMembers> describeMembers(EventLoop callerLoop) {

@@ -223,6 +223,18 @@ final class SimulatedConsensus {
           expectedTerm, other -> other.process.getName().equals(successor.host()));
     }
 
+    @Override
+    public void requestLeadership(List<Address> leaders, boolean isForced) {
+      Member current = leader;
+      long currentTerm = term;
+      if (current != null && leaders.contains(current.process.getConfig().listenAddress())) {
+        current.loop.execute(
+            () -> {
+              var _ = current.transferLeadership(currentTerm, other -> other == this);
+            });
+      }
+    }
+
     private CompletableFuture<Boolean> transferLeadership(
         long expectedTerm, Predicate<Member> isCandidate) {
       Member successor =

@@ -12,8 +12,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 
-/** Finds the log servers that answer the coordinator, but that a frontend cannot reach. */
+/** Finds the log servers that a frontend cannot reach. */
 final class FrontendLinkMonitor {
   private static final long PROBE_INTERVAL_MILLIS = 1000;
 
@@ -40,13 +41,13 @@ final class FrontendLinkMonitor {
         .count();
   }
 
-  void startProbes() {
+  void startProbes(Supplier<List<NodeRecord>> serverSupplier) {
     if (loop.getMonotonicMillis() < nextProbeMillis) {
       return;
     }
     nextProbeMillis = loop.getMonotonicMillis() + PROBE_INTERVAL_MILLIS;
     unreachableIdsByFrontend.keySet().removeIf(membership::isLate);
-    List<NodeRecord> servers = NodeProbes.listResponsiveLogServers(membership, nodes);
+    List<NodeRecord> servers = serverSupplier.get();
     for (NodeRecord node : nodes.getNodes()) {
       String frontendId = node.getNodeId();
       if (servers.size() > 1

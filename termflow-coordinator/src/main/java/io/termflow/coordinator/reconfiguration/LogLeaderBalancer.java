@@ -3,10 +3,12 @@ package io.termflow.coordinator.reconfiguration;
 import io.termflow.coordinator.membership.Membership;
 import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.NodeTable;
+import io.termflow.protocol.message.ReconfigurationMessage.RequestLeadership;
 import io.termflow.protocol.message.ReconfigurationMessage.TransferLeadership;
+import io.termflow.protocol.model.Address;
+import io.termflow.protocol.model.Role;
 import io.termflow.protocol.runtime.EventLoop;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -33,6 +35,7 @@ final class LogLeaderBalancer {
   private final Membership membership;
   private final LogServerClient log;
   private final Map<Integer, Long> nextAttemptMillisByGroup = new HashMap<>();
+  private final Map<Integer, Integer> requestCountsByGroup = new HashMap<>();
   private final FrontendLinkMonitor frontendLinks;
   private long nextCheckMillis = Long.MIN_VALUE;
 
@@ -45,9 +48,10 @@ final class LogLeaderBalancer {
         new FrontendLinkMonitor(loop, nodes, membership, () -> nextCheckMillis = Long.MIN_VALUE);
   }
 
-  /** Moves one leader at most. */
+  /** Moves each leader with more broken links than another member, and one leader for load. */
   void balanceLeaders() {
-    frontendLinks.startProbes();
+    frontendLinks.startProbes(
+        () -> listCandidatesByGroup().values().stream().flatMap(List::stream).toList());
     long nowMillis = loop.getMonotonicMillis();
     if (nowMillis < nextCheckMillis) {
       return;
@@ -71,18 +75,37 @@ final class LogLeaderBalancer {
             isDrainedByHost.getOrDefault(node.getHostId(), false)
                 ? Integer.MAX_VALUE
                 : leaderCounts.getOrDefault(node.getHostId(), 0);
+    Map<Integer, List<NodeRecord>> candidatesByGroup = listCandidatesByGroup();
+    boolean hasMovedForLoad = false;
     for (var group : membersByGroup.entrySet()) {
-      NodeRecord successor =
-          Collections.min(
-              group.getValue(),
-              Comparator.comparingLong(frontendLinks::countBrokenLinks).thenComparingInt(load));
+      long minBrokenCount =
+          group.getValue().stream().mapToLong(this::countBrokenLinks).min().orElseThrow();
+      List<NodeRecord> successors =
+          group.getValue().stream()
+              .filter(node -> countBrokenLinks(node) == minBrokenCount)
+              .sorted(Comparator.comparingInt(load))
+              .toList();
+      List<Address> unreachableLeaders =
+          candidatesByGroup.getOrDefault(group.getKey(), List.of()).stream()
+              .filter(
+                  node ->
+                      (membership.isLogLeader(node.getNodeId())
+                              || membership.isLate(node.getNodeId()))
+                          && countBrokenLinks(node) > minBrokenCount)
+              .map(node -> node.info().address())
+              .toList();
+      if (!unreachableLeaders.isEmpty()) {
+        nextAttemptMillisByGroup.put(group.getKey(), nowMillis + RETRY_INTERVAL_MILLIS);
+        requestLeadership(group.getKey(), unreachableLeaders, successors);
+        continue;
+      }
+      requestCountsByGroup.remove(group.getKey());
+      NodeRecord successor = successors.getFirst();
       for (NodeRecord node : group.getValue()) {
-        boolean isMoveDue =
-            frontendLinks.countBrokenLinks(node) > frontendLinks.countBrokenLinks(successor)
-                || (load.applyAsInt(node) - load.applyAsInt(successor) > 1
-                    && nowMillis
-                        >= nextAttemptMillisByGroup.getOrDefault(group.getKey(), Long.MIN_VALUE));
-        if (membership.isLogLeader(node.getNodeId()) && isMoveDue) {
+        if (!hasMovedForLoad
+            && membership.isLogLeader(node.getNodeId())
+            && load.applyAsInt(node) - load.applyAsInt(successor) > 1
+            && nowMillis >= nextAttemptMillisByGroup.getOrDefault(group.getKey(), Long.MIN_VALUE)) {
           nextAttemptMillisByGroup.put(group.getKey(), nowMillis + RETRY_INTERVAL_MILLIS);
           LOGGER.info(
               "Moving the leader of log group {} from {} to {}",
@@ -92,10 +115,57 @@ final class LogLeaderBalancer {
           var _ =
               log.callServer(
                   node.info().address(), new TransferLeadership(successor.info().address()));
-          return;
+          hasMovedForLoad = true;
         }
       }
     }
+  }
+
+  /**
+   * Sends the request to each of {@code successors} in turn, because the leader may be unreachable
+   * from here too. From the second round on, a slow successor is accepted.
+   */
+  private void requestLeadership(int group, List<Address> leaders, List<NodeRecord> successors) {
+    int requestIndex = requestCountsByGroup.merge(group, 1, Integer::sum) - 1;
+    NodeRecord successor = successors.get(requestIndex % successors.size());
+    if (requestIndex < successors.size()) {
+      LOGGER.info(
+          "Moving the leader of log group {} to {} if it is one of {}, which fewer nodes reach",
+          group,
+          successor.getNodeId(),
+          leaders);
+    }
+    var _ =
+        log.callServer(
+            successor.info().address(),
+            new RequestLeadership(leaders, requestIndex >= successors.size()));
+  }
+
+  /**
+   * Returns the members that can be or become their group's leader: the responsive ones, and all of
+   * them if none of those leads.
+   */
+  private Map<Integer, List<NodeRecord>> listCandidatesByGroup() {
+    Map<Integer, List<NodeRecord>> candidatesByGroup = new TreeMap<>();
+    for (NodeRecord node : nodes.getNodes()) {
+      if (node.info().role() == Role.LOG
+          && nodes.getLogLayout().findGroup(node.info().address()) instanceof Integer group) {
+        candidatesByGroup.computeIfAbsent(group, _ -> new ArrayList<>()).add(node);
+      }
+    }
+    for (List<NodeRecord> members : candidatesByGroup.values()) {
+      if (members.stream()
+          .map(NodeRecord::getNodeId)
+          .anyMatch(nodeId -> membership.isLogLeader(nodeId) && !membership.isLate(nodeId))) {
+        members.removeIf(node -> membership.isLate(node.getNodeId()));
+      }
+    }
+    return candidatesByGroup;
+  }
+
+  /** A dead {@code server} also lacks the link to the coordinator. */
+  private long countBrokenLinks(NodeRecord server) {
+    return frontendLinks.countBrokenLinks(server) + (server.isAlive() ? 0 : 1);
   }
 
   private boolean isHealthy(NodeRecord node) {

@@ -45,6 +45,10 @@ public sealed interface ReconfigurationMessage extends Message {
   /** To a log group's leader, which ignores it if {@code successor} lags. */
   record TransferLeadership(Address successor) implements ReconfigurationMessage, Request<Done> {}
 
+  /** To a follower, with the arguments of {@code ConsensusGroup.requestLeadership}. */
+  record RequestLeadership(List<Address> leaders, boolean isForced)
+      implements ReconfigurationMessage, Request<Done> {}
+
   /** A partition after {@code generation} moves. A request for an older one changes nothing. */
   record PartitionGeneration(long tableId, int partition, int generation) {}
 

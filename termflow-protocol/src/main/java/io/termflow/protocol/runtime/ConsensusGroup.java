@@ -104,6 +104,14 @@ public interface ConsensusGroup {
   }
 
   /**
+   * Asks this follower's leader once for a transfer to this member, if that leader is one of {@code
+   * leaders}. The request travels on the leader's own connection, so it passes a firewall that
+   * blocks the connections to the leader. Unless {@code isForced}, a member that has recently
+   * resigned for being slow does not ask.
+   */
+  default void requestLeadership(List<Address> leaders, boolean isForced) {}
+
+  /**
    * Returns whether this member does not count towards a majority yet: it has not applied the
    * entries that its group had when it started, or its disk is full. May be called from any thread.
    */

@@ -137,6 +137,29 @@ final class PartialPartitionTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"false, 4000", "true, 8000"})
+  void logLeaderWithoutCoordinatorsTransfersItsLeadership(
+      boolean reachesFrontend, long maxTransferMillis) {
+    startCluster(1, 2);
+    List<Long> terms = listTerms();
+    String leaderId = findLeader(Role.LOG);
+    blockLinks(List.of(leaderId), listNodeIds(Role.COORDINATOR));
+    if (!reachesFrontend) {
+      blockLinks(List.of(leaderId), listNodeIds(Role.WORKER));
+      blockLinks(List.of(leaderId), List.of("writer"));
+    }
+    cluster.world.runFor(maxTransferMillis);
+    String successorId = findLeader(Role.LOG);
+    assertFalse(List.of(leaderId, "none").contains(successorId), successorId);
+    for (int second = 0; second < 20; second++) {
+      cluster.world.runFor(1000);
+      assertEquals(successorId, findLeader(Role.LOG));
+    }
+    assertEquals(terms, listTerms());
+    cluster.checkViewsAreCurrent();
+  }
+
+  @ParameterizedTest
   @ValueSource(longs = {1, 2})
   void leaderStaysIfEachCoordinatorLacksAnotherWorker(long seed) {
     startCluster(seed, 2);
