@@ -429,7 +429,7 @@ public final class Expressions {
   }
 
   /** Returns whether {@code call} decides for itself which rows its arguments are evaluated for. */
-  private static boolean isConditional(Call call) {
+  static boolean isConditional(Call call) {
     return switch (call.name()) {
       case AND, OR, CASE, COALESCE, IN, PREFILTER, IS_FAILING -> true;
       default -> false;

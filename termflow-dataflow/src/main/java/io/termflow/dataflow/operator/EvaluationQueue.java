@@ -52,10 +52,16 @@ public final class EvaluationQueue {
   private @Nullable BackgroundEvaluator evaluator;
   private @Nullable Future<Runnable> backgroundResult;
   private boolean hasSlowExpressions;
+  private boolean hasSuperlinearExpressions;
 
   /** Declares the expressions that the operator evaluates through this queue. */
   public void registerExpressions(List<Expression> expressions) {
     hasSlowExpressions |= !ExpressionCosts.areFast(expressions);
+    hasSuperlinearExpressions |= !ExpressionCosts.areLinear(expressions);
+  }
+
+  public boolean hasSuperlinearExpressions() {
+    return hasSuperlinearExpressions;
   }
 
   public boolean hasSlowExpressions() {

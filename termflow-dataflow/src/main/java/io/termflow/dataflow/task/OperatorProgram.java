@@ -234,6 +234,12 @@ final class OperatorProgram implements TaskProgram {
   }
 
   @Override
+  public boolean hasSuperlinearExpressions() {
+    return drivers.stream()
+        .anyMatch(driver -> driver.output.evaluations.hasSuperlinearExpressions());
+  }
+
+  @Override
   public void setBackgroundEvaluator(BackgroundEvaluator evaluator) {
     drivers.forEach(driver -> driver.output.evaluations.setBackgroundEvaluator(evaluator));
   }

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Whether an input causes a long evaluation is unknown before its admission. So that slow views
  * do not block unrelated ones, there are two reserves of {@code maxBytes / 4}: one for relations
- * and one for row sizes that use little of the memory.
+ * and one for row sizes that use little of the memory. Tasks whose expressions are linear in their
+ * input release it soon. They can always use {@code maxBytes / 4}, whatever other tasks retain.
  */
 public final class EvaluationInputMemory {
   /** Input of this size never waits, so that slow views do not delay light views. */
@@ -52,8 +53,9 @@ public final class EvaluationInputMemory {
   }
 
   /** An account is neither counted nor limited while {@code hasSlowExpressions} is false. */
-  public Account openAccount(BooleanSupplier hasSlowExpressions, BooleanSupplier isEvaluating) {
-    return new Account(hasSlowExpressions, isEvaluating);
+  public Account openAccount(
+      BooleanSupplier hasSlowExpressions, BooleanSupplier isLinear, BooleanSupplier isEvaluating) {
+    return new Account(hasSlowExpressions, isLinear, isEvaluating);
   }
 
   /** A stalled task does not count, because it may depend on a task that waits for admission. */
@@ -63,7 +65,8 @@ public final class EvaluationInputMemory {
     Usage usage = new Usage();
     for (Account account : largeAccounts) {
       if (account.isEvaluating.getAsBoolean() || account.activityMillis > minActivityMillis) {
-        usage.addBytes(requireNonNull(account.dominantInput), getBytes.applyAsLong(account));
+        usage.addBytes(
+            account, requireNonNull(account.dominantInput), getBytes.applyAsLong(account));
       }
     }
     return usage;
@@ -81,8 +84,8 @@ public final class EvaluationInputMemory {
     Usage usage = measureUsage(Account::getBytes);
     for (Waiter waiter : List.copyOf(waiters.values())) {
       InputSummary input = waiter.input();
-      if (usage.canAdmit(input) && waiters.remove(waiter.account(), waiter)) {
-        usage.addBytes(input, input.byteCount());
+      if (usage.canAdmit(waiter.account(), input) && waiters.remove(waiter.account(), waiter)) {
+        usage.addBytes(waiter.account(), input, input.byteCount());
         waiter.account().updateDominantInput(input);
         waiter.account().setAdmittedBytes(input.byteCount());
         waiter.onAdmitted().run();
@@ -103,15 +106,21 @@ public final class EvaluationInputMemory {
     private final Map<Long, Long> bytesByRelationId = new HashMap<>();
     private final Map<Integer, Long> bytesByRowSizeClass = new HashMap<>();
     private long totalBytes;
+    private long linearBytes;
 
-    void addBytes(InputSummary input, long byteCount) {
+    void addBytes(Account account, InputSummary input, long byteCount) {
       bytesByRelationId.merge(input.relationId(), byteCount, Long::sum);
       bytesByRowSizeClass.merge(input.getRowSizeClass(), byteCount, Long::sum);
       totalBytes += byteCount;
+      linearBytes += account.isLinear.getAsBoolean() ? byteCount : 0;
     }
 
     /** An input must fit twice, so that the largest inputs leave memory for smaller ones. */
-    boolean canAdmit(InputSummary input) {
+    boolean canAdmit(Account account, InputSummary input) {
+      if (account.isLinear.getAsBoolean()
+          && linearBytes <= Math.max(0, maxBytes / 4 - input.byteCount())) {
+        return true;
+      }
       long limitBytes =
           maxBytes
               + getReserveBytes(bytesByRelationId.getOrDefault(input.relationId(), 0L))
@@ -127,6 +136,7 @@ public final class EvaluationInputMemory {
   /** One task's input, from its admission until the task's program has processed it. */
   public final class Account {
     private final BooleanSupplier hasSlowExpressions;
+    private final BooleanSupplier isLinear;
     private final BooleanSupplier isEvaluating;
     private long admittedBytes;
     private long retainedBytes;
@@ -139,7 +149,11 @@ public final class EvaluationInputMemory {
     /** The input under whose relation and row size all bytes of this account are counted. */
     private @Nullable InputSummary dominantInput;
 
-    private Account(BooleanSupplier hasSlowExpressions, BooleanSupplier isEvaluating) {
+    private Account(
+        BooleanSupplier hasSlowExpressions,
+        BooleanSupplier isLinear,
+        BooleanSupplier isEvaluating) {
+      this.isLinear = isLinear;
       this.hasSlowExpressions = hasSlowExpressions;
       this.isEvaluating = isEvaluating;
     }
@@ -193,7 +207,7 @@ public final class EvaluationInputMemory {
       // A repeated read also returns the rows that were written meanwhile.
       boolean isAdmitted = input.byteCount() <= 2 * admittedBytes;
       return measureUsage(account -> isAdmitted ? account.retainedBytes : account.getBytes())
-          .canAdmit(input);
+          .canAdmit(this, input);
     }
 
     private void updateDominantInput(InputSummary input) {

@@ -17,6 +17,7 @@ final class JobEvaluator implements BackgroundEvaluator {
   private final Scheduler.Job job;
   private final EvaluationInputMemory.Account inputMemory;
   private boolean hasSlowExpressions;
+  private boolean hasSuperlinearExpressions;
   private int pendingCount;
   private long busyMicros;
   private volatile boolean isClosed;
@@ -28,7 +29,8 @@ final class JobEvaluator implements BackgroundEvaluator {
         services
             .memory()
             .getEvaluationInputs()
-            .openAccount(() -> hasSlowExpressions, this::isEvaluating);
+            .openAccount(
+                () -> hasSlowExpressions, () -> !hasSuperlinearExpressions, this::isEvaluating);
   }
 
   EvaluationInputMemory.Account getInputMemory() {
@@ -39,6 +41,7 @@ final class JobEvaluator implements BackgroundEvaluator {
     if (services.evaluationScheduler() != null) {
       program.setBackgroundEvaluator(this);
       hasSlowExpressions = program.hasSlowExpressions();
+      hasSuperlinearExpressions = program.hasSuperlinearExpressions();
     }
   }
 
