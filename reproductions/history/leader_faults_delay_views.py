@@ -1,4 +1,3 @@
-# Expected failure: PROMISE-39 (intermittent)
 """Exits 1 if a lossy link of the coordinator leader, or the loss of both leaders, delays a view without a failed member by over 2 s."""
 import sys, tempfile
 from history_support import *

@@ -10,6 +10,7 @@ import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.FramedConnection;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Closes the connections of one loop whose peer's machine acknowledges nothing. TCP would double
@@ -20,6 +21,13 @@ import java.util.Map;
  */
 final class StallDetector {
   private static final int KEEPALIVE_PROBE_COUNT = 60;
+
+  /**
+   * A lost handshake packet starts a connection with a timeout of seconds, so its third
+   * retransmission would take over 20 s. From this timeout on, one that is overdue suffices; the
+   * data has then been unacknowledged for at least half as long.
+   */
+  private static final long MAX_RETRANSMISSION_TIMEOUT_MICROS = 3_200_000;
 
   private final EventLoop loop;
   private final EpollTcpInfo tcpInfo = new EpollTcpInfo();
@@ -60,10 +68,7 @@ final class StallDetector {
     }
     try {
       channel.tcpInfo(tcpInfo);
-      // While the peer's window is closed, TCP backs off its window probes instead.
-      int unansweredCount =
-          Math.max(tcpInfo.retransmits(), tcpInfo.backoff() > 0 ? tcpInfo.probes() : 0);
-      if (unansweredCount >= FramedConnection.MAX_RETRANSMISSION_COUNT) {
+      if (isStalled(tcpInfo)) {
         channel.config().setSoLinger(0);
         connection.closeWithReason(FramedConnection.STALL_REASON);
       } else if (tcpInfo.unacked() > 0 || tcpInfo.backoff() > 0) {
@@ -72,5 +77,15 @@ final class StallDetector {
     } catch (ChannelException closedBySocketLoop) {
       // That loop reports the close.
     }
+  }
+
+  private static boolean isStalled(EpollTcpInfo tcpInfo) {
+    // While the peer's window is closed, TCP backs off its window probes instead.
+    int unansweredCount =
+        Math.max(tcpInfo.retransmits(), tcpInfo.backoff() > 0 ? tcpInfo.probes() : 0);
+    return unansweredCount >= FramedConnection.MAX_RETRANSMISSION_COUNT
+        || (tcpInfo.retransmits() > 0
+            && tcpInfo.rto() >= MAX_RETRANSMISSION_TIMEOUT_MICROS
+            && TimeUnit.MILLISECONDS.toMicros(tcpInfo.lastDataSent()) > 2 * tcpInfo.rtt());
   }
 }

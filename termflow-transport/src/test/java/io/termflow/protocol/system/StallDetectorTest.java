@@ -73,7 +73,26 @@ final class StallDetectorTest {
       assertEquals(0, runShell("nft delete table ip t"));
       assertFailure("reset by peer", delayedCall);
       assertEquals(Message.DONE, sessionCall.join());
+
+      checkConnectionWithLostSyn(loop, address);
     }
+  }
+
+  /** Its retransmission timeout is about 3 s, so the third retransmission follows after 21 s. */
+  private static void checkConnectionWithLostSyn(EventLoop loop, Address address) throws Exception {
+    assertEquals(0, runShell(DROP_PACKETS));
+    Connection connection =
+        CompletableFuture.supplyAsync(() -> loop.connect(address, Connection.Handler.NONE), loop)
+            .join();
+    CompletableFuture<?> firstCall = sendCall(loop, connection, new Message.Ping());
+    Thread.sleep(100);
+    assertEquals(0, runShell("nft delete table ip t"));
+    firstCall.join();
+
+    assertEquals(0, runShell(DROP_PACKETS));
+    assertFailure(
+        FramedConnection.STALL_REASON,
+        sendCall(loop, connection, new Message.Ping()).orTimeout(12, TimeUnit.SECONDS));
   }
 
   private static final class DelayingServer implements Connection.Handler {
