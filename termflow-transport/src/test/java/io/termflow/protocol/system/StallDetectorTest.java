@@ -26,6 +26,9 @@ import org.junit.jupiter.api.io.TempDir;
 final class StallDetectorTest {
   private static final String DROP_PACKETS =
       "nft 'add table ip t; add chain ip t c { type filter hook input priority 0; policy drop; }'";
+  private static final String DROP_SYN_ACK_PACKETS =
+      "nft 'add table ip t; add chain ip t c { type filter hook input priority 0; };"
+          + " add rule ip t c tcp flags == syn | ack drop'";
 
   @Test
   void partitionClosesBothEndsOfStalledConnectionsExceptSessions(@TempDir Path directory)
@@ -74,13 +77,14 @@ final class StallDetectorTest {
       assertFailure("reset by peer", delayedCall);
       assertEquals(Message.DONE, sessionCall.join());
 
-      checkConnectionWithLostSyn(loop, address);
+      checkConnectionWithLostSynAck(loop, address);
     }
   }
 
   /** Its retransmission timeout is about 3 s, so the third retransmission follows after 21 s. */
-  private static void checkConnectionWithLostSyn(EventLoop loop, Address address) throws Exception {
-    assertEquals(0, runShell(DROP_PACKETS));
+  private static void checkConnectionWithLostSynAck(EventLoop loop, Address address)
+      throws Exception {
+    assertEquals(0, runShell(DROP_SYN_ACK_PACKETS));
     Connection connection =
         CompletableFuture.supplyAsync(() -> loop.connect(address, Connection.Handler.NONE), loop)
             .join();
