@@ -19,20 +19,23 @@ buffer, in finished reads, and in the standbys' read-ahead and open chunks.
   buffer pool, and at least 2 MiB.
 - A window gathers only the fixed-size columns that its calls read for a whole slice (`SliceRows`). It reads and compares
   other values in the state, `min` and `max` reduce positions, and results count towards a step's limit.
+- The arrays that have an element for each row of a window slice took over 100 bytes per row. Beyond 16,384 elements they are
+  now temporary pages (`SliceMemory`), which start spilled while the pool is full and do not count as state. `SegmentTree` stores
+  32,768 nodes, and recomputes the others in the same order. A worker of 128 MB evaluated five calls on a partition of 3 million rows.
 
 ## What remains
 
-These are still limited only in rows: the arrays and running results of one window partition, the packed
+These are still limited only in rows: a window's list of the changed rows of an epoch, and its running results for every 32nd row, the packed
 panes of time windows, the keys of a nearest-row join, and the candidates of expiring `min` and `max`. Chunks
 of earlier releases keep their size until the sweep replaces them.
 
 ## Cost
 
 A task that has stored a value of some hundred bytes looks up the length of each value that it gathers. The
-effect on throughput was not measured.
+effect on throughput was not measured. Nor was that of a window's lists, which have 64-bit elements and one more indirection.
 
 ## Tests
 
 `join_of_wide_rows_ends_workers.py`, `WideRowsTest`. `RandomPlanTest` runs both limits at 256 bytes with the
 small thresholds. `window_of_wide_rows_exhausts_heap.py` and `window_argument_exceeds_heap.py` cover windows.
-`long_window_partition_exhausts_heap.py` shows what remains: a partition of a million rows on a worker of 128 MB.
+`long_window_partition_exhausts_heap.py` has a partition of a million rows on a worker of 128 MB; `BufferPoolTest` covers temporary pages.

@@ -1,4 +1,3 @@
-# Expected failure: CRASH-10
 """Exits 1 if window functions over one partition of 1 million narrow rows exhaust the heap of a worker of 128 MB (MEM-3).
 
 With --control each partition has 1,000 rows.

@@ -132,7 +132,9 @@ public final class BufferPool {
         long smallBytes = limitBytes / 128;
         hasProgress =
             spillPage(
-                    pages -> pages.access == Access.CLUSTERED && pages.getByteCount() > smallBytes)
+                    pages ->
+                        (pages.access == Access.CLUSTERED || pages.access == Access.TEMPORARY)
+                            && pages.getByteCount() > smallBytes)
                 || (cache.getByteCount() < limitBytes / 2
                     && spillPage(
                         pages ->

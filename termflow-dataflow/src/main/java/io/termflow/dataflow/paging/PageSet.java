@@ -11,6 +11,8 @@ public abstract sealed class PageSet permits WordPages, BytePages {
   public enum Access {
     /** Some pages are used much more than others, as with rows in order of insertion. */
     CLUSTERED,
+    /** Work arrays, which one step can allocate in any size. They are no part of the state. */
+    TEMPORARY,
     /** All pages are used equally, as with a hash table. */
     UNIFORM,
     /** All pages are in constant use, so they are spilled last. */
@@ -45,7 +47,7 @@ public abstract sealed class PageSet permits WordPages, BytePages {
 
   /**
    * Creates or replaces a page, with {@code wordCount} words of zeros. It is resident, unless the
-   * access is clustered and the pool is full.
+   * access is clustered or temporary and the pool is full.
    */
   public final void allocatePage(int pageIndex, int wordCount) {
     if (pageIndex >= spilledPages.length) {
@@ -54,7 +56,8 @@ public abstract sealed class PageSet permits WordPages, BytePages {
     }
     // A resident page would soon be spilled too, and leave garbage in the old generation.
     boolean startsSpilled =
-        access == Access.CLUSTERED && hasSpilledPages() && space.getPool().isFull();
+        (access == Access.TEMPORARY || (access == Access.CLUSTERED && hasSpilledPages()))
+            && space.isPoolFull();
     freePage(pageIndex);
     if (startsSpilled) {
       addSpilledPage(pageIndex, new SpilledPage(space, wordCount, blockWordCount));

@@ -19,6 +19,7 @@ public final class PageSpace {
   private @Nullable TermflowException readFailure;
   private int referenceCount = 1;
   private long pageBytes;
+  private long temporaryBytes;
   private long residentBytes;
   private long directoryBytes;
   private long unpagedBytes;
@@ -41,6 +42,19 @@ public final class PageSpace {
   /** Returns the size of all pages, resident or spilled. */
   public long getPageBytes() {
     return pageBytes;
+  }
+
+  /** Returns the part of {@link #getPageBytes} that has {@link PageSet.Access#TEMPORARY}. */
+  public long getTemporaryBytes() {
+    return temporaryBytes;
+  }
+
+  /** Frees the work arrays of operators that were abandoned within an epoch. */
+  public void freeTemporaryPages() {
+    pageSets.stream()
+        .filter(pages -> pages.access == PageSet.Access.TEMPORARY)
+        .toList()
+        .forEach(PageSet::freeAllPages);
   }
 
   /** Returns whether a block was unreadable, which destroys the space's content. */
@@ -108,6 +122,10 @@ public final class PageSpace {
     return pool == null ? 0 : pool.limitBytes;
   }
 
+  boolean isPoolFull() {
+    return pool != null && pool.isFull();
+  }
+
   BufferPool getPool() {
     return requireNonNull(pool);
   }
@@ -140,6 +158,7 @@ public final class PageSpace {
       pageSets.add(pages);
     }
     pageBytes += pageChange;
+    temporaryBytes += pages.access == PageSet.Access.TEMPORARY ? pageChange : 0;
     residentBytes += residentChange;
     directoryBytes += directoryChange;
     recordGrowth(residentChange);

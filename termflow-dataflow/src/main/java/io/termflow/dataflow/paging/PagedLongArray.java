@@ -14,7 +14,11 @@ public final class PagedLongArray {
   private long capacity;
 
   public PagedLongArray(PageSpace space) {
-    pages = new WordPages(space, PageSet.Access.CLUSTERED, 1);
+    this(space, PageSet.Access.CLUSTERED);
+  }
+
+  public PagedLongArray(PageSpace space, PageSet.Access access) {
+    pages = new WordPages(space, access, 1);
   }
 
   public long getCapacity() {

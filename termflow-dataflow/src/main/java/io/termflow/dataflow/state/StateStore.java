@@ -166,6 +166,7 @@ public final class StateStore {
       }
     }
     allTables.retainAll(keptTables);
+    pool.space.freeTemporaryPages();
     createdTableCount = 0;
     if (hasDerivedWords) {
       restoreRow = 0;
@@ -208,7 +209,7 @@ public final class StateStore {
 
   /** Returns the size of the state, including its spilled pages. */
   public long getStateBytes() {
-    return pool.space.getPageBytes() + countUnpagedBytes();
+    return pool.space.getPageBytes() - pool.space.getTemporaryBytes() + countUnpagedBytes();
   }
 
   /** See {@code TaskProgram.measureObsoleteBytes}. */

@@ -13,6 +13,7 @@ import io.termflow.dataflow.value.Intervals;
 import io.termflow.dataflow.value.Limits;
 import io.termflow.dataflow.value.Numerics;
 import io.termflow.dataflow.value.ValueOrder;
+import io.termflow.dataflow.window.SliceMemory.WordList;
 import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.util.Comparator;
@@ -60,7 +61,7 @@ final class FrameAggregates {
   }
 
   private IntFunction<Value> countValues() {
-    long[] counts = accumulateCounts();
+    WordList counts = accumulateCounts();
     long prefixCount = prefixResult.isNull() ? 0 : prefixResult.getLong();
     return position -> {
       rows.findFrame(call.frame(), position, ranges);
@@ -69,22 +70,22 @@ final class FrameAggregates {
   }
 
   /** Returns the number of values before each position. */
-  private long[] accumulateCounts() {
-    long[] counts = new long[rows.getRowCount() + 1];
+  private WordList accumulateCounts() {
+    WordList counts = rows.createCumulativeSums();
     for (int position = 0; position < rows.getRowCount(); position++) {
       boolean isCounted =
           call.argumentColumns().isEmpty()
               || !rows.isNull(call.argumentColumns().getFirst(), position);
-      counts[position + 1] =
-          counts[position] + (isCounted ? rows.getWeight(call.frame(), position) : 0);
+      counts.addWord(
+          counts.getWord(position) + (isCounted ? rows.getWeight(call.frame(), position) : 0));
     }
     return counts;
   }
 
-  private long sumRanges(long[] cumulativeSums) {
+  private long sumRanges(WordList cumulativeSums) {
     long sum = 0;
     for (int range = 0; range < ranges.length; range += 2) {
-      sum += cumulativeSums[ranges[range + 1]] - cumulativeSums[ranges[range]];
+      sum += cumulativeSums.getWord(ranges[range + 1]) - cumulativeSums.getWord(ranges[range]);
     }
     return sum;
   }
@@ -92,17 +93,17 @@ final class FrameAggregates {
   /** Sums integers or scaled integers in constant time per frame; null if a sum could overflow. */
   private @Nullable IntFunction<Value> addSmallIntegers(DataType argumentType) {
     int column = call.argumentColumns().getFirst();
-    long[] sums = new long[rows.getRowCount() + 1];
-    double limit = 0x1p62 / sums.length;
+    WordList sums = rows.createCumulativeSums();
+    double limit = 0x1p62 / (rows.getRowCount() + 1);
     for (int position = 0; position < rows.getRowCount(); position++) {
       long value = rows.isNull(column, position) ? 0 : rows.getLong(column, position);
       long weight = rows.getWeight(call.frame(), position);
       if (Math.abs((double) value * (double) weight) > limit) {
         return null;
       }
-      sums[position + 1] = sums[position] + value * weight;
+      sums.addWord(sums.getWord(position) + value * weight);
     }
-    long[] counts = accumulateCounts();
+    WordList counts = accumulateCounts();
     boolean isNumeric = call.type().kind() == TypeKind.NUMERIC;
     BigDecimal prefixSum =
         prefixResult.isNull() ? BigDecimal.ZERO : Numerics.fromValue(prefixResult, call.type());

@@ -14,6 +14,7 @@ import io.termflow.dataflow.plan.WindowCall;
 import io.termflow.dataflow.state.GatherLimit;
 import io.termflow.dataflow.state.IntList;
 import io.termflow.dataflow.state.Thresholds;
+import io.termflow.dataflow.window.SliceMemory.WordList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -55,7 +56,7 @@ final class GroupDifference {
   }
 
   void addGroup(GroupPrefix prefix, RowCopies oldCopies, RowCopies newCopies) {
-    if (oldCopies.rows.length > 0 || newCopies.rows.length > 0) {
+    if (oldCopies.rows.getSize() > 0 || newCopies.rows.getSize() > 0) {
       groups.add(new Group(prefix, oldCopies, newCopies));
     }
   }
@@ -113,12 +114,14 @@ final class GroupDifference {
 
     /** Returns whether more rows remain. */
     boolean evaluateRow(GatherLimit limit) {
-      int[] oldRows = oldCopies.rows;
-      int[] newRows = newCopies.rows;
-      int oldRow = oldPosition < oldRows.length ? oldRows[oldPosition] : Integer.MAX_VALUE;
-      int newRow = newPosition < newRows.length ? newRows[newPosition] : Integer.MAX_VALUE;
-      boolean hasOld = window.isRowPerGroup() ? oldRows.length > 0 : oldRow <= newRow;
-      boolean hasNew = window.isRowPerGroup() ? newRows.length > 0 : newRow <= oldRow;
+      WordList oldRows = oldCopies.rows;
+      WordList newRows = newCopies.rows;
+      int oldRow =
+          oldPosition < oldRows.getSize() ? oldRows.getInt(oldPosition) : Integer.MAX_VALUE;
+      int newRow =
+          newPosition < newRows.getSize() ? newRows.getInt(newPosition) : Integer.MAX_VALUE;
+      boolean hasOld = window.isRowPerGroup() ? oldRows.getSize() > 0 : oldRow <= newRow;
+      boolean hasNew = window.isRowPerGroup() ? newRows.getSize() > 0 : newRow <= oldRow;
       long oldWeight = hasOld ? oldCopies.getWeight(oldPosition) : 0;
       long newWeight = hasNew ? newCopies.getWeight(newPosition) : 0;
       Value[] oldResult =
@@ -135,12 +138,12 @@ final class GroupDifference {
         offerPrefix(prefixConsumer, newResult);
       }
       return !window.isRowPerGroup()
-          && (oldPosition < oldRows.length || newPosition < newRows.length);
+          && (oldPosition < oldRows.getSize() || newPosition < newRows.getSize());
     }
 
     private void offerPrefix(ObjIntConsumer<GroupPrefix> consumer, Value[] lastResult) {
       if (newPosition - lastPrefixLength >= MIN_PREFIX_DISTANCE
-          && newPosition < newCopies.rows.length
+          && newPosition < newCopies.rows.getSize()
           && newSortedRows.getPeerStart(newPosition) == newPosition) {
         lastPrefixLength = newPosition;
         GroupPrefix base = newSortedRows.prefix;
@@ -149,7 +152,7 @@ final class GroupDifference {
                 base.rowCount() + newPosition,
                 base.peerGroupCount() + newSortedRows.getPeerGroup(newPosition),
                 List.of(lastResult)),
-            newCopies.rows[newPosition]);
+            newCopies.rows.getInt(newPosition));
       }
     }
   }
@@ -201,7 +204,7 @@ final class GroupDifference {
   private void addRow(int row, Value @Nullable [] values, long weight, GatherLimit limit) {
     if (values != null && weight != 0) {
       outputRows.add(row);
-      limit.addRow(sliceRows.store(), sliceRows.rowIds().get(row));
+      limit.addRow(sliceRows.store(), sliceRows.rowIds().getInt(row));
       weights.appendLong(weight);
       for (int call = 0; call < values.length; call++) {
         results.get(call).appendValue(values[call]);

@@ -2,6 +2,7 @@ package io.termflow.dataflow.window;
 
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.state.IntList;
+import io.termflow.dataflow.window.SliceMemory.WordList;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,7 @@ abstract sealed class GroupSlicer permits MarginSlicer, SuffixSlicer {
   }
 
   /** Appends a sorted slice, and returns what precedes it; null if the call appended none. */
-  abstract @Nullable GroupPrefix appendNextSlice(IntList output);
+  abstract @Nullable GroupPrefix appendNextSlice(WordList output);
 
   /** See {@link RowCopies}. */
   int getCopyMargin() {

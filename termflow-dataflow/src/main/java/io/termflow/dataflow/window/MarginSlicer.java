@@ -3,8 +3,8 @@ package io.termflow.dataflow.window;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.plan.SortKey;
 import io.termflow.dataflow.plan.WindowCall;
-import io.termflow.dataflow.state.IntList;
 import io.termflow.dataflow.state.Thresholds;
+import io.termflow.dataflow.window.SliceMemory.WordList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -87,7 +87,7 @@ final class MarginSlicer extends GroupSlicer {
   }
 
   @Override
-  @Nullable GroupPrefix appendNextSlice(IntList output) {
+  @Nullable GroupPrefix appendNextSlice(WordList output) {
     if (prefetchedCount == 0) {
       prefetchedCount = changedRows.removeInto(prefetchedRows);
       index.tree.prefetchNeighbours(prefetchedRows, prefetchedCount);
@@ -96,20 +96,19 @@ final class MarginSlicer extends GroupSlicer {
     if (slicedRows.get(row)) {
       return null;
     }
-    int start = output.size();
+    int start = output.getSize();
     appendNeighbours(row, false, output);
-    int[] rows = output.getArray();
-    for (int low = start, high = output.size() - 1; low < high; low++, high--) {
-      int lowRow = rows[low];
-      rows[low] = rows[high];
-      rows[high] = lowRow;
+    for (int low = start, high = output.getSize() - 1; low < high; low++, high--) {
+      long lowRow = output.getWord(low);
+      output.setWord(low, output.getWord(high));
+      output.setWord(high, lowRow);
     }
-    output.add(row);
+    output.addWord(row);
     appendNeighbours(row, true, output);
     return GroupPrefix.EMPTY;
   }
 
-  private void appendNeighbours(int changedRow, boolean isForward, IntList output) {
+  private void appendNeighbours(int changedRow, boolean isForward, WordList output) {
     // The farthest change so far, and the farthest row whose frame can contain it.
     int change = changedRow;
     int affectedRow = changedRow;
@@ -123,7 +122,7 @@ final class MarginSlicer extends GroupSlicer {
       } else if (margin < 0 && !canFrameReach(affectedRow, row, isForward)) {
         return;
       }
-      output.add(row);
+      output.addWord(row);
       gap++;
       if (index.rows.getDelta(row) != 0) {
         slicedRows.set(row);

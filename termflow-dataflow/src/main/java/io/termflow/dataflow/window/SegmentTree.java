@@ -1,5 +1,6 @@
 package io.termflow.dataflow.window;
 
+import io.termflow.dataflow.state.Thresholds;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -7,24 +8,38 @@ import java.util.function.BinaryOperator;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Combines any range of values in logarithmic time. Null stands for no value. */
+/**
+ * Combines any range of values. Null stands for no value. Node {@code i} combines nodes {@code 2i}
+ * and {@code 2i + 1}, and the leaves come last.
+ *
+ * <p>A large tree stores only its upper nodes. It recomputes the others in the same order, so no
+ * result depends on the limit, and caches them, because consecutive frames share most nodes.
+ */
 final class SegmentTree<T> {
+  private static final int MAX_STORED_NODE_COUNT = Thresholds.selectValue(1 << 15, 4);
+  private static final int CACHED_NODE_COUNT = Thresholds.selectValue(1 << 12, 2);
+
+  private final IntFunction<@Nullable T> leaves;
   private final BinaryOperator<T> combiner;
   private final int leafCount;
+  private final int storedCount;
 
-  /** Node {@code i} combines nodes {@code 2i} and {@code 2i + 1}; the leaves come last. */
+  /** The stored nodes, followed by the cache. */
   private final List<@Nullable T> nodes;
 
+  /** The node in each slot of the cache, or 0. */
+  private final int[] cachedNodes;
+
   SegmentTree(int leafCount, IntFunction<@Nullable T> leaves, BinaryOperator<T> combiner) {
+    this.leaves = leaves;
     this.combiner = combiner;
     this.leafCount = leafCount;
-    nodes = new ArrayList<>(Collections.<@Nullable T>nCopies(2 * leafCount, null));
-    for (int node = 2 * leafCount - 1; node > 0; node--) {
-      nodes.set(
-          node,
-          node >= leafCount
-              ? leaves.apply(node - leafCount)
-              : combineValues(nodes.get(2 * node), nodes.get(2 * node + 1)));
+    storedCount = Math.min(2 * leafCount, MAX_STORED_NODE_COUNT);
+    cachedNodes = new int[storedCount < 2 * leafCount ? CACHED_NODE_COUNT : 0];
+    nodes =
+        new ArrayList<>(Collections.<@Nullable T>nCopies(storedCount + cachedNodes.length, null));
+    for (int node = storedCount - 1; node > 0; node--) {
+      nodes.set(node, computeNode(node));
     }
   }
 
@@ -36,14 +51,32 @@ final class SegmentTree<T> {
           low < high;
           low >>= 1, high >>= 1) {
         if ((low & 1) != 0) {
-          result = combineValues(result, nodes.get(low++));
+          result = combineValues(result, getNode(low++));
         }
         if ((high & 1) != 0) {
-          result = combineValues(result, nodes.get(--high));
+          result = combineValues(result, getNode(--high));
         }
       }
     }
     return result;
+  }
+
+  private @Nullable T getNode(int node) {
+    if (node < storedCount) {
+      return nodes.get(node);
+    }
+    int slot = node % CACHED_NODE_COUNT;
+    if (cachedNodes[slot] != node) {
+      nodes.set(storedCount + slot, computeNode(node));
+      cachedNodes[slot] = node;
+    }
+    return nodes.get(storedCount + slot);
+  }
+
+  private @Nullable T computeNode(int node) {
+    return node >= leafCount
+        ? leaves.apply(node - leafCount)
+        : combineValues(getNode(2 * node), getNode(2 * node + 1));
   }
 
   private @Nullable T combineValues(@Nullable T first, @Nullable T second) {

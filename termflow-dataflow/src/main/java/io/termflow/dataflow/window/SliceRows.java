@@ -4,52 +4,63 @@ import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.LongVector;
 import io.termflow.core.batch.Value;
 import io.termflow.dataflow.plan.SortKey;
-import io.termflow.dataflow.state.IntList;
 import io.termflow.dataflow.state.RowStore;
+import io.termflow.dataflow.window.SliceMemory.WordList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The stored rows of some slices. They stay in the spillable state, except for the fixed-size
- * columns that the calls read. The rows must stay live while this is in use.
+ * The stored rows of some slices. They stay in the state; only the fixed-size columns that the
+ * calls read are copied, in the order of the slices. The rows must stay live while this is in use.
  */
 final class SliceRows {
-  private final RowStore store;
-  private final StoredRowOrder storedOrder;
-  private final IntList rowIds;
-  private final @Nullable LongVector[] longColumns;
+  private record LongColumn(WordList values, BitSet nulls) {}
 
-  SliceRows(RowStore store, StoredRowOrder storedOrder, IntList rowIds) {
+  private final RowStore store;
+  private final SliceMemory memory;
+  private final StoredRowOrder storedOrder;
+  private final WordList rowIds;
+  private final @Nullable LongColumn[] longColumns;
+
+  SliceRows(RowStore store, StoredRowOrder storedOrder, WordList rowIds, SliceMemory memory) {
+    this.memory = memory;
     this.store = store;
     this.storedOrder = storedOrder;
     this.rowIds = rowIds;
-    longColumns = new LongVector[store.getTypes().size()];
+    longColumns = new LongColumn[store.getTypes().size()];
+  }
+
+  SliceMemory getMemory() {
+    return memory;
   }
 
   RowStore store() {
     return store;
   }
 
-  IntList rowIds() {
+  WordList rowIds() {
     return rowIds;
   }
 
   boolean isNull(int column, int index) {
     return storedOrder.isLong(column)
-        ? getLongColumn(column).isNull(index)
-        : store.isNull(rowIds.get(index), column);
+        ? getLongColumn(column).nulls().get(index)
+        : store.isNull(rowIds.getInt(index), column);
   }
 
   Value getValue(int column, int index) {
-    if (storedOrder.isLong(column)) {
-      return getLongColumn(column).getValue(index);
+    if (isNull(column, index)) {
+      return Value.NULL;
     }
-    return isNull(column, index) ? Value.NULL : Value.of(store.getBytes(rowIds.get(index), column));
+    return storedOrder.isLong(column)
+        ? Value.of(getLong(column, index))
+        : Value.of(store.getBytes(rowIds.getInt(index), column));
   }
 
   long getLong(int column, int index) {
-    return getLongColumn(column).values()[index];
+    return getLongColumn(column).values().getWord(index);
   }
 
   int compareRows(List<SortKey> keys, int leftIndex, int rightIndex) {
@@ -70,25 +81,43 @@ final class SliceRows {
         ? storedOrder.compareWords(
             key, leftColumn, getLong(leftColumn, leftIndex), getLong(rightColumn, rightIndex))
         : storedOrder.compareCells(
-            key, rowIds.get(leftIndex), leftColumn, rowIds.get(rightIndex), rightColumn);
+            key, rowIds.getInt(leftIndex), leftColumn, rowIds.getInt(rightIndex), rightColumn);
   }
 
   /** Returns {@code columns} of the rows at {@code indexes[0..count)} of {@code rowIds}. */
   Batch gatherRows(List<Integer> columns, int[] indexes, int count) {
     int[] rows = new int[count];
-    Arrays.setAll(rows, position -> rowIds.get(indexes[position]));
+    Arrays.setAll(rows, position -> rowIds.getInt(indexes[position]));
     return new Batch(
         count,
         columns.stream().map(column -> store.gatherColumn(column, rows, count)).toList(),
         null);
   }
 
-  private LongVector getLongColumn(int column) {
-    LongVector vector = longColumns[column];
-    if (vector == null) {
-      vector = (LongVector) store.gatherColumn(column, rowIds.getArray(), rowIds.size());
-      longColumns[column] = vector;
+  private LongColumn getLongColumn(int column) {
+    LongColumn copy = longColumns[column];
+    if (copy == null) {
+      copy = copyColumn(column);
+      longColumns[column] = copy;
     }
-    return vector;
+    return copy;
+  }
+
+  private LongColumn copyColumn(int column) {
+    LongColumn copy = new LongColumn(memory.createList(rowIds.getSize()), new BitSet());
+    for (int start = 0; start < rowIds.getSize(); start += Batch.TARGET_ROW_COUNT) {
+      int[] rows = new int[Math.min(Batch.TARGET_ROW_COUNT, rowIds.getSize() - start)];
+      for (int offset = 0; offset < rows.length; offset++) {
+        rows[offset] = rowIds.getInt(start + offset);
+      }
+      LongVector vector = (LongVector) store.gatherColumn(column, rows, rows.length);
+      for (int offset = 0; offset < rows.length; offset++) {
+        copy.values().addWord(vector.values()[offset]);
+        if (vector.isNull(offset)) {
+          copy.nulls().set(start + offset);
+        }
+      }
+    }
+    return copy;
   }
 }

@@ -10,6 +10,7 @@ import io.termflow.dataflow.plan.WindowCall.PeerGroupOffset;
 import io.termflow.dataflow.plan.WindowCall.RowOffset;
 import io.termflow.dataflow.plan.WindowCall.Unbounded;
 import io.termflow.dataflow.plan.WindowCall.ValueBound;
+import io.termflow.dataflow.window.SliceMemory.WordList;
 import java.util.List;
 
 /** The sorted rows of one group, with their peer groups and frames. */
@@ -17,24 +18,20 @@ final class SortedRows {
   /** An exclusion splits a frame into at most three ranges, each with a start and an end. */
   static final int MAX_RANGE_BOUND_COUNT = 6;
 
-  private static final int[] NO_POSITIONS = {};
-
   /** The rows of the group before these. */
   final GroupPrefix prefix;
 
   private final SliceRows slices;
   private final List<DataType> types;
   private final List<SortKey> order;
-  private final int[] batchRows;
+  private final WordList batchRows;
   private final RowCopies copies;
 
   /** Empty until a call needs peers. */
-  private int[] peerGroups = NO_POSITIONS;
+  private final WordList peerGroups;
 
   /** The first position of each peer group, followed by the row count. */
-  private int[] peerStarts = NO_POSITIONS;
-
-  private int peerGroupCount;
+  private final WordList peerStarts;
 
   SortedRows(
       SliceRows slices,
@@ -48,25 +45,31 @@ final class SortedRows {
     this.copies = copies;
     batchRows = copies.rows;
     this.prefix = prefix;
+    peerGroups = slices.getMemory().createList(0);
+    peerStarts = slices.getMemory().createList(0);
+  }
+
+  /** Returns a list with the element 0, to which one sum for each row can be added. */
+  WordList createCumulativeSums() {
+    WordList sums = slices.getMemory().createList(getRowCount() + 1);
+    sums.addWord(0);
+    return sums;
   }
 
   private void findPeers() {
-    peerGroups = new int[batchRows.length];
-    peerStarts = new int[batchRows.length + 1];
-    int count = 0;
-    for (int position = 0; position < batchRows.length; position++) {
+    for (int position = 0; position < batchRows.getSize(); position++) {
       if (position == 0
-          || slices.compareRows(order, batchRows[position - 1], batchRows[position]) != 0) {
-        peerStarts[count++] = position;
+          || slices.compareRows(order, batchRows.getInt(position - 1), batchRows.getInt(position))
+              != 0) {
+        peerStarts.addWord(position);
       }
-      peerGroups[position] = count - 1;
+      peerGroups.addWord(peerStarts.getSize() - 1L);
     }
-    peerStarts[count] = batchRows.length;
-    peerGroupCount = count;
+    peerStarts.addWord(batchRows.getSize());
   }
 
   int getRowCount() {
-    return batchRows.length;
+    return batchRows.getSize();
   }
 
   DataType getType(int column) {
@@ -74,11 +77,11 @@ final class SortedRows {
   }
 
   boolean isNull(int column, int position) {
-    return slices.isNull(column, batchRows[position]);
+    return slices.isNull(column, batchRows.getInt(position));
   }
 
   Value getValue(int column, int position) {
-    return slices.getValue(column, batchRows[position]);
+    return slices.getValue(column, batchRows.getInt(position));
   }
 
   /** Returns how often a row counts in {@code frame}, which must contain it. */
@@ -87,18 +90,19 @@ final class SortedRows {
   }
 
   long getLong(int column, int position) {
-    return slices.getLong(column, batchRows[position]);
+    return slices.getLong(column, batchRows.getInt(position));
   }
 
   int comparePositions(SortKey key, int left, int right) {
-    return slices.compareCells(key, batchRows[left], key.column(), batchRows[right], key.column());
+    return slices.compareCells(
+        key, batchRows.getInt(left), key.column(), batchRows.getInt(right), key.column());
   }
 
   int getPeerGroup(int position) {
-    if (peerGroups.length == 0) {
+    if (peerGroups.getSize() == 0) {
       findPeers();
     }
-    return peerGroups[position];
+    return peerGroups.getInt(position);
   }
 
   int getPeerStart(int position) {
@@ -110,7 +114,7 @@ final class SortedRows {
   }
 
   private int getPeerGroupStart(long peerGroup) {
-    return peerStarts[Math.clamp(peerGroup, 0, peerGroupCount)];
+    return peerStarts.getInt(Math.clamp(peerGroup, 0, peerStarts.getSize() - 1));
   }
 
   /** Stores the frame as ascending pairs of start and exclusive end; a pair may be empty. */
@@ -137,8 +141,9 @@ final class SortedRows {
   private int findBound(Bound bound, int position, boolean isEnd) {
     int increment = isEnd ? 1 : 0;
     return switch (bound) {
-      case Unbounded _ -> isEnd ? batchRows.length : 0;
-      case RowOffset(long offset) -> Math.clamp(position + offset + increment, 0, batchRows.length);
+      case Unbounded _ -> isEnd ? batchRows.getSize() : 0;
+      case RowOffset(long offset) ->
+          Math.clamp(position + offset + increment, 0, batchRows.getSize());
       case PeerGroupOffset(long offset) ->
           getPeerGroupStart(getPeerGroup(position) + offset + increment);
       case ValueBound valueBound -> searchValue(valueBound, position, isEnd);
@@ -148,15 +153,15 @@ final class SortedRows {
   /** A NULL key has a NULL bound, which selects exactly its peers. */
   private int searchValue(ValueBound bound, int position, boolean isEnd) {
     int low = 0;
-    int high = batchRows.length;
+    int high = batchRows.getSize();
     while (low < high) {
       int middle = (low + high) >>> 1;
       int comparison =
           slices.compareCells(
               order.getFirst(),
-              batchRows[middle],
+              batchRows.getInt(middle),
               bound.keyColumn(),
-              batchRows[position],
+              batchRows.getInt(position),
               bound.boundColumn());
       if (comparison < 0 || (isEnd && comparison == 0)) {
         low = middle + 1;

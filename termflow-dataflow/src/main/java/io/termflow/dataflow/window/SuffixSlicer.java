@@ -6,6 +6,7 @@ import io.termflow.core.Checks;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.plan.WindowCall;
 import io.termflow.dataflow.state.IntList;
+import io.termflow.dataflow.window.SliceMemory.WordList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -49,7 +50,7 @@ final class SuffixSlicer extends GroupSlicer {
   }
 
   @Override
-  GroupPrefix appendNextSlice(IntList output) {
+  GroupPrefix appendNextSlice(WordList output) {
     findFirstChanges();
     int group = changedGroups.removeLast();
     int start =
@@ -63,15 +64,13 @@ final class SuffixSlicer extends GroupSlicer {
     if (start != RowTreap.NONE) {
       Checks.checkState(index.rows.getDelta(start) == 0, "a window slice starts at a changed row");
       GroupPrefix prefix = requireNonNull(prefixesByNextRow.get(start));
-      int outputStart = output.size();
+      int outputStart = output.getSize();
       if (prefix.rowCount() + appendRows(start, output) <= WindowOperator.MAX_GROUP_ROW_COUNT) {
         rememberPrefix(prefix, start);
         return prefix;
       }
       // The limit applies to the rows of the prefix too.
-      while (output.size() > outputStart) {
-        output.removeLast();
-      }
+      output.removeTail(outputStart);
     }
     appendRows(index.tree.getFirst(group), output);
     return GroupPrefix.EMPTY;
@@ -114,10 +113,10 @@ final class SuffixSlicer extends GroupSlicer {
   }
 
   /** Appends the rows from {@code start} on, forgets their prefixes, and bounds their weight. */
-  private long appendRows(int start, IntList output) {
+  private long appendRows(int start, WordList output) {
     long maxWeight = 0;
     for (int row = start; row != RowTreap.NONE; row = index.tree.getNext(row)) {
-      output.add(row);
+      output.addWord(row);
       maxWeight +=
           Math.min(
               Integer.MAX_VALUE, index.rows.getWeight(row) + Math.max(0, index.rows.getDelta(row)));

@@ -11,8 +11,8 @@ import io.termflow.dataflow.operator.OperatorContext;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.state.GatherLimit;
 import io.termflow.dataflow.state.IntList;
+import io.termflow.dataflow.window.SliceMemory.WordList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
@@ -35,6 +35,7 @@ public final class WindowOperator implements Operator {
   private final GroupSlicer slicer;
   private final FailureSite failures;
   private final OrderedRows index;
+  private final SliceMemory memory;
   private @Nullable GroupDifference pendingDifference;
   private boolean isFinishing;
 
@@ -45,6 +46,7 @@ public final class WindowOperator implements Operator {
     inputTypes = window.input().getOutputTypes();
     index = createIndex(context, window, false);
     input = index.rows;
+    memory = new SliceMemory(input.getStore().getSpace());
     slicer = GroupSlicer.create(index, window);
   }
 
@@ -105,20 +107,20 @@ public final class WindowOperator implements Operator {
   }
 
   private void evaluateSlices() {
-    IntList storedRows = new IntList();
+    WordList storedRows = memory.createList(16);
     IntList sliceEnds = new IntList();
     List<GroupPrefix> prefixes = new ArrayList<>();
     GatherLimit limit = new GatherLimit(input.getStore());
-    while (storedRows.size() < Batch.TARGET_ROW_COUNT
+    while (storedRows.getSize() < Batch.TARGET_ROW_COUNT
         && !limit.isReached()
         && slicer.hasUnreadSlices()) {
-      int sliceStart = storedRows.size();
+      int sliceStart = storedRows.getSize();
       GroupPrefix prefix = slicer.appendNextSlice(storedRows);
-      for (int position = sliceStart; position < storedRows.size(); position++) {
-        limit.addRow(input.getStore(), storedRows.get(position));
+      for (int position = sliceStart; position < storedRows.getSize(); position++) {
+        limit.addRow(input.getStore(), storedRows.getInt(position));
       }
       if (prefix != null) {
-        sliceEnds.add(storedRows.size());
+        sliceEnds.add(storedRows.getSize());
         prefixes.add(prefix);
       }
     }
@@ -126,12 +128,12 @@ public final class WindowOperator implements Operator {
     GroupDifference difference =
         new GroupDifference(
             window,
-            new SliceRows(input.getStore(), index.tree.order, storedRows),
+            new SliceRows(input.getStore(), index.tree.order, storedRows, memory),
             inputTypes,
             failures,
             consumer == null
                 ? null
-                : (prefix, row) -> consumer.accept(prefix, storedRows.get(row)));
+                : (prefix, row) -> consumer.accept(prefix, storedRows.getInt(row)));
     for (int slice = 0, start = 0; slice < sliceEnds.size(); start = sliceEnds.get(slice++)) {
       int end = sliceEnds.get(slice);
       difference.addGroup(
@@ -145,6 +147,9 @@ public final class WindowOperator implements Operator {
   private void emitChanges(GroupDifference difference) {
     context.emitBatch(difference.computeBatch());
     pendingDifference = difference.isFinished() ? null : difference;
+    if (pendingDifference == null) {
+      memory.freeLists();
+    }
   }
 
   /**
@@ -152,15 +157,16 @@ public final class WindowOperator implements Operator {
    * their rows. A group that exceeds the limit is recorded as a failure, and counts as empty.
    */
   private RowCopies listCopies(
-      GroupDifference difference, IntList storedRows, int start, int end, boolean isNew) {
-    long[] weights = new long[end - start];
+      GroupDifference difference, WordList storedRows, int start, int end, boolean isNew) {
+    WordList weights = memory.createList(end - start);
     long rowCount = 0;
     int firstIndex = end;
-    for (int index = end - 1; index >= start; index--) {
-      int row = storedRows.get(index);
-      weights[index - start] = isNew ? input.getNewWeight(row) : input.getWeight(row);
-      rowCount += Math.min(weights[index - start], Integer.MAX_VALUE);
-      firstIndex = weights[index - start] > 0 ? index : firstIndex;
+    for (int index = start; index < end; index++) {
+      int row = storedRows.getInt(index);
+      long weight = isNew ? input.getNewWeight(row) : input.getWeight(row);
+      weights.addWord(weight);
+      rowCount += Math.min(weight, Integer.MAX_VALUE);
+      firstIndex = weight > 0 ? Math.min(index, firstIndex) : firstIndex;
     }
     if (slicer.getCopyMargin() == GroupSlicer.ALL_COPIES && rowCount > MAX_GROUP_ROW_COUNT) {
       difference.addFailure(
@@ -171,8 +177,8 @@ public final class WindowOperator implements Operator {
               "a window partition or ordered aggregate has more than "
                   + MAX_GROUP_ROW_COUNT
                   + " rows"));
-      Arrays.fill(weights, 0);
+      weights.removeTail(0);
     }
-    return new RowCopies(start, weights, slicer.getCopyMargin());
+    return new RowCopies(start, weights, slicer.getCopyMargin(), memory);
   }
 }

@@ -44,6 +44,24 @@ class BufferPoolTest {
   }
 
   @Test
+  void temporaryPagesStayWithinTheLimitDuringOneStep() {
+    PagedLongArray temporary = new PagedLongArray(space, PageSet.Access.TEMPORARY);
+    temporary.ensureCapacity(10L * LIMIT_WORDS);
+    for (int index = 0; index < 10 * LIMIT_WORDS; index++) {
+      temporary.setWord(index, index);
+    }
+    assertTrue(pool.getUsedBytes() <= LIMIT_BYTES + LIMIT_BYTES / 8);
+    for (int index = 0; index < 10 * LIMIT_WORDS; index++) {
+      assertEquals(index, temporary.getWord(index));
+    }
+    assertEquals(space.getPageBytes(), space.getTemporaryBytes());
+
+    space.freeTemporaryPages();
+    assertEquals(0, space.getPageBytes());
+    assertEquals(0, space.getTemporaryBytes());
+  }
+
+  @Test
   void pagesLeaveRoomForScratchBytesUntilTheirSpaceIsReleased() {
     PageSpace scratchSpace = pool.createSpace(LIMIT_BYTES / 2);
     appendIndexes(space, array, LIMIT_WORDS);

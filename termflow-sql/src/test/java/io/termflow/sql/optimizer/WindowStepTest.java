@@ -6,6 +6,7 @@ import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.LongVector;
 import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
+import io.termflow.dataflow.paging.PageSpace;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.dataflow.result.ResultStore;
@@ -44,7 +45,9 @@ class WindowStepTest {
                 ZoneOffset.UTC)
             .statement();
     DataflowPlan plan = Planner.planView(((BoundStatement.Query) statement).plan(), "UTC");
-    TaskProgram program = new TaskPrograms().createProgram(plan, 0, 1, TaskPrograms.NO_EXCHANGES);
+    PageSpace space = PageSpace.createResidentSpace();
+    TaskProgram program =
+        new TaskPrograms().createProgram(plan, 0, 1, TaskPrograms.NO_EXCHANGES, space);
     while (!program.finishRestore(0, 0)) {}
 
     // The multiplier is coprime to ROW_COUNT, so these are the numbers from 1, shuffled.
@@ -53,6 +56,7 @@ class WindowStepTest {
         1,
         LongStream.range(0, ROW_COUNT).map(index -> 1 + index * 7919 % ROW_COUNT).toArray());
     runEpoch(program, 2, new long[] {0});
+    assertEquals(0, space.getTemporaryBytes());
 
     int rowCount = 0;
     try (ResultStore.Cursor cursor =
