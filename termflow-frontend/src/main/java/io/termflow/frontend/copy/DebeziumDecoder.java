@@ -61,6 +61,9 @@ final class DebeziumDecoder {
 
   private static final Pattern BINLOG_NUMBER = Pattern.compile("\\.(\\d{1,8})$");
 
+  /** MySQL's is UUID:SEQUENCE or UUID:TAG:SEQUENCE, and MariaDB's is DOMAIN-SERVER-SEQUENCE. */
+  private static final Pattern GTID = Pattern.compile("(.+)[:-](\\d{1,18})");
+
   private final Relation.Table table;
   private final RecordDecoder rows;
   private final Map<String, Integer> columnsByName = new HashMap<>();
@@ -97,11 +100,15 @@ final class DebeziumDecoder {
         // A binlog has the start of a statement, which committed before the connector read it.
         latestTimeMillis = Math.max(timeMillis, payload.path("ts_ms").asLong());
       }
+      Matcher gtid = GTID.matcher(source.path("gtid").asText());
+      boolean hasGtid = gtid.matches();
       return new ChangePosition(
           logOffset < 0 ? ChangePosition.NO_OFFSET : logOffset,
           timeMillis,
           latestTimeMillis,
-          source.path("server_id").asLong());
+          source.path("server_id").asLong(),
+          hasGtid ? gtid.group(1).hashCode() : 0,
+          hasGtid ? Long.parseLong(gtid.group(2)) : 0);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.termflow.protocol.model;
 
+import io.termflow.core.schema.Added;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -58,9 +59,16 @@ public record KafkaPosition(
    * @param timeMillis the earliest time of its commit, or 0 if unknown
    * @param latestTimeMillis the latest time of its commit
    * @param serverId of the MySQL server that made the change, or 0
+   * @param gtidSourceHash of the GTID without its sequence number
+   * @param gtidSequence the sequence number of the change's GTID, or 0 if it has none
    */
   public record ChangePosition(
-      long logOffset, long timeMillis, long latestTimeMillis, long serverId) {
+      long logOffset,
+      long timeMillis,
+      long latestTimeMillis,
+      long serverId,
+      @Added int gtidSourceHash,
+      @Added long gtidSequence) {
     public static final long NO_OFFSET = Long.MAX_VALUE;
 
     /** The higher bits of a binlog's {@code logOffset} are the number of its file. */
@@ -72,8 +80,19 @@ public record KafkaPosition(
     private static final long MAX_CLOCK_ERROR_MILLIS = 60_000;
     private static final long SEVERAL_SERVERS = -1;
 
-    /** Distant times decide, because the offsets restart if the source database is replaced. */
+    /** Creates a position without a GTID. */
+    public ChangePosition(long logOffset, long timeMillis, long latestTimeMillis, long serverId) {
+      this(logOffset, timeMillis, latestTimeMillis, serverId, 0, 0);
+    }
+
+    /**
+     * Distant times decide, because the offsets restart if the source database is replaced. GTIDs
+     * only resolve a conflict, because Group Replication does not always assign them in order.
+     */
     public boolean isAfter(ChangePosition other) {
+      if (hasOrderConflict(other) && hasComparableGtid(other)) {
+        return gtidSequence > other.gtidSequence;
+      }
       return isDistantFrom(other)
               || (logOffset == NO_OFFSET && timeMillis != 0 && other.timeMillis != 0)
               || isLikelyInOtherBinlog(other)
@@ -82,7 +101,20 @@ public record KafkaPosition(
     }
 
     public boolean canBeAfter(ChangePosition other) {
-      return isAfter(other) || isOrderUncertain(other);
+      return isAfter(other) || hasOrderConflict(other);
+    }
+
+    /** Returns whether {@link #isAfter} depends on an assumption. */
+    public boolean isOrderUncertain(ChangePosition other) {
+      return hasOrderConflict(other) && !hasComparableGtid(other);
+    }
+
+    /** A server numbers its transactions in commit order, and they keep their GTID in a replica. */
+    private boolean hasComparableGtid(ChangePosition other) {
+      return gtidSequence != 0
+          && other.gtidSequence != 0
+          && gtidSourceHash == other.gtidSourceHash
+          && serverId == other.serverId;
     }
 
     /**
@@ -90,7 +122,7 @@ public record KafkaPosition(
      * no server's clock confirms the offsets. Either one is a repeat, or they are from two binlogs:
      * an event does not identify its binlog, and keeps its {@code serverId} in a replica's.
      */
-    public boolean isOrderUncertain(ChangePosition other) {
+    private boolean hasOrderConflict(ChangePosition other) {
       int offsetOrder = Long.signum(logOffset - other.logOffset);
       return isBinlogChange()
           && other.isBinlogChange()
@@ -101,7 +133,7 @@ public record KafkaPosition(
     }
 
     private boolean isLikelyInOtherBinlog(ChangePosition other) {
-      return isOrderUncertain(other)
+      return hasOrderConflict(other)
           && Long.signum(logOffset - other.logOffset) * Long.signum(timeMillis - other.timeMillis)
               < 0
           && (serverId != other.serverId
