@@ -205,7 +205,7 @@ public final class ChangeDecoder {
     return jsonConverter == null ? copyBytes(buffer) : jsonConverter.apply(copyBytes(buffer));
   }
 
-  private static byte[] copyBytes(ByteBuffer buffer) {
+  static byte[] copyBytes(ByteBuffer buffer) {
     byte[] bytes = new byte[buffer.remaining()];
     buffer.get(buffer.position(), bytes);
     return bytes;

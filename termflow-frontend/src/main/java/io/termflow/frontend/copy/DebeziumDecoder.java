@@ -86,6 +86,19 @@ final class DebeziumDecoder {
       return operation.equals("d");
     }
 
+    /** Returns the name of the member that has the event's key. */
+    String getRowMember() {
+      return isDeletion() ? "before" : "after";
+    }
+
+    /** Returns the type names in {@code schema} of that member's fields. */
+    Map<String, String> mapTypeNames() {
+      Map<String, String> typeNames = new HashMap<>();
+      mapFields(mapFields(schema).getOrDefault(getRowMember(), MissingNode.getInstance()))
+          .forEach((name, field) -> typeNames.put(name, field.path("name").asText()));
+      return typeNames;
+    }
+
     /** Reads the log positions of the connectors for PostgreSQL, Oracle, MySQL and MariaDB. */
     ChangePosition getPosition() {
       JsonNode source = payload.path("source");
@@ -189,8 +202,7 @@ final class DebeziumDecoder {
 
   /** Returns the key of a deletion, or the new row. See {@link #convertRow}. */
   byte[] convertEvent(Event event, List<Integer> unavailable) {
-    return convertMember(
-        event, event.isDeletion() ? "before" : "after", event.isDeletion(), unavailable);
+    return convertMember(event, event.getRowMember(), event.isDeletion(), unavailable);
   }
 
   byte[] convertMember(Event event, String member, boolean isKeyOnly, List<Integer> unavailable) {
@@ -202,8 +214,22 @@ final class DebeziumDecoder {
   }
 
   byte[] convertKey(byte[] text) {
+    return convertKey(text, Map.of());
+  }
+
+  /** {@code typeNames} give the units of the temporal fields, since a header has no schema. */
+  byte[] convertKey(byte[] text, Map<String, String> typeNames) {
     JsonNode record = parseRecord(text);
-    return convertRow(getPayload(record), record.path("schema"), true, new ArrayList<>());
+    JsonNode key = getPayload(record);
+    for (Map.Entry<String, JsonNode> field : key.properties()) {
+      if (field.getValue().isIntegralNumber()
+          && TemporalNumbers.formatNumber(
+                  typeNames.getOrDefault(field.getKey(), ""), field.getValue().asLong())
+              instanceof String formatted) {
+        field.setValue(TextNode.valueOf(formatted));
+      }
+    }
+    return convertRow(key, record.path("schema"), true, new ArrayList<>());
   }
 
   /**

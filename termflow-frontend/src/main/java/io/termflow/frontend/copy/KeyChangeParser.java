@@ -7,9 +7,10 @@ import io.termflow.core.batch.Value;
 import io.termflow.protocol.model.KafkaPosition.ChangePosition;
 import io.termflow.protocol.model.Relation;
 import java.nio.ByteBuffer;
+import java.time.DateTimeException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.UnaryOperator;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the keys of Debezium's events, without adding a row to any batch. */
@@ -32,9 +33,9 @@ public final class KeyChangeParser {
 
   private final RecordDecoder rows;
   private final DebeziumDecoder debezium;
-  private final @Nullable UnaryOperator<byte[]> jsonConverter;
+  private final @Nullable JsonConverter jsonConverter;
 
-  public KeyChangeParser(Relation.Table table, @Nullable UnaryOperator<byte[]> jsonConverter) {
+  public KeyChangeParser(Relation.Table table, @Nullable JsonConverter jsonConverter) {
     this.jsonConverter = jsonConverter;
     rows = new RecordDecoder(table, requireNonNull(table.kafka()));
     debezium = new DebeziumDecoder(table, rows);
@@ -56,11 +57,20 @@ public final class KeyChangeParser {
     }
   }
 
-  /** Returns null unless {@code json} is an object with the key columns. */
-  public @Nullable List<Value> parseKey(byte[] json) {
+  /**
+   * Returns the key in a header of the event {@code value}, whose schema also describes it. Returns
+   * null unless {@code json} is an object with the key columns.
+   */
+  public @Nullable List<Value> parseHeaderKey(byte[] json, ByteBuffer value) {
     try {
-      return rows.decodeKey(debezium.convertKey(json));
-    } catch (TermflowException _) {
+      DebeziumDecoder.Event event =
+          DebeziumDecoder.parseEvent(ChangeDecoder.readText(value, jsonConverter));
+      Map<String, String> typeNames =
+          jsonConverter == null
+              ? event.mapTypeNames()
+              : jsonConverter.mapTypeNames(ChangeDecoder.copyBytes(value), event.getRowMember());
+      return rows.decodeKey(debezium.convertKey(json, typeNames));
+    } catch (TermflowException | ArithmeticException | DateTimeException _) {
       return null;
     }
   }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.frontend.copy.JsonConverter;
 import io.termflow.frontend.copy.TemporalNumbers;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -12,7 +13,10 @@ import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
+import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntFunction;
 import org.apache.avro.AvroRuntimeException;
@@ -41,11 +45,45 @@ final class AvroTranscoder {
             .binaryDecoder(record, HEADER_BYTES, record.length - HEADER_BYTES, null);
   }
 
-  static byte[] convertToJson(byte[] record, IntFunction<Schema> schemas) {
+  static JsonConverter createConverter(IntFunction<Schema> schemas) {
+    return new JsonConverter() {
+      @Override
+      public byte[] apply(byte[] record) {
+        return convertToJson(record, findSchema(record, schemas));
+      }
+
+      @Override
+      public Map<String, String> mapTypeNames(byte[] record, String member) {
+        Map<String, String> typeNames = new HashMap<>();
+        listFields(findSchema(record, schemas)).stream()
+            .filter(row -> row.name().equals(member))
+            .flatMap(row -> listFields(row.schema()).stream())
+            .forEach(
+                field -> typeNames.put(field.name(), getTypeName(unwrapOptional(field.schema()))));
+        return typeNames;
+      }
+    };
+  }
+
+  private static List<Schema.Field> listFields(Schema schema) {
+    Schema type = unwrapOptional(schema);
+    return type.getType() == Schema.Type.RECORD ? type.getFields() : List.of();
+  }
+
+  private static Schema unwrapOptional(Schema schema) {
+    return schema.isUnion()
+        ? schema.getTypes().stream().filter(type -> !type.isNullable()).findFirst().orElse(schema)
+        : schema;
+  }
+
+  private static Schema findSchema(byte[] record, IntFunction<Schema> schemas) {
     if (record.length < HEADER_BYTES || record[0] != 0) {
       throw createError("it does not start with a zero byte and a schema id");
     }
-    Schema schema = schemas.apply(ByteBuffer.wrap(record).getInt(1));
+    return schemas.apply(ByteBuffer.wrap(record).getInt(1));
+  }
+
+  private static byte[] convertToJson(byte[] record, Schema schema) {
     AvroTranscoder transcoder = new AvroTranscoder(record);
     try (JsonGenerator json = JSON.createGenerator(transcoder.output)) {
       transcoder.writeValue(schema, json);
@@ -113,13 +151,15 @@ final class AvroTranscoder {
   }
 
   /** Debezium names its temporal types in the property connect.name. */
+  private static String getTypeName(Schema schema) {
+    return schema.getLogicalType() != null
+        ? schema.getLogicalType().getName()
+        : Objects.requireNonNullElse(schema.getProp("connect.name"), "");
+  }
+
   private static void writeInteger(Schema schema, long value, JsonGenerator json)
       throws IOException {
-    String typeName =
-        schema.getLogicalType() != null
-            ? schema.getLogicalType().getName()
-            : Objects.requireNonNullElse(schema.getProp("connect.name"), "");
-    String text = TemporalNumbers.formatNumber(typeName, value);
+    String text = TemporalNumbers.formatNumber(getTypeName(schema), value);
     if (text == null) {
       json.writeNumber(value);
     } else {

@@ -3,6 +3,7 @@ package io.termflow.frontend.kafka;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.budget.Budget;
+import io.termflow.frontend.copy.JsonConverter;
 import io.termflow.protocol.model.KafkaSource;
 import java.io.IOException;
 import java.io.Reader;
@@ -16,7 +17,6 @@ import java.util.Objects;
 import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
@@ -111,7 +111,7 @@ final class KafkaConnection {
   }
 
   /** Returns null for a text format. */
-  @Nullable UnaryOperator<byte[]> createJsonConverter(SchemaTimeout timeout) {
+  @Nullable JsonConverter createJsonConverter(SchemaTimeout timeout) {
     if (source.format() != KafkaSource.Format.AVRO) {
       return null;
     }
@@ -123,7 +123,7 @@ final class KafkaConnection {
     }
     SchemaRegistry registry =
         new SchemaRegistry(url, settings.getProperty("basic.auth.user.info"), timeout);
-    return record -> AvroTranscoder.convertToJson(record, registry::getSchema);
+    return AvroTranscoder.createConverter(registry::getSchema);
   }
 
   Admin createAdmin() {

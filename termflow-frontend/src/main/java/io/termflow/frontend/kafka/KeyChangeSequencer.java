@@ -480,7 +480,7 @@ final class KeyChangeSequencer {
       return null;
     }
     KeyEvent event = parser.parseEvent(record.value());
-    List<Value> otherKey = parser.parseKey(header.value());
+    List<Value> otherKey = parser.parseHeaderKey(header.value(), record.value());
     if (event == null
         || !(event.isDeletion() || event.isCreation())
         || otherKey == null
