@@ -156,6 +156,7 @@ final class ReaderSession implements AutoCloseable {
 
   @Override
   public void close() {
+    sharedKeys.releaseMemory();
     consumer.close(CloseOptions.timeout(Duration.ZERO));
   }
 
