@@ -14,4 +14,5 @@ An independent tester of client histories found it.
 **Remaining.** No budget counts the outcomes, and errors and larger row counts are not packed. A pipeline with a write id
 fetches the outcomes of all producers of its table.
 
-**Tests.** `RetainedMemoryTest.storesOutcomesPacked`. `reproductions/log/stored_outcomes_fill_log_heap.py` is an expected failure.
+**Tests.** `RetainedMemoryTest.packsTheOutcomesOfALastWrite`; `storesOutcomesPacked` checks the round trip.
+`reproductions/log/stored_outcomes_fill_log_heap.py` is an expected failure.

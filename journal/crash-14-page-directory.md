@@ -14,5 +14,6 @@ bypassed the limit. Those effects are worse than the exit, so the limit was undo
 
 **Remaining.** Long keys that differ only at their end still fill the heap. The directory must be paged to disk.
 
-**Tests.** `page_directory_exhausts_log_heap.py` in `reproductions/log/`, and `RetainedMemoryTest.findsCompositeKeysThroughTruncatedSeparators`.
+**Tests.** `page_directory_exhausts_log_heap.py` in `reproductions/log/`. `RetainedMemoryTest.findsCompositeKeysThroughTruncatedSeparators`
+checks the lookups, and also passes without the fix.
 `common_key_prefixes_fill_log_heap.py` is an expected failure.

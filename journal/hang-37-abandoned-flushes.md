@@ -17,4 +17,5 @@ as it does when pipelined input fills its buffer. The intervals double, because 
 within n more. A write or catalog change that has been sent cannot be canceled, and keeps its connection until its own timeout of 30 s.
 A replacement, backup or restore no longer continues without its client.
 
-**Tests.** `abandoned_flushes_exhaust_connections.py` and `abandoned_statements_keep_connections.py` in `reproductions/recovery/`.
+**Tests.** `abandoned_flushes_exhaust_connections.py`, `abandoned_statements_keep_connections.py` and
+`abandoned_call_keeps_connection.py` in `reproductions/recovery/`.

@@ -11,4 +11,5 @@ fields that a move adds, and counts the size of a Kafka position. A release of r
 
 **Limit.** The records of a partition still travel in one message of at most 256 MiB.
 
-**Test.** `PartitionHandoverTest.adoptsWriteRecordsThatExceedOneEntry`.
+**Tests.** In `PartitionHandoverTest`: `adoptsWriteRecordsThatExceedOneEntry`, `adoptsTheLargestWriteRecordThatALeaderAdmits` and
+`adoptsConcurrentKafkaPositionsThatExceedOneEntry`. For the row files, `BlockAllocatorTest`.

@@ -12,8 +12,8 @@ coordinator gave its leaderships random ids, and chunk names repeat after a rest
 coordinators' position, and `RegistrationCheck` now refuses a position that `LeaderHistory` lacks.
 
 **Failed attempt.** An entry of its own at each change of leader shifted the schedule of every seeded
-simulation, and `HostFailureTest.silentHostLosesItsViewsSoonerThanOneWorker` took 655 ms against its limit of
-650 ms. That limit depends on the seed: without the entry, 5 of 24 seeds exceed it, and with it 13.
+simulation, and `HostFailureTest.silentHostLosesItsViews` took 655 ms against its limit at the time,
+650 ms. That limit depended on the seed: without the entry, 5 of 24 seeds exceeded it, and with it 13.
 
 **Directories without an id.** Replicated coordinators of earlier releases had no ids, and the coordinators keep only the last 256.
 Such a directory must have registered before: `NodeTable` knows each node's storage id, and the last 4,096 replaced ones.

@@ -13,4 +13,5 @@ that too (`ImplicitTransaction.runAfterRead`).
 
 **Cost.** The query of the `INSERT` runs again after each conflict.
 
-**Tests.** `reproductions/clients/insert_stores_value_of_repeated_update.py`.
+**Tests.** `reproductions/clients/insert_stores_value_of_repeated_update.py` for the write id, and
+`TransactionTest.insertAtTheSizeLimitStoresTheValueThatItsUpdateCommitted` for the size limit.

@@ -5,7 +5,6 @@ must receive all results, and its socket timeout must still expire.
 """
 import socket
 import struct
-from pathlib import Path
 
 from recovery_support import *
 
@@ -43,16 +42,6 @@ def receive_output(client, timeout_seconds):
     except TimeoutError:
         pass
     return output
-
-
-def count_connection_threads(pid):
-    count = 0
-    for path in Path(f"/proc/{pid}/task").iterdir():
-        try:
-            count += (path / "comm").read_text().strip() == "sql-client"
-        except OSError:
-            pass  # The thread has ended.
-    return count
 
 
 with Cluster("abandoned_statements", PORT, workers=1) as cluster:

@@ -14,10 +14,13 @@ import io.termflow.log.client.RemoteLogClient;
 import io.termflow.log.state.LogCommand;
 import io.termflow.log.state.PartitionBounds;
 import io.termflow.log.state.ProducerTable.LastWrite;
+import io.termflow.protocol.message.LogMessage.Continuation;
 import io.termflow.protocol.message.LogMessage.DeleteRows;
 import io.termflow.protocol.message.LogMessage.GetSequences;
 import io.termflow.protocol.message.LogMessage.InsertRows;
 import io.termflow.protocol.message.LogMessage.PartitionData;
+import io.termflow.protocol.message.LogMessage.RecordWriteId;
+import io.termflow.protocol.message.LogMessage.StatementOutcome;
 import io.termflow.protocol.message.LogMessage.UpdateRows;
 import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.message.LogMessage.WriteResult;
@@ -34,10 +37,13 @@ import io.termflow.protocol.message.ReconfigurationMessage.PreloadIndex;
 import io.termflow.protocol.message.ReconfigurationMessage.ReleasePartition;
 import io.termflow.protocol.message.ReconfigurationMessage.SealPartition;
 import io.termflow.protocol.model.Address;
+import io.termflow.protocol.model.KafkaPosition;
 import io.termflow.protocol.model.LogGroups;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.Role;
+import io.termflow.protocol.runtime.ConsensusGroup;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -145,6 +151,75 @@ final class PartitionHandoverTest {
 
     var adopted = log.await(client.callLeader(1, new GetSequences(TABLE_ID)));
     assertTrue(expectedSequences.equals(adopted.sequences()), "the target lacks write records");
+  }
+
+  @Test
+  void adoptsTheLargestWriteRecordThatALeaderAdmits() {
+    Relation.Table table = SimulatedLog.createTable(TABLE_ID, 1, false, -1);
+    // The write's record gains an end offset, whose encoding grows with its value.
+    log.await(
+        client.write(
+            table, SimulatedLog.createInsert(table, SimulatedLog.createRows(0, 10_000)), null));
+    var largeOutcome = new StatementOutcome(Long.MAX_VALUE, null);
+    int largeCount =
+        (ConsensusGroup.MAX_ENTRY_BYTES - 1000)
+            / RecordCodec.encode(StatementOutcome.class, largeOutcome).length;
+
+    // A binary search for the highest admitted number of additional small outcomes.
+    int admittedCount = 0;
+    int refusedCount = 1024;
+    long sequence = 0;
+    while (admittedCount + 1 < refusedCount) {
+      int smallCount = (admittedCount + refusedCount) / 2;
+      var outcomes = new ArrayList<>(Collections.nCopies(largeCount, largeOutcome));
+      outcomes.addAll(Collections.nCopies(smallCount, new StatementOutcome(1, null)));
+      var write =
+          client.write(table, new RecordWriteId(0, outcomes), new WriteId("p", sequence + 1));
+      if (log.await(write.handle((_, failure) -> failure == null))) {
+        admittedCount = smallCount;
+        sequence++;
+      } else {
+        assertEquals(SqlState.PROGRAM_LIMIT_EXCEEDED, log.awaitError(write));
+        refusedCount = smallCount;
+      }
+    }
+    assertTrue(admittedCount > 0 && refusedCount < 1024, "the search ended at " + admittedCount);
+
+    expectPartition();
+    movePartition();
+    assertEquals(Map.of("p", sequence), log.await(client.getSequences(table)));
+    assertRows(table, 10_000);
+  }
+
+  @Test
+  void adoptsConcurrentKafkaPositionsThatExceedOneEntry() {
+    Relation.Table table = SimulatedLog.createTable(TABLE_ID, 1, false, -1);
+    var entry =
+        new KafkaPosition.HistoryEntry(Long.MAX_VALUE, KafkaPosition.ChangePosition.UNKNOWN, null);
+    var history = new KafkaPosition.StoredHistory(Collections.nCopies(10_000, entry), null);
+    var position =
+        new KafkaPosition(
+            1, -1, 0, 0, 0, false, null, null, false, 0, history, null, 0, 0, false, null);
+    log.await(client.getOffsets(List.of(table)));
+
+    List<CompletableFuture<WriteResult>> writes = new ArrayList<>();
+    for (int index = 0; index < 40; index++) {
+      writes.add(
+          client.write(
+              table,
+              SimulatedLog.createInsert(table, SimulatedLog.createRows(index, 1)),
+              new WriteId("reader-" + index, 1, new Continuation(0, 0, position))));
+    }
+    writes.forEach(log::await);
+
+    expectPartition();
+    movePartition();
+    assertEquals(
+        40,
+        log.await(client.getPositions(List.of(table))).producers().stream()
+            .filter(producer -> position.equals(producer.kafkaPosition()))
+            .count());
+    assertRows(table, 40);
   }
 
   @Test

@@ -4,6 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.batch.Value;
+import io.termflow.log.state.LogCommand.ProducerKey;
+import io.termflow.log.state.ProducerTable.LastWrite;
 import io.termflow.protocol.message.LogMessage.ConflictAction;
 import io.termflow.protocol.message.LogMessage.DeleteRows;
 import io.termflow.protocol.message.LogMessage.InsertRows;
@@ -37,6 +39,14 @@ class RetainedMemoryTest {
         log.await(log.client.getPositions(List.of(TABLE))).producers().getFirst().outcomes();
     assertEquals(outcomes, stored);
     assertEquals(PackedOutcomes.class, stored.getClass());
+  }
+
+  /** A response packs its outcomes itself, so it does not show how the server holds them. */
+  @Test
+  void packsTheOutcomesOfALastWrite() {
+    var outcomes = Collections.nCopies(40_000, new StatementOutcome(1, null));
+    var write = new LastWrite(new ProducerKey(1, "a"), 1, null, null, outcomes, null, null);
+    assertEquals(PackedOutcomes.class, write.outcomes().getClass());
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.termflow.testkit;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -21,6 +22,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.StringJoiner;
@@ -266,6 +268,37 @@ final class TransactionTest {
     assertEquals(
         "150,150;150",
         execute("SELECT amount FROM items WHERE id < 2; SELECT count(*) FROM events"));
+  }
+
+  /** The INSERT reads a dry run of the UPDATE, which the limit on expressions then commits. */
+  @Test
+  void insertAtTheSizeLimitStoresTheValueThatItsUpdateCommitted() throws Exception {
+    // The 17th use of this default exceeds 16 MiB. A query text of that size would not be repeated.
+    execute("ALTER TABLE items ADD note text DEFAULT '" + "x".repeat(1_000_000) + "'");
+    execute("INSERT INTO items VALUES (0, 0, NULL)");
+    String query =
+        "UPDATE items SET amount = amount + 1 WHERE id = 0;"
+            + "UPDATE items SET note = DEFAULT WHERE id = -1;".repeat(16)
+            + "INSERT INTO items SELECT 1, amount, NULL FROM items WHERE id = 0 ON CONFLICT (id) DO UPDATE SET note = DEFAULT";
+    // The statements before the INSERT commit early.
+    assertFails("40003", query + "; SELECT 1 / 0");
+    assertEquals("0|1", execute("SELECT id, amount FROM items"));
+
+    Set<String> otherAmounts = new HashSet<>();
+    try (ExecutorService client = Executors.newSingleThreadExecutor()) {
+      Future<String> result = client.submit(() -> executeWithRetry(connection, query));
+      long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(2);
+      while (!result.isDone() && System.nanoTime() < deadlineNanos) {
+        otherAmounts.add(
+            execute(other, "UPDATE items SET amount = amount + 1 WHERE id = 0 RETURNING amount"));
+      }
+      assertEquals("1;" + "0;".repeat(16) + "1", result.get());
+    }
+    String storedAmount = execute("SELECT amount FROM items WHERE id = 1");
+    assertFalse(
+        otherAmounts.contains(storedAmount), "both clients obtained the amount " + storedAmount);
+    assertEquals(
+        String.valueOf(2 + otherAmounts.size()), execute("SELECT amount FROM items WHERE id = 0"));
   }
 
   @ParameterizedTest
