@@ -20,16 +20,26 @@ pgJDBC reported them as failed. `SET LOCAL termflow.write_id; INSERT` in one que
 **Rejected.** Running each batch as a block would have refused schema scripts and batches on two tables, made a batch of
 updates quadratic, and returned `40001` to programs that never saw it.
 
-**What remains.** Tables commit one after another, and drops, renames of relations, new materialized views and `FLUSH` commit the earlier
-writes, because no commit spans two logs or the catalog. Committing after a drop could lose rows that were copied from the dropped table, and views read only committed rows.
-The error of a later statement says so, and is `40003` if it would invite a retry; pgJDBC
-still marks every entry since its last `Sync` as failed. A batch above the size limit of a transaction commits in parts, and any later error is `40003`.
-No error can avoid pgJDBC's report, and `FLUSH` and a new view can themselves fail after the commit that they need. Reporting every
-such error as `40003` would invite endless retries, each of which stores the first rows again.
+**Definitions and `FLUSH`.** Drops, renames of relations, new materialized views and `FLUSH` commit the earlier writes, because no commit spans two logs or
+the catalog. A failing write after them left those rows, which pgJDBC reported as failed, with an SQLSTATE that means "not applied".
+
+- `Speculation` first skips such statements, and buffers the later writes. If one fails, nothing has been stored or defined. Otherwise `WithheldResponses` discards
+  the writes, and replays the batch with its commits in their original order.
+- Every error after an early commit is `40003`, until the next `COMMIT`.
+- A query no longer commits a write with a new write id. That commit had let other clients increment a counter before `INSERT ... SELECT` read it: 100 queries stored 53 distinct values.
+
+Running the skipped statements after one final commit was rejected. A subscriber would miss the state at each `FLUSH`, and a new view would fail on the rows that follow its creation.
+
+**What remains.** A statement that needs the result of a definition or `FLUSH` can be run only after the commit, and so can that definition or `FLUSH` itself. If it fails, the rows stay,
+and the error is `40003`. The same holds for a batch above the size limit of a transaction, a second write id, and a fault between the commits of two tables. pgJDBC marks every entry since its last
+`Sync` as failed, whatever the error. After an early commit, a query also sees what other clients have since done to the written rows, which PostgreSQL would have locked.
+Both need a commit that spans the log, the catalog and the views, or a refusal of scripts that work.
 
 **Cost.** A pipeline's writes are invisible until its `Sync`. A pipeline that reads a result before its `Sync` can get `40001`.
-A query that follows an `UPDATE` of its table in the same batch is a dry run on the log leader.
+A query that follows an `UPDATE` of its table in the same batch is a dry run on the log leader. The statements before a definition or `FLUSH` that is not the last of its
+batch run twice, as do the writes that directly follow it.
 
-**Tests.** `failed_batch_leaves_rows.py` and `random_batches_match_postgres.py` in `reproductions/clients/`; `TransactionTest`;
+**Tests.** In `reproductions/clients/`: `failed_batch_leaves_rows.py`, `failed_query_keeps_write_before_ddl.py`, `random_batches_match_postgres.py`, and the
+expected failure `failed_query_keeps_write_before_view_read.py`; `TransactionTest`;
 `JdbcClientTest`. Two tests of the latter asserted that the statements before a failure commit. They now assert that exactly the rows which
 pgJDBC reports as applied are stored. The audit's `PipelineCheck` allowed a prefix of a pipeline, and now requires all of it or none.

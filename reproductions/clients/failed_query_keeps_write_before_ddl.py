@@ -1,4 +1,3 @@
-# Expected failure: WRONG-6
 """Exits 1 if a multi-statement query that writes, runs DDL or FLUSH, and then fails keeps its write. PostgreSQL keeps nothing."""
 import sys
 from harness import *

@@ -232,6 +232,104 @@ final class TransactionTest {
   }
 
   @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "FLUSH",
+        "DROP TABLE created",
+        "ALTER TABLE created RENAME TO renamed",
+        "COMMENT ON TABLE items IS 'changed'",
+        "CREATE MATERIALIZED VIEW total AS SELECT sum(id) FROM events"
+      })
+  void failingWriteIsFoundBeforeAnEarlyCommit(String sql) throws SQLException {
+    execute("CREATE TABLE created (id int); INSERT INTO items VALUES (1, 1)");
+    String prefix = "INSERT INTO events VALUES (1); UPDATE items SET amount = 2; " + sql + "; ";
+    for (String mode : List.of("simple", "extended")) {
+      useQueryMode(mode);
+      assertFails("23502", prefix + "INSERT INTO events VALUES (NULL)");
+      assertFails("22012", prefix + "FLUSH; UPDATE items SET amount = 1 / (amount - 2); FLUSH");
+    }
+    try (Statement statement = connection.createStatement()) {
+      for (String entry : (prefix + "INSERT INTO items VALUES (1, 3)").split("; ", -1)) {
+        statement.addBatch(entry);
+      }
+      BatchUpdateException failure =
+          assertThrows(BatchUpdateException.class, statement::executeBatch);
+      assertEquals("23505", failure.getSQLState());
+      assertTrue(failure.getMessage().startsWith("Batch entry 3 "), failure.getMessage());
+    }
+    assertEquals(";1|1;", execute("TABLE events; TABLE items; TABLE created"));
+    assertFails("42P01", "TABLE total");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"simple", "extended"})
+  void writesSeeTheEffectsOfEarlierDefinitionsAndFlushes(String mode) throws SQLException {
+    useQueryMode(mode);
+    execute("CREATE MATERIALIZED VIEW total AS SELECT sum(id) FROM events");
+    assertEquals(
+        "1;0;1;0;1;0;0;1;0;0;1;1;1,2;1|a,2|b",
+        execute(
+            """
+            INSERT INTO events VALUES (1); FLUSH; INSERT INTO items VALUES (1, 1); FLUSH;
+            INSERT INTO events SELECT sum + 1 FROM total;
+            DROP TABLE items; CREATE TABLE IF NOT EXISTS items (id int PRIMARY KEY, amount int);
+            INSERT INTO items VALUES (1, 1); ALTER TABLE items DROP amount;
+            ALTER TABLE items ADD note text DEFAULT 'a'; INSERT INTO items VALUES (2, 'b');
+            UPDATE items SET note = note WHERE id = 1;
+            SELECT id FROM events ORDER BY id; SELECT * FROM items ORDER BY id"""));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"simple", "extended"})
+  void errorAfterAnEarlyCommitReportsAnUnknownOutcome(String mode) throws SQLException {
+    useQueryMode(mode);
+    execute("CREATE MATERIALIZED VIEW total AS SELECT sum(id) FROM events");
+    assertFails("40003", "INSERT INTO events VALUES (1); FLUSH; SELECT 1 / (sum - 1) FROM total");
+    assertFails(
+        "40003", "INSERT INTO events VALUES (2); DROP TABLE events; INSERT INTO events VALUES (9)");
+    assertFails("22012", "INSERT INTO events VALUES (3); FLUSH; COMMIT; SELECT 1 / 0");
+    assertEquals("1,2,3", execute("SELECT id FROM events ORDER BY id"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"events", "items"})
+  void queryDoesNotCommitAWriteWithANewId(String table) throws SQLException {
+    String query =
+        "SET termflow.write_id = 'p:1'; INSERT INTO %1$s VALUES (1); SELECT count(*) FROM %1$s"
+            .formatted(table);
+    assertFails("22012", query + "; SELECT 1 / 0");
+    assertEquals("", execute("TABLE " + table));
+    assertEquals("0;1;1", execute(query));
+    assertEquals("0;1;1", execute(query));
+  }
+
+  @Test
+  void counterThatIsIncrementedWithAWriteIdYieldsDistinctValues() throws Exception {
+    execute("INSERT INTO items VALUES (0, 0)");
+    List<Callable<Integer>> clients = new ArrayList<>();
+    for (String producer : List.of("a", "b", "c", "d")) {
+      clients.add(
+          () -> {
+            try (Connection own = openConnection("simple")) {
+              for (int sequence = 1; sequence <= 25; sequence++) {
+                execute(
+                    own,
+                    "SET termflow.write_id = '%s:%d'; UPDATE items SET amount = amount + 1; INSERT INTO events SELECT amount FROM items"
+                        .formatted(producer, sequence));
+              }
+            }
+            return 0;
+          });
+    }
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
+      for (Future<Integer> result : executor.invokeAll(clients)) {
+        result.get();
+      }
+    }
+    assertEquals("100|100", execute("SELECT count(*), count(DISTINCT id) FROM events"));
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"simple", "extended"})
   void conflictingQueriesRunAgainInsteadOfFailing(String mode) throws Exception {
     execute("INSERT INTO items VALUES (0, 0)");

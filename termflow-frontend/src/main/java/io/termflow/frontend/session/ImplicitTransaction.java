@@ -42,9 +42,6 @@ public final class ImplicitTransaction {
   private boolean hasCommittedEarly;
   private boolean hasDependentStatement;
 
-  /** Whether the batch has committed early only because of its size. */
-  private boolean isSplit;
-
   ImplicitTransaction(Session session) {
     this.session = session;
   }
@@ -109,21 +106,28 @@ public final class ImplicitTransaction {
       writesByTable.values().forEach(PendingWrites::resolveOutcomes);
     } catch (TransactionLimitException excess) {
       commitWrites();
-      isSplit = true;
+      hasCommittedEarly = true;
     }
   }
 
   /** The rows of a repeat are already stored, so a query cannot add them to the table's. */
   void prepareRead(List<Relation> relations) {
-    if (!isEmpty()
-        && relations.stream()
-            .map(relation -> findWrites(relation.id()))
-            .anyMatch(writes -> writes != null && writes.getWriteId() != null)) {
-      commitEarly();
+    for (Relation relation : relations) {
+      PendingWrites writes = findWrites(relation.id());
+      if (writes == null) {
+        continue;
+      }
+      if (writes.findOriginal() == null) {
+        writes.markRead();
+      } else {
+        // The commit would report the row count of all statements of the original.
+        writes.checkOutcomes();
+        commitEarly();
+      }
     }
   }
 
-  void checkOutcomes() {
+  public void checkOutcomes() {
     writesByTable.values().forEach(PendingWrites::checkOutcomes);
   }
 
@@ -168,10 +172,9 @@ public final class ImplicitTransaction {
     hasCommittedEarly = true;
   }
 
-  /** Like {@link #commitEarly}, because the transaction has reached a limit. */
-  void commitAtLimit() {
-    commitEarly();
-    isSplit = true;
+  /** Follows a COMMIT, after which the client expects all earlier writes to be stored. */
+  void recordExplicitCommit() {
+    hasCommittedEarly = false;
   }
 
   /**
@@ -225,7 +228,7 @@ public final class ImplicitTransaction {
                 failure);
       }
       committedNames.add(table.name());
-      isSplit |= writes.hasCommittedInParts();
+      hasCommittedEarly |= writes.hasCommittedInParts();
     }
     discardWrites();
     if (!session.isInTransaction() && !tableWrites.isEmpty()) {
@@ -246,15 +249,13 @@ public final class ImplicitTransaction {
     session.getPendingWriteId().restoreId(first.writeId());
   }
 
-  /**
-   * Returns the error for the client, which must not retry a batch of which a part has committed.
-   */
+  /** Returns the error for the client. Any error but 40003 would mean that no write is stored. */
   public TermflowException describeFailure(TermflowException failure) {
-    boolean invitesRetry =
-        failure.getSqlState().isRetryable() || failure.getSqlState().getCode().startsWith("40");
-    return isSplit || (hasCommittedEarly && invitesRetry)
+    return hasCommittedEarly
         ? UnknownOutcomes.createError(
-            "a part of the query or pipeline was applied before it failed", failure)
+            "a part of the query or pipeline was applied before it failed with "
+                + failure.getSqlState().getCode(),
+            failure)
         : failure;
   }
 
@@ -265,7 +266,6 @@ public final class ImplicitTransaction {
   void finishBatch() {
     clearStartTime();
     hasCommittedEarly = false;
-    isSplit = false;
   }
 
   void discardWrites() {

@@ -76,6 +76,9 @@ final class PendingWrites {
   /** An implicit transaction records the outcome of every statement with its write id. */
   private boolean isImplicit;
 
+  /** Whether a query has read the writes. Its result is wrong if they turn out to be a repeat. */
+  private boolean isRead;
+
   private int statementCount;
   private int committedCount;
   private long byteCount;
@@ -106,6 +109,10 @@ final class PendingWrites {
 
   void convertToBlock() {
     isImplicit = false;
+  }
+
+  void markRead() {
+    isRead = true;
   }
 
   /** Starts a write statement. The first one's id covers the transaction. */
@@ -265,7 +272,7 @@ final class PendingWrites {
    * table.
    */
   WriteResult commitWrites(Relation.Table target, String timeZone) {
-    boolean isSingle = isImplicit && statementCount == 1;
+    boolean isSingle = isImplicit && statementCount == 1 && !(isRead && writeId != null);
     if (steps == null && !isSingle) {
       checkOutcomes();
     }

@@ -147,7 +147,7 @@ final class QueryExecutor {
           checkViewIsRecoverable();
         }
         if (failure instanceof TransactionLimitException && !session.isInTransaction()) {
-          session.implicit.commitAtLimit();
+          session.implicit.commitEarly();
         } else if (failure.getSqlState() == SqlState.UNDEFINED_TABLE && session.isInTransaction()) {
           checkReplacedViewIsPinned(failure);
         } else if (failure.getSqlState() != SqlState.SERIALIZATION_FAILURE

@@ -44,6 +44,7 @@ public final class Session implements AutoCloseable {
   private final Settings settings;
   private final Cancellation cancellation;
   private final StatementBinder binder;
+  private final Speculation speculation;
   private final PendingWriteId pendingWriteId = new PendingWriteId();
   private final PreparedStatements preparedStatements;
 
@@ -60,6 +61,7 @@ public final class Session implements AutoCloseable {
     this.cancellation = cancellation;
     preparedStatements = new PreparedStatements(services.memoryPool().createSessionReservation());
     binder = new StatementBinder(this, services.catalogCache());
+    speculation = new Speculation(this, binder);
     settings.setLastWriteListener(
         () -> {
           if (!implicit.isEmpty()) {
@@ -249,6 +251,10 @@ public final class Session implements AutoCloseable {
     }
     if (statement.parsed.node instanceof UtilityStatement utility) {
       authorizeUtility(utility);
+      if (utility instanceof UtilityStatement.Flush
+          && speculation.trySkipFlush() instanceof Result skipped) {
+        return skipped;
+      }
       finishEarlierWrites(utility, null);
       return new UtilityExecutor(this).executeStatement(utility);
     }
@@ -327,6 +333,9 @@ public final class Session implements AutoCloseable {
         checkResultType(
             statement,
             ReturningClause.describeColumns(execution.plan.binding().statement().returning()));
+      }
+      if (speculation.trySkipDefinition(execution.plan) instanceof Result skipped) {
+        return skipped;
       }
       finishEarlierWrites(node, execution.plan.binding().statement());
       try {
@@ -501,6 +510,7 @@ public final class Session implements AutoCloseable {
   private void beginStatement(PreparedStatement statement) {
     pendingWriteId.recordStatement(statement.parsed.node);
     resumeStatement(statement);
+    speculation.checkStatement(statement);
     if (transaction != null && requiresCatalog(statement)) {
       transaction.checkNothingDeferred();
     }

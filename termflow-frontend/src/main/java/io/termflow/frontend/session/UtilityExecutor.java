@@ -169,6 +169,9 @@ final class UtilityExecutor {
         session.getPendingWriteId().finishTransaction(isCommitted);
       }
     }
+    if (isCommit) {
+      session.implicit.recordExplicitCommit();
+    }
     return Result.fromTag(isCommit ? "COMMIT" : "ROLLBACK");
   }
 

@@ -328,7 +328,7 @@ final class WriteExecutor {
       if (!hasEarlierWrites) {
         throw excess;
       }
-      runEarlyCommit(session.implicit::commitAtLimit);
+      runEarlyCommit(session.implicit::commitEarly);
       return addition.apply(session.implicit.beginWrite(table, writeId));
     }
   }

@@ -68,8 +68,10 @@ final class QueryProtocol implements AutoCloseable {
     session.getPendingWriteId().beginMessage();
     try (MemoryPool.Reservation memory = session.createReservation()) {
       memory.reserveBytes(estimateMessageBytes(type));
+      responses.prepareStep(session, type == 'P' || type == 'B' || type == 'D' || type == 'E');
       handleMessage(type);
       if (endsBatch) {
+        responses.prepareStep(session, /* canSpeculate= */ false);
         responses.commitWrites(session);
       }
     } catch (FatalException fatal) {
@@ -144,7 +146,7 @@ final class QueryProtocol implements AutoCloseable {
       oids.add(body.readInt());
     }
     responses.reserveBytes(MemoryPool.estimateStatementBytes(sql.length()));
-    session.prepareStatement(name, sql, oids);
+    responses.runStep(session, () -> session.prepareStatement(name, sql, oids));
     if (!name.isEmpty()) {
       // If an earlier write fails, this message counts as skipped, and the client repeats the name.
       responses.addUndoAction(() -> session.getPreparedStatements().removeStatement(name));
@@ -193,6 +195,10 @@ final class QueryProtocol implements AutoCloseable {
       return;
     }
     PreparedStatement statement = session.getPreparedStatements().getStatement(body.readString());
+    responses.runStep(session, () -> sendStatementDescription(statement));
+  }
+
+  private void sendStatementDescription(PreparedStatement statement) {
     List<ResultColumn> columns = session.describeStatement(statement);
     writer.beginMessage('t').writeShort(statement.getParameterTypes().size());
     for (int index = 0; index < statement.getParameterTypes().size(); index++) {

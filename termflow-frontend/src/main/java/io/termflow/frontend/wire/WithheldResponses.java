@@ -1,5 +1,7 @@
 package io.termflow.frontend.wire;
 
+import static java.util.Objects.requireNonNull;
+
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.frontend.memory.MemoryPool;
@@ -7,7 +9,9 @@ import io.termflow.frontend.session.PendingWriteId;
 import io.termflow.frontend.session.Session;
 import io.termflow.frontend.session.StatementBatch;
 import io.termflow.protocol.message.LogMessage.WriteId;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
@@ -17,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Withholds the responses of a batch from its first buffered write until the client needs them. The
  * writes thus get their outcomes together. While the client has seen nothing of an implicit
- * transaction, a write conflict runs its statements again.
+ * transaction, a write conflict runs its statements again, and so does the end of a speculation.
  */
 final class WithheldResponses implements StatementBatch, AutoCloseable {
   private static final long MAX_BYTES = 16 << 20;
@@ -56,6 +60,13 @@ final class WithheldResponses implements StatementBatch, AutoCloseable {
   private Runnable outcomeResolver = () -> {};
   private boolean canRepeat;
   private boolean isRepeating;
+  private boolean isSpeculating;
+
+  /** Whether the responses of the speculation exceed their memory limit. */
+  private boolean isOverLimit;
+
+  /** Whether the statements of a speculation are running again, now with their effects. */
+  private boolean isReplaying;
 
   /** Whether the implicit transaction has writes of statements before the running one. */
   private boolean hasEarlierWrites;
@@ -83,6 +94,7 @@ final class WithheldResponses implements StatementBatch, AutoCloseable {
   @Override
   public boolean isLastStatement() {
     return !isRepeating
+        && !isReplaying
         && (remainingStatementCount < 0 ? reader.isSyncNext() : remainingStatementCount == 0);
   }
 
@@ -96,6 +108,80 @@ final class WithheldResponses implements StatementBatch, AutoCloseable {
     return startedStatementCount == 0;
   }
 
+  @Override
+  public boolean tryStartSpeculation() {
+    isSpeculating =
+        current != null && canRepeat && !isRepeating && !isReplaying && !isLastStatement();
+    return isSpeculating;
+  }
+
+  @Override
+  public boolean isSpeculating() {
+    return isSpeculating;
+  }
+
+  /** Precedes a message or statement. Ends the speculation unless {@code canSpeculate}. */
+  void prepareStep(Session session, boolean canSpeculate) {
+    if (isSpeculating && (!canSpeculate || isOverLimit)) {
+      replayStatements(session);
+    }
+  }
+
+  /**
+   * Runs {@code action}. If a speculation can have caused its failure, by a conflict or by the size
+   * of its transaction, it runs again after the replay.
+   */
+  void runStep(Session session, Runnable action) {
+    try {
+      action.run();
+    } catch (TermflowException failure) {
+      String code = failure.getSqlState().getCode();
+      if (!isSpeculating
+          || !(code.startsWith("40") || code.startsWith("53") || code.startsWith("54"))) {
+        throw failure;
+      }
+      replayStatements(session);
+      action.run();
+    }
+  }
+
+  /**
+   * Ends the speculation. Throws the error of a write that fails, or else discards the writes and
+   * runs all withheld statements again. After an error, the later messages count as skipped.
+   */
+  private void replayStatements(Session session) {
+    isSpeculating = false;
+    try {
+      session.getImplicitTransaction().checkOutcomes();
+    } catch (TermflowException failure) {
+      if (failure.getSqlState().isDataError()) {
+        throw failure;
+      }
+    }
+    Deque<Response> remaining = new ArrayDeque<>(takeResponses());
+    session.getImplicitTransaction().restartTransaction();
+    isReplaying = true;
+    try {
+      while (!remaining.isEmpty()) {
+        Response response = remaining.removeFirst();
+        if (response.portalFactory != null) {
+          try (Portal portal = response.portalFactory.get()) {
+            executePortal(session, portal, 0);
+          }
+        } else {
+          if (response.undoAction != null) {
+            addUndoAction(response.undoAction);
+          }
+          response.parts.forEach(writer::sendMessages);
+        }
+      }
+    } finally {
+      isReplaying = false;
+      undoMessages(remaining);
+    }
+    hasEarlierWrites = !session.getImplicitTransaction().isEmpty();
+  }
+
   void describePortal(Session session, Portal portal) {
     runWithRetries(session, () -> portal.sendDescription(writer));
   }
@@ -105,6 +191,7 @@ final class WithheldResponses implements StatementBatch, AutoCloseable {
   }
 
   void executePortal(Session session, Portal portal, int maxRowCount) {
+    prepareStep(session, portal.isRepeatable() && !portal.returnsRows());
     hasEarlierWrites = !session.getImplicitTransaction().isEmpty();
     boolean isRepeatable = portal.isRepeatable();
     runWithRetries(session, portal::startStatement);
@@ -150,9 +237,17 @@ final class WithheldResponses implements StatementBatch, AutoCloseable {
     try {
       memory.reserveBytes(byteCount);
     } catch (TermflowException shortage) {
-      releaseResponses();
+      handleExcess();
     }
     if (memory.getReservedBytes() > Math.min(MAX_BYTES, memory.getLimitBytes() / 8)) {
+      handleExcess();
+    }
+  }
+
+  private void handleExcess() {
+    if (isSpeculating) {
+      isOverLimit = true;
+    } else {
       releaseResponses();
     }
   }
@@ -260,6 +355,10 @@ final class WithheldResponses implements StatementBatch, AutoCloseable {
   }
 
   private void runWithRetries(Session session, Runnable action) {
+    runStep(session, () -> retryConflicts(session, action));
+  }
+
+  private void retryConflicts(Session session, Runnable action) {
     PendingWriteId pendingWriteId = session.getPendingWriteId();
     WriteId writeId = pendingWriteId.peekId();
     for (int attempt = 1; ; attempt++) {
@@ -275,6 +374,7 @@ final class WithheldResponses implements StatementBatch, AutoCloseable {
                 && failure.getSqlState() != SqlState.STALE_CATALOG)
             || current == null
             || !canRepeat
+            || isSpeculating
             || attempt == MAX_ATTEMPT_COUNT) {
           throw failure;
         }
@@ -315,13 +415,12 @@ final class WithheldResponses implements StatementBatch, AutoCloseable {
 
   /**
    * A repeated statement cannot end the transaction, because the responses of the later ones exist
-   * already.
+   * already. Neither can a speculative one, because earlier statements were skipped.
    */
   private void checkNotRepeating() {
-    if (isRepeating) {
+    if (isRepeating || isSpeculating) {
       canRepeat = false;
-      throw new TermflowException(
-          SqlState.WRITE_CONFLICT, "could not serialize access due to a concurrent write");
+      throw StatementBatch.createConflictError();
     }
   }
 
@@ -351,20 +450,32 @@ final class WithheldResponses implements StatementBatch, AutoCloseable {
     if (current == null) {
       return;
     }
-    selectResponse(current);
+    List<Response> withheld = takeResponses();
+    undoMessages(withheld.subList(count, withheld.size()));
+    for (Response response : withheld.subList(0, count)) {
+      response.parts.forEach(writer::sendMessages);
+      sendDeferredTag(response.deferredTag);
+    }
+  }
+
+  /** Ends the withholding, and returns the responses without sending them. */
+  private List<Response> takeResponses() {
+    selectResponse(requireNonNull(current));
     current = null;
+    isSpeculating = false;
+    isOverLimit = false;
     writer.releaseOutput();
     List<Response> withheld = List.copyOf(responses);
     responses.clear();
     memory.releaseAll();
-    for (Response response : withheld.subList(count, withheld.size())) {
+    return withheld;
+  }
+
+  private static void undoMessages(Iterable<Response> discarded) {
+    for (Response response : discarded) {
       if (response.undoAction != null) {
         response.undoAction.run();
       }
-    }
-    for (Response response : withheld.subList(0, count)) {
-      response.parts.forEach(writer::sendMessages);
-      sendDeferredTag(response.deferredTag);
     }
   }
 

@@ -1,6 +1,6 @@
-# WRONG-59: a query read the changed rows of one table in place of another's
+# WRONG-57: a query read the changed rows of one table in place of another's
 
-Found by a review of the frontend, which followed a tester's report of duplicate counters.
+An independent tester of the core found it.
 
 **Symptom.** One query or pipeline updated two tables with a primary key, and then read both in one statement. If the two scans had equal
 columns and filters, both returned the rows of the first table, and `INSERT ... SELECT` stored them. Otherwise the statement failed with `XX000`.
