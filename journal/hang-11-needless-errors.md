@@ -32,7 +32,9 @@ In 4,000 random pipelines, 23 had an error only in Termflow. docs/sql.md lists t
 - PostgreSQL stops at the first match of `EXISTS` or at a `LIMIT`, and skips a join input if the other is empty.
 - In a subquery, an overflow is guarded only in an untaken branch, and only for a product, power or cast of an outer value.
 
-`join_input_fails_beside_empty_input.sql` shows the third.
+`join_input_fails_beside_empty_input.sql` shows the third. Two fixes for it were rejected without an implementation. A gate on the other input would copy that
+input and store the failing rows in every join with a fallible operand. Ignoring recorded failures while the other input is empty needs its row count
+over all tasks at each commit, and would still fail a view whose other input has any row.
 
 ## Tests and cost
 

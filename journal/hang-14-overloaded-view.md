@@ -11,8 +11,11 @@ After the limit, a task also went on until a response happened to end with a sta
 sets the target from the time that earlier epochs took to commit. A task's own busy time would miss the work behind an exchange.
 A minimal epoch after every second slow one measures the fixed cost, so that a view with costly epochs does not shrink them until it stalls.
 
-**Limits.** An epoch has at least one stored block and one whole statement of each partition. If rows suddenly cost much more, [one or two epochs](hang-32-row-limit-of-cheap-rows.md)
-still have the old size (`costly_backlog_after_cheap_rows_commits_nothing.py`, an expected failure).
+Earlier rows do not predict the cost of a call that is [not linear](hang-44-input-of-same-table.md), such as a regular expression or `repeat`.
+A task with such a call fetches about 8,192 rows per response, so the time limit ends its epoch although cheap rows have raised the row limit.
+
+**Limits.** An epoch has at least one stored block and one whole statement of each partition. If rows suddenly cost much more for another reason, such as the matches of a join, [one or two epochs](hang-32-row-limit-of-cheap-rows.md)
+still have the old size. Discarding the rest of a response was rejected without an implementation: its batches have no offsets at which an epoch could end.
 The first epoch of a new view has a row limit only if its one input is append-only. An independent
 tester showed that a limit on some inputs made `CREATE` exceed a state limit, and that a dimension table's load raised the limit too far.
 A view on views takes all changes of its inputs in one epoch, so under overload its commits become rarer
@@ -20,6 +23,8 @@ A view on views takes all changes of its inputs in one epoch, so under overload 
 implementation: beyond the undo log, each step retracts one whole epoch and inserts the next, which costs as much as the present single step.
 
 **Cost.** Each term needs a few more epochs to reach its full epoch size. The fetch request has one more field.
+With small responses, a new view with `regexp_replace` read 8 million rows in 0.29 to 0.46 s instead of 0.25 to 0.32 s, and
+4 million beside ten overloaded views in 1.2 to 2.3 s instead of 0.4 to 1.3 s.
 
 **Tests.** `reproductions/guards/overloaded_view_commits_nothing.py`, `overloaded_join_commits_nothing.py`,
-`first_epoch_exceeds_state_limit.py`, `EpochRowLimitTest`.
+`costly_backlog_after_cheap_rows_commits_nothing.py`, `first_epoch_exceeds_state_limit.py`, `EpochRowLimitTest`.

@@ -15,7 +15,8 @@ busy time per row. The cap allows at least 1,024 rows and twice the previous epo
 A view with a fixed cost of seconds for each epoch needs more epochs for a sudden backlog.
 
 **Limits.** The first epoch of costly rows in a running term still has the old limit, which matters if a large backlog appears between
-two barriers. If the cost is in another task, so has the second. `ALTER ... RESET` ends such an epoch.
+two barriers. If the cost is in another task, so has the second. `ALTER ... RESET` ends such an epoch. A task with a call whose cost
+depends on its values [fetches small responses](hang-14-overloaded-view.md) instead.
 
 **Tests.** `reproductions/recovery/reset_inherits_row_limit.py`,
 `MinRowLimitTest`, `EpochRowLimitTest`.

@@ -1,4 +1,3 @@
-# Expected failure: HANG-14
 """Exits 1 if a view commits nothing for 20 s, because the costly rows of its backlog get the row limit of the cheap rows before them.
 
 With --control the backlog has no cheap rows.

@@ -39,6 +39,12 @@ import org.jspecify.annotations.Nullable;
 final class SourceReader {
   private static final int READ_AHEAD_RESPONSE_COUNT = 2;
 
+  /**
+   * An epoch processes every response that it has fetched. If the cost of a row depends on its
+   * values, earlier rows do not predict it, and only small responses keep the epoch's time limit.
+   */
+  private static final long MAX_SUPERLINEAR_RESPONSE_ROW_COUNT = 8192;
+
   private static final class Partition {
     final long tableId;
     final List<Expression.Literal> missingValues;
@@ -108,6 +114,7 @@ final class SourceReader {
   private final LogClient log;
   private final FetchMemory memory;
   private final EvaluationInputMemory.Account evaluationMemory;
+  private final long maxResponseRowCount;
   private final int sourceCount;
   private final Deploy deployment;
   private final RestoreMode mode;
@@ -140,12 +147,15 @@ final class SourceReader {
       Deploy deployment,
       RestoreMode mode,
       EvaluationInputMemory.Account evaluationMemory,
+      boolean hasSuperlinearExpressions,
       Runnable onReady,
       Consumer<TermflowException> onFailure) {
     loop = services.loop();
     log = services.log();
     memory = new FetchMemory(services.memory());
     this.evaluationMemory = evaluationMemory;
+    maxResponseRowCount =
+        hasSuperlinearExpressions ? MAX_SUPERLINEAR_RESPONSE_ROW_COUNT : Long.MAX_VALUE;
     this.onReady = onReady;
     this.onFailure = onFailure;
     List<DataflowPlan.Source> sources = deployment.plan().sources();
@@ -314,7 +324,8 @@ final class SourceReader {
     }
     boolean isOverdue =
         netInput == null && loop.getMonotonicMillis() - epochStartMillis >= epochMillis;
-    long remainingRowCount = isOverdue ? 0 : Math.max(0, maxRowCount - fetchedRowCount);
+    long remainingRowCount =
+        isOverdue ? 0 : Math.clamp(maxRowCount - fetchedRowCount, 0, maxResponseRowCount);
     int unfinishedCount = 0;
     int backloggedCount = 0;
     for (Partition partition : partitions) {

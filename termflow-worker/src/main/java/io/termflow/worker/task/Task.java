@@ -95,6 +95,7 @@ final class Task implements Scheduler.Job {
             deployment,
             mode,
             evaluator.getInputMemory(),
+            state.getProgram().hasSuperlinearExpressions(),
             wake,
             error -> handleLogFailure(mode, error));
     viewSources =

@@ -69,6 +69,7 @@ final class WarmUpRun implements Scheduler.Job, TaskProgram.ExchangeOutput {
             input,
             new RestoreMode.WarmUp(requireNonNull(input.restoredEpoch()).offsets()),
             evaluator.getInputMemory(),
+            program.hasSuperlinearExpressions(),
             this::wakeJob,
             _ -> endRun());
     wakeJob();
