@@ -133,7 +133,10 @@ public final class EvaluationInputMemory {
     }
   }
 
-  /** One task's input, from its admission until the task's program has processed it. */
+  /**
+   * One reader's input, from its admission until the task's program has processed it. An account
+   * has at most one waiting read, so readers must not share it.
+   */
   public final class Account {
     private final BooleanSupplier hasSlowExpressions;
     private final BooleanSupplier isLinear;

@@ -5,6 +5,8 @@ import io.termflow.dataflow.operator.BackgroundEvaluator;
 import io.termflow.dataflow.task.TaskProgram;
 import io.termflow.worker.runtime.EvaluationInputMemory;
 import io.termflow.worker.runtime.Scheduler;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -15,7 +17,7 @@ import java.util.function.Supplier;
 final class JobEvaluator implements BackgroundEvaluator {
   private final WorkerServices services;
   private final Scheduler.Job job;
-  private final EvaluationInputMemory.Account inputMemory;
+  private final List<EvaluationInputMemory.Account> inputAccounts = new ArrayList<>(2);
   private boolean hasSlowExpressions;
   private boolean hasSuperlinearExpressions;
   private int pendingCount;
@@ -25,16 +27,22 @@ final class JobEvaluator implements BackgroundEvaluator {
   JobEvaluator(WorkerServices services, Scheduler.Job job) {
     this.services = services;
     this.job = job;
-    inputMemory =
+  }
+
+  /** Returns an account for one reader of the job. It is closed with this evaluator. */
+  EvaluationInputMemory.Account openInputAccount() {
+    inputAccounts.add(
         services
             .memory()
             .getEvaluationInputs()
             .openAccount(
-                () -> hasSlowExpressions, () -> !hasSuperlinearExpressions, this::isEvaluating);
+                () -> hasSlowExpressions, () -> !hasSuperlinearExpressions, this::isEvaluating));
+    return inputAccounts.getLast();
   }
 
-  EvaluationInputMemory.Account getInputMemory() {
-    return inputMemory;
+  /** Requires that the program has no step to run. */
+  void releaseProcessedInput() {
+    inputAccounts.forEach(EvaluationInputMemory.Account::releaseProcessedInput);
   }
 
   void attachProgram(TaskProgram program) {
@@ -88,7 +96,7 @@ final class JobEvaluator implements BackgroundEvaluator {
 
   void close() {
     isClosed = true;
-    inputMemory.close();
+    inputAccounts.forEach(EvaluationInputMemory.Account::close);
   }
 
   private void finishEvaluation(long elapsedMillis) {

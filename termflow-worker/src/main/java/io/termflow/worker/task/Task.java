@@ -94,7 +94,7 @@ final class Task implements Scheduler.Job {
             services,
             deployment,
             mode,
-            evaluator.getInputMemory(),
+            evaluator.openInputAccount(),
             state.getProgram().hasSuperlinearExpressions(),
             wake,
             error -> handleLogFailure(mode, error));
@@ -102,7 +102,7 @@ final class Task implements Scheduler.Job {
         new ViewSourceReader(
             services,
             deployment,
-            evaluator.getInputMemory(),
+            evaluator.openInputAccount(),
             wake,
             error -> failTask(FailureKind.QUERY, error, null),
             () ->
@@ -399,7 +399,7 @@ final class Task implements Scheduler.Job {
     if (program.runStep()) {
       return true;
     }
-    evaluator.getInputMemory().releaseProcessedInput();
+    evaluator.releaseProcessedInput();
     return channels.feedProgram(program, deployment.plan().sources().size())
         || viewSources.feedProgram(program)
         || sources.feedProgram(program, viewSources.isFinished())
@@ -445,7 +445,7 @@ final class Task implements Scheduler.Job {
 
   private void finishEpoch(Barrier barrier) {
     runningBarrier = null;
-    evaluator.getInputMemory().releaseProcessedInput();
+    evaluator.releaseProcessedInput();
     TaskProgram program = state.getProgram();
     StateDelta delta = program.takeDelta();
     state.createSavepoint(committedEpoch);

@@ -68,7 +68,7 @@ final class WarmUpRun implements Scheduler.Job, TaskProgram.ExchangeOutput {
             services,
             input,
             new RestoreMode.WarmUp(requireNonNull(input.restoredEpoch()).offsets()),
-            evaluator.getInputMemory(),
+            evaluator.openInputAccount(),
             program.hasSuperlinearExpressions(),
             this::wakeJob,
             _ -> endRun());
@@ -134,7 +134,7 @@ final class WarmUpRun implements Scheduler.Job, TaskProgram.ExchangeOutput {
       if (program.runStep()) {
         return true;
       }
-      evaluator.getInputMemory().releaseProcessedInput();
+      evaluator.releaseProcessedInput();
       return sources.feedProgram(program, true) || program.isEpochComplete();
     }
     isInEpoch = false;
