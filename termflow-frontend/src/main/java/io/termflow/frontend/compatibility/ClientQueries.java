@@ -129,7 +129,7 @@ public final class ClientQueries {
     if (sql.length() > MAX_QUERY_LENGTH
         || !(sql.stripLeading().regionMatches(true, 0, "SELECT", 0, 6)
             || sql.startsWith(PythonClientQueries.ASYNCPG_TYPE_QUERY))
-        || !(sql.contains("pg_") || sql.contains("information_schema."))) {
+        || !(sql.contains("pg_") || sql.contains("information_schema.") || sql.contains("'jit'"))) {
       return sql;
     }
     String normalized = sql.replaceAll("\\s+", " ").strip();

@@ -82,6 +82,10 @@ final class PythonClientQueries {
           createRule(
               "SELECT pg_catalog.pg_opclass.oid, pg_catalog.pg_opclass.opcname FROM pg_catalog.pg_opclass WHERE NOT pg_catalog.pg_opclass.opcdefault",
               ClientQueries.NO_ROWS),
+          // asyncpg: before each type query. An error would abort the transaction block.
+          createRule(
+              "SELECT current_setting\\('jit'\\) AS cur, set_config\\('jit', 'off', false\\) AS new",
+              "SELECT 'off' AS cur, 'off' AS new"),
           // asyncpg: the element types of arrays. It indexes the type "char" as bytes.
           createRule(
               Pattern.quote(ASYNCPG_TYPE_QUERY) + ".* AS range_subtype_name FROM typeinfo_tree .*",
