@@ -89,6 +89,15 @@ final class KeyIndex {
     return latestEntries.get(key);
   }
 
+  /** Returns whether one of the first {@code stepCount} steps has {@code key}. */
+  boolean hasEntryBefore(List<Value> key, int stepCount) {
+    Entry entry = findLatestEntry(key);
+    while (entry != null && entry.stepIndex() >= stepCount) {
+      entry = entry.previous();
+    }
+    return entry != null;
+  }
+
   List<Integer> getScanStepIndexes() {
     return scanStepIndexes;
   }

@@ -108,12 +108,13 @@ final class KeySteps {
   }
 
   /**
-   * Returns the positions of those {@code keys} that no step inserts; null if there is no index.
+   * Returns the positions of those {@code keys} that none of the first {@code stepCount} steps
+   * inserts; null if there is no index.
    */
-  int @Nullable [] findOtherKeys(Batch keys) {
-    return index.tryIndexSteps(steps.size())
+  int @Nullable [] findOtherKeys(Batch keys, int stepCount) {
+    return index.tryIndexSteps(stepCount)
         ? IntStream.range(0, keys.rowCount())
-            .filter(row -> index.findLatestEntry(keys.getRow(row)) == null)
+            .filter(row -> !index.hasEntryBefore(keys.getRow(row), stepCount))
             .toArray()
         : null;
   }

@@ -37,6 +37,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -427,11 +428,19 @@ final class PendingWrites {
   }
 
   /**
-   * Removes those of {@code stored} whose key, in {@code keyColumns}, is that of an appended row.
+   * Returns a function that removes the stored rows whose key, in {@code keyColumns}, is that of a
+   * row appended so far. A cursor can call it after later statements, which it ignores.
    */
-  Batch removeAppendedKeys(Batch stored, List<Integer> keyColumns) {
-    int[] kept = steps == null ? null : steps.findOtherKeys(stored.selectColumns(keyColumns));
-    return kept == null ? stored : stored.gather(kept, kept.length);
+  UnaryOperator<Batch> createAppendedKeyFilter(List<Integer> keyColumns) {
+    KeySteps keySteps = steps;
+    int stepCount = statementCount;
+    return stored -> {
+      int[] kept =
+          keySteps == null
+              ? null
+              : keySteps.findOtherKeys(stored.selectColumns(keyColumns), stepCount);
+      return kept == null ? stored : stored.gather(kept, kept.length);
+    };
   }
 
   /**

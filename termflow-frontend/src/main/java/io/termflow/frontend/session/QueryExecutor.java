@@ -34,6 +34,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -395,14 +396,15 @@ final class QueryExecutor {
             table,
             new ScanSpec(columns, scan.filter(), List.of(), -1, scan.timeZone()),
             ranges);
+    UnaryOperator<Batch> keyFilter =
+        writes.createAppendedKeyFilter(table.primaryKey().stream().map(columns::indexOf).toList());
     BatchSource visible =
         () -> {
           Batch batch = stored.readBatch();
           return batch == null
               ? null
-              : writes
-                  .removeAppendedKeys(
-                      batch, table.primaryKey().stream().map(columns::indexOf).toList())
+              : keyFilter
+                  .apply(batch)
                   .selectColumns(scan.columns().stream().map(columns::indexOf).toList());
         };
     return visible.concatenate(BatchSource.fromBatches(writes.getAppendedRows()).applyScan(scan));
