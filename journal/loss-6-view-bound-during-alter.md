@@ -1,4 +1,4 @@
-# LOSS-6: a view created during ALTER TABLE made backups unrestorable
+# LOSS-6: a view created during ALTER TABLE made backups unrestorable (open)
 
 **Found by** independent testers of the clients and of the operator's tools. After a `RENAME COLUMN` or `ADD COLUMN` during a
 `CREATE MATERIALIZED VIEW`, `backup` succeeded and `restore` restored nothing. After a rename of the table, the view was restored from another table.

@@ -11,4 +11,9 @@ No statement does that.
 **Rejected fix.** [HANG-42](hang-42-suspended-dependent-blocks-repair.md) switches to a failed copy only if the old dependent is
 unreadable. Here it still serves an epoch, which the switch would take from its readers.
 
+Copying the other input as well was considered, and not built. With its own query the copy is suspended again. With `on_error = 'skip'`, or from the retained rows only,
+it would change the result of a view that the statement does not name.
+
+**Left to try.** A block with several `CREATE OR REPLACE` statements could switch them in one `ReplaceViews` change.
+
 **Test.** `reproductions/operations/two_suspended_inputs_block_replacement.py` is an expected failure.

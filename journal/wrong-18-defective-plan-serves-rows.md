@@ -1,4 +1,4 @@
-# WRONG-18: a defective stored plan kept serving wrong rows
+# WRONG-18: a defective stored plan kept serving wrong rows (open)
 
 **Found by** a review of the project's records, and reproduced by an independent tester of upgrades. A first-release view whose input retention had removed returned a wrong date
 for rows written after the upgrade, with a warning.
@@ -23,6 +23,10 @@ ordinary rows reveal, which prevent reads, from similar ones that they do not:
 
 **What remains.** A view that cannot be replaced keeps serving if only rare values reveal its defect (`UNLIKELY`): 16-digit arguments of a variance, a last bit, a few letters and spaces
 in a pattern, or a time before 1970. Nothing stored shows whether it has read one. `second_release_variance_keeps_15_digits.py` shows one.
+
+A top-N of groups that either release has planned evaluates a later sort key only for its candidates. If that key fails for another group, the view stays `RUNNING` where a new one
+would be suspended, and its replacement fails on that group. Its rows are right, because the first key already excludes the group; only the error is missing. Switching to the failed
+replacement would make a view with right rows unreadable, so the replacement is retried instead.
 
 **Not chosen.** Continuing from the old state with a new plan is not exact, because the state already contains the defect's results.
 

@@ -1,4 +1,4 @@
-# WRONG-32: a retry with a write id was stored twice during a table rotation
+# WRONG-32: a retry with a write id was stored twice during a table rotation (open)
 
 An independent tester of the fix of [LOSS-24](loss-24-commit-to-dropped-table.md) found it.
 

@@ -1,4 +1,4 @@
-# WRONG-6: a batch that failed halfway left rows
+# WRONG-6: a batch that failed halfway left rows (open)
 
 An independent tester of the clients found it.
 
