@@ -14,6 +14,8 @@ unreadable. Here it still serves an epoch, which the switch would take from its 
 Copying the other input as well was considered, and not built. With its own query the copy is suspended again. With `on_error = 'skip'`, or from the retained rows only,
 it would change the result of a view that the statement does not name.
 
+**Workaround.** For failing rows, set `on_error = 'skip'` on one input, and then replace the other one first. The third view stays.
+
 **Left to try.** A block with several `CREATE OR REPLACE` statements could switch them in one `ReplaceViews` change.
 
 **Test.** `reproductions/operations/two_suspended_inputs_block_replacement.py` is an expected failure.
