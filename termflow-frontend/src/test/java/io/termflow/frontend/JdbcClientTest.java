@@ -19,6 +19,7 @@ import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.Role;
 import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.protocol.system.Credentials;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
 import java.io.StringReader;
@@ -37,6 +38,8 @@ import java.sql.Statement;
 import java.sql.Types;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Calendar;
+import java.util.GregorianCalendar;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
@@ -51,6 +54,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
+import org.postgresql.util.PGInterval;
 
 @Timeout(60)
 class JdbcClientTest {
@@ -518,6 +522,35 @@ class JdbcClientTest {
     assertEquals(
         "a_1|\"order\"|\"A\"\"b\"",
         query("SELECT quote_ident('a_1'), quote_ident('order'), quote_ident('A\"b')"));
+  }
+
+  @Test
+  void bindsAnIntervalAndADateBeforeYearOne() throws SQLException {
+    try (PreparedStatement statement =
+        connection.prepareStatement("SELECT ?::interval::text, ?::date::text")) {
+      statement.setObject(1, new PGInterval("1 day"));
+      Calendar calendar = new GregorianCalendar(250, Calendar.OCTOBER, 19);
+      calendar.set(Calendar.ERA, GregorianCalendar.BC);
+      statement.setDate(2, new java.sql.Date(calendar.getTimeInMillis()));
+      try (ResultSet rows = statement.executeQuery()) {
+        assertTrue(rows.next());
+        assertEquals("1 day", rows.getString(1));
+        assertEquals("0250-10-19 BC", rows.getString(2));
+      }
+    }
+  }
+
+  @Test
+  void copyAcceptsPostgresNamesOfEncodings() throws Exception {
+    execute("CREATE TABLE encoded_names (name text)");
+    var copy = connection.unwrap(PGConnection.class).getCopyAPI();
+    copy.copyIn(
+        "COPY encoded_names FROM STDIN (ENCODING 'ISO_8859_5')",
+        new ByteArrayInputStream(new byte[] {(byte) 0xb6, '\n'}));
+    copy.copyIn(
+        "COPY encoded_names FROM STDIN (ENCODING 'UHC')",
+        new ByteArrayInputStream(new byte[] {(byte) 0xb0, (byte) 0xa1, '\n'}));
+    assertEquals("Ж가", query("SELECT string_agg(name, '' ORDER BY name) FROM encoded_names"));
   }
 
   @Test

@@ -144,8 +144,9 @@ public final class Expressions {
   public static final String ROUNDED_PREFIX = "rounded_";
 
   /**
-   * Marks to_char or a json path operator whose result follows PostgreSQL for rare arguments. The
-   * plain name keeps its results, so that a stored plan retracts the rows that it added.
+   * Marks to_char, to_timestamp or a json path operator whose result follows PostgreSQL for rare
+   * arguments. The plain name keeps its results, so that a stored plan retracts the rows that it
+   * added.
    */
   public static final String REVISED_PREFIX = "revised_";
 

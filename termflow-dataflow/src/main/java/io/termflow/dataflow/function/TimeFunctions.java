@@ -63,7 +63,8 @@ final class TimeFunctions {
                           operands.getFirst()));
         }
       }
-      case "to_timestamp" -> {
+      case "to_timestamp", Expressions.REVISED_PREFIX + "to_timestamp" -> {
+        boolean isRevised = name.startsWith(Expressions.REVISED_PREFIX);
         functions
             .define(TIMESTAMPTZ, DOUBLE)
             .computeLong(row -> convertEpochSeconds(row.getDouble(0)));
@@ -71,14 +72,17 @@ final class TimeFunctions {
             .define(TIMESTAMPTZ, TEXT, TEXT)
             .computeLong(
                 row ->
-                    new TimeTemplateParser(row.getString(0), getTemplate(row))
+                    new TimeTemplateParser(row.getString(0), getTemplate(row), isRevised)
                         .toTimestamp(row.getZone()));
       }
       case "to_date" ->
           functions
               .define(DATE, TEXT, TEXT)
               .computeLong(
-                  row -> new TimeTemplateParser(row.getString(0), getTemplate(row)).toDay());
+                  row ->
+                      new TimeTemplateParser(
+                              row.getString(0), getTemplate(row), /* isRevised= */ false)
+                          .toDay());
       case "to_char", Expressions.REVISED_PREFIX + "to_char" -> {
         boolean isRevised = name.startsWith(Expressions.REVISED_PREFIX);
         TimeOperators.TIMESTAMP_KINDS.forEach(

@@ -26,11 +26,17 @@ import java.util.stream.IntStream;
 final class TimeTemplateParser {
   private final String text;
   private final Map<String, Integer> fields = new HashMap<>();
+  private final boolean isRevised;
   private int position;
   private int offsetSign = 1;
 
-  TimeTemplateParser(String text, TimeTemplate template) {
+  /** The characters skipped since the last field, less the template's separators since then. */
+  private int extraSkipCount;
+
+  /** Only with {@code isRevised} do offsets and repeated fractions follow PostgreSQL. */
+  TimeTemplateParser(String text, TimeTemplate template, boolean isRevised) {
     this.text = text;
+    this.isRevised = isRevised;
     List<TimeTemplate.Item> items = template.getItems();
     for (int index = 0; index < items.size() && position < text.length(); index++) {
       TimeTemplate.Item item = items.get(index);
@@ -44,16 +50,20 @@ final class TimeTemplateParser {
                 && !item.isFillMode()
                 && item.ordinalSuffix().isEmpty());
         position = Math.min(text.length(), position + item.ordinalSuffix().length());
+        extraSkipCount = 0;
         skipSpaces();
       } else if (Character.isLetterOrDigit(item.text().codePointAt(0))) {
         checkInput(
             text.regionMatches(true, position, item.text(), 0, item.text().length()), item.text());
         position += item.text().length();
       } else if (!Character.isLetterOrDigit(text.codePointAt(position))
-          && !(next != null
+          && !(!isRevised
+              && next != null
               && next.keyword().equals("TZH")
               && "+-".indexOf(text.charAt(position)) >= 0)) {
         position++;
+      } else {
+        extraSkipCount--;
       }
     }
     skipSpaces();
@@ -79,8 +89,10 @@ final class TimeTemplateParser {
       checkInput(hour >= 1 && hour <= 12, "the 12-hour clock");
       hour = hour % 12 + 12 * getField("PM", 0);
     }
+    int fractionMicros = getField("MS", 0) + getField("US", 0);
     checkRange(
         hour < 24
+            && fractionMicros < MICROS_PER_SECOND
             && getField("MI", 0) < 60
             && getField("SS", 0) < 60
             && getField("TZH", 0) < 16
@@ -90,9 +102,9 @@ final class TimeTemplateParser {
             + hour * MICROS_PER_HOUR
             + getField("MI", 0) * MICROS_PER_MINUTE
             + getField("SS", 0) * MICROS_PER_SECOND
-            + getField("US", 0);
+            + fractionMicros;
     ZoneId zone =
-        fields.containsKey("TZH")
+        fields.containsKey("TZH") || (isRevised && fields.containsKey("TZM"))
             ? TimeZones.createOffset(
                 offsetSign * (getField("TZH", 0) * 3600L + getField("TZM", 0) * 60L))
             : defaultZone;
@@ -122,11 +134,18 @@ final class TimeTemplateParser {
       case "MS", "US", "FF1", "FF2", "FF3", "FF4", "FF5", "FF6" -> {
         int start = position;
         int digits = readNumber(item, TimeTemplate.getFractionWidth(keyword));
-        setField("US", digits * (int) Numerics.getPowerOfTen(6 - (position - start)));
+        setField(
+            isRevised && keyword.equals("MS") ? "MS" : "US",
+            digits * (int) Numerics.getPowerOfTen(6 - (position - start)));
       }
       case "TZH" -> {
-        offsetSign = text.startsWith("-", position) ? -1 : 1;
-        position += offsetSign < 0 || text.startsWith("+", position) ? 1 : 0;
+        if (text.startsWith("-", position) || text.startsWith("+", position)) {
+          offsetSign = text.charAt(position++) == '-' ? -1 : 1;
+        } else {
+          // A separator of the template can have consumed the sign.
+          offsetSign =
+              isRevised && extraSkipCount > 0 && text.startsWith("-", position - 1) ? -1 : 1;
+        }
         setField(keyword, readNumber(item, 2));
       }
       case "MONTH", "MON" ->
@@ -174,6 +193,7 @@ final class TimeTemplateParser {
   private void skipSpaces() {
     while (text.startsWith(" ", position)) {
       position++;
+      extraSkipCount++;
     }
   }
 

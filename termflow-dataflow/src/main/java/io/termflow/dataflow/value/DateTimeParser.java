@@ -21,7 +21,7 @@ final class DateTimeParser {
   private static final String COMPACT_TIME =
       "(?<hour>\\d\\d)(?<minute>\\d\\d)(?:(?<second>\\d\\d)(?<fraction>\\.\\d*)?)?(?<meridiem>)";
   private static final String SUFFIX =
-      "(?: *(?<sign>[+-]) *(?<offset>\\d{1,4}|\\d\\d?:\\d\\d?(?::\\d\\d?)?)| *(?!bc$|ad$|t\\d)(?<zone>[a-z][a-z0-9_/+:-]*))?(?: +(?<era>bc|ad))?";
+      "(?: +(?<leadingEra>bc|ad)(?= +[+-][\\d:]+$))?(?: *(?<sign>[+-]) *(?<offset>\\d{1,4}|\\d\\d?:\\d\\d?(?::\\d\\d?)?)| *(?!bc$|ad$|t\\d)(?<zone>[a-z][a-z0-9_/+:-]*))?(?: +(?<era>bc|ad))?";
   private static final String YEAR = "(?<year>\\d{4,7})";
   private static final String MONTH_NAME = "(?<month>[a-z]{3,9})";
   private static final String DAY = "(?<day>\\d\\d?)";
@@ -121,7 +121,8 @@ final class DateTimeParser {
     if (year == 0) {
       throw createRangeError();
     }
-    return DateTimes.toDay("bc".equals(fields.group("era")) ? 1 - year : year, month, day);
+    boolean isBc = "bc".equals(fields.group("era")) || "bc".equals(fields.group("leadingEra"));
+    return DateTimes.toDay(isBc ? 1 - year : year, month, day);
   }
 
   private int parseMonth(String name) {

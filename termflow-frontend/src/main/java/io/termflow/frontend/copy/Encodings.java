@@ -20,6 +20,9 @@ final class Encodings {
     String javaName =
         switch (normalized) {
           case "UTF8", "UNICODE", "SQLASCII" -> "UTF-8";
+          case "ISO88595", "ISO88596", "ISO88597", "ISO88598" ->
+              "ISO-8859-" + normalized.substring(7);
+          case "UHC" -> "x-windows-949";
           case "LATIN7" -> "ISO-8859-13";
           case "WIN866" -> "IBM866";
           case "KOI8R" -> "KOI8-R";

@@ -125,7 +125,7 @@ final class SessionCatalog implements Catalog {
       case "pg_get_userbyid/1" -> Expressions.createText(SqlRole.INITIAL.name());
       case "pg_type_is_visible/1" -> Expressions.TRUE;
       case "pg_advisory_unlock_all/0" -> Expressions.createText("");
-      case "pg_is_in_recovery/0" -> Expressions.FALSE;
+      case "pg_is_in_recovery/0", "pg_is_other_temp_schema/1" -> Expressions.FALSE;
       case "obj_description/1", "obj_description/2" ->
           arguments.size() == 2
                   && !getConstant(name, arguments.get(1)).getString().equals("pg_class")

@@ -137,8 +137,13 @@ final class ComparisonBinder {
     if (comparison
         .symbol()
         .equals(comparison.isAll() ? Expressions.NOT_EQUAL : Expressions.EQUAL)) {
-      Expression in = resolveElementList(left, elements);
-      return comparison.isAll() ? Expressions.createNot(in) : in;
+      if (left.type().kind() != TypeKind.VARCHAR
+          || elements.getFirst().type().kind() != TypeKind.CHAR) {
+        Expression in = resolveElementList(left, elements);
+        return comparison.isAll() ? Expressions.createNot(in) : in;
+      }
+      // The operator = compares these types as char, but IN would compare them as varchar.
+      context.getAvoidedDefects().add(PlanDefect.PADDED_ELEMENTS);
     }
     List<Expression> conditions = new ArrayList<>();
     for (Expression element : elements) {

@@ -16,19 +16,29 @@ final class RevisedCalls {
   private static final Pattern REVISED_TEMPLATE =
       Pattern.compile("SP|^(?i:FM)?[$%# (sS]*[.dD][09]");
 
+  /** A part of an offset, or milliseconds beside another fraction. */
+  private static final Pattern REVISED_INPUT_TEMPLATE =
+      Pattern.compile("(?is)TZ[HM]|MS.*(US|FF)|(US|FF).*MS");
+
   private RevisedCalls() {}
 
   /** Returns whether the original implementation can differ from PostgreSQL for {@code call}. */
   static boolean needsRevision(Call call) {
     return switch (call.name()) {
-      case "to_char" ->
-          !(call.arguments().getLast() instanceof Literal(Value template, _))
-              || (!template.isNull() && REVISED_TEMPLATE.matcher(template.getString()).find());
+      case "to_char" -> canContain(call.arguments().getLast(), REVISED_TEMPLATE);
+      case "to_timestamp" ->
+          call.arguments().size() == 2
+              && canContain(call.arguments().getLast(), REVISED_INPUT_TEMPLATE);
       case "#>", "#>>" ->
           call.arguments().getFirst().type().kind() == TypeKind.JSON
               && canBeEmpty(call.arguments().getLast());
       default -> false;
     };
+  }
+
+  private static boolean canContain(Expression template, Pattern pattern) {
+    return !(template instanceof Literal(Value text, _))
+        || (!text.isNull() && pattern.matcher(text.getString()).find());
   }
 
   private static boolean canBeEmpty(Expression array) {

@@ -54,6 +54,7 @@ final class Failures {
           "to_date",
           "to_number",
           "to_timestamp",
+          Expressions.REVISED_PREFIX + "to_timestamp",
           "width_bucket");
 
   private static final Set<String> OVERFLOWING_FUNCTIONS =

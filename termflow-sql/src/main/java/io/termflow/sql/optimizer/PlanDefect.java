@@ -28,7 +28,9 @@ public enum PlanDefect {
   RARE_ARGUMENT(
       3,
       Effect.UNLIKELY,
-      "to_char or a json path operator can differ for a rare template or an empty path"),
+      "to_char, to_timestamp or a json path operator can differ for a rare template or an empty path"),
+  PADDED_ELEMENTS(
+      3, Effect.UNLIKELY, "ANY or ALL over an array of char does not ignore trailing spaces"),
   CATALOG_TYPE_RANGE(
       3, Effect.UNLIKELY, "a cast to name, \"char\" or oid can exceed the range of that type"),
   SHARED_CONSTANT_KEY(

@@ -40,6 +40,9 @@ REPLACED | SELECT to_char(r, '999999.99'), r = ANY (ARRAY[k, 1]) FROM e
 UNREADABLE_IF_SKIPPING | SELECT count(DISTINCT 1 / k), count(DISTINCT s) FROM e
 KEPT | SELECT to_char(r, '999.99') FROM e
 REPLACED | SELECT to_char(n, '.99') FROM e
+REPLACED | SELECT to_timestamp(s, 'HH24:MI TZH') FROM e
+KEPT | SELECT to_timestamp(s, 'HH24:MI:SS.MS') FROM e
+REPLACED | SELECT s::varchar = ANY (ARRAY['a'::char(3), 'b'::char(3)]) FROM e
 REPLACED | SELECT s::name FROM e
 KEPT | SELECT to_char(l, 'DD.MM'), to_char(n, '0.99'), s::json #>> '{a}', s = 'a'::name FROM e
 REPLACED | SELECT 'all' AS x, 'all' AS y, k FROM e GROUP BY ROLLUP (x, k)
