@@ -1,4 +1,3 @@
-# Expected failure: PROMISE-38 (intermittent)
 """Exits 1 if views on other hosts reset when a firewall drops the incoming connections of the coordinator leader's host (P4, NODE-1).
 
 The leader's own probes pass, so it does not defer failures, and it declares the other hosts' workers dead before its handover.

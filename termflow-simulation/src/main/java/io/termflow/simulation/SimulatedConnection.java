@@ -23,6 +23,7 @@ public final class SimulatedConnection extends FramedConnection {
   private final String peerName;
   private final Queue<byte[]> framesInFlight = new ArrayDeque<>();
   private @Nullable SimulatedConnection peer;
+  private boolean isInitiator;
   private boolean isDeliveryScheduled;
   private long nextDeliveryMicros;
   private int retransmissionCount;
@@ -38,6 +39,7 @@ public final class SimulatedConnection extends FramedConnection {
   static SimulatedConnection connect(
       SimulatedCluster cluster, SimulatedProcess process, String peerName, Handler handler) {
     SimulatedConnection connection = new SimulatedConnection(cluster, process, peerName, handler);
+    connection.isInitiator = true;
     process.addConnection(connection);
     connection.sendHello();
     return connection;
@@ -102,6 +104,9 @@ public final class SimulatedConnection extends FramedConnection {
     }
     SimulatedNetwork network = cluster.getNetwork();
     if (network.isBlocked(process.getName(), peerName)
+        || (isInitiator
+            ? network.areConnectionsBlocked(process.getName(), peerName)
+            : network.areConnectionsBlocked(peerName, process.getName()))
         || network.drawLoss(process.getName(), peerName)
         || (peer == null && network.isBlocked(peerName, process.getName()))) {
       if (peer != null || isOpen()) {

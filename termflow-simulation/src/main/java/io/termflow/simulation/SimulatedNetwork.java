@@ -11,6 +11,7 @@ public final class SimulatedNetwork {
 
   private final SimulatedCluster cluster;
   private final Set<Link> blockedLinks = new HashSet<>();
+  private final Set<Link> firewallRules = new HashSet<>();
   private final Map<String, Double> lossProbabilities = new HashMap<>();
   private final Map<String, Long> linkBytesPerSecond = new HashMap<>();
   private final Map<String, Long> linkIdleMicros = new HashMap<>();
@@ -70,6 +71,17 @@ public final class SimulatedNetwork {
     blockedLinks.add(new Link(source, target));
   }
 
+  /**
+   * Blocks the connections that {@code initiator} opens to {@code listener}, also existing ones.
+   */
+  public void blockConnections(String initiator, String listener) {
+    firewallRules.add(new Link(initiator, listener));
+  }
+
+  boolean areConnectionsBlocked(String initiator, String listener) {
+    return !firewallRules.isEmpty() && firewallRules.contains(new Link(initiator, listener));
+  }
+
   /** Blocks both directions between {@code name} and every other machine. */
   public void isolateMachine(String name) {
     for (SimulatedMachine other : cluster.getMachines()) {
@@ -82,6 +94,7 @@ public final class SimulatedNetwork {
 
   public void healPartitions() {
     blockedLinks.clear();
+    firewallRules.clear();
   }
 
   public boolean isBlocked(String source, String target) {

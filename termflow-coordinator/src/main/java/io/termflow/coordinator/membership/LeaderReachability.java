@@ -68,7 +68,10 @@ public final class LeaderReachability {
   private final Function<Address, CompletableFuture<Boolean>> transfer;
   private final ConnectionPool connections;
   private final Map<String, ProbeSchedule> schedules = new HashMap<>();
+  private final InboundBlockDetector blockDetector;
+  private CompletableFuture<?> suspectProbe = CompletableFuture.completedFuture(true);
   private boolean isProbing;
+  private boolean isInboundBlocked;
 
   public LeaderReachability(
       EventLoop loop,
@@ -84,11 +87,16 @@ public final class LeaderReachability {
     this.ownNodeId = ownNodeId;
     this.transfer = transfer;
     connections = new ConnectionPool(loop, Connection.Handler.NONE);
+    blockDetector = new InboundBlockDetector(loop, nodes, membership, connections);
   }
 
   /** Probes a few late or dead nodes, and all nodes only if a follower does better on those. */
   public void checkLateNodes() {
-    if (isProbing || clock.getMillis() < CoordinatorTiming.LATE_NODE.getMillis()) {
+    if (clock.getMillis() < CoordinatorTiming.LATE_NODE.getMillis()) {
+      return;
+    }
+    checkInboundBlock();
+    if (isProbing) {
       return;
     }
     schedules.keySet().removeIf(nodeId -> !membership.isLate(nodeId));
@@ -104,7 +112,9 @@ public final class LeaderReachability {
             .toList();
     // A node that is late only briefly, as under overload or packet loss, gets no further work.
     List<NodeRecord> repeatedSuspects =
-        suspects.stream().filter(node -> schedules.containsKey(node.getNodeId())).toList();
+        suspects.stream()
+            .filter(node -> isInboundBlocked || schedules.containsKey(node.getNodeId()))
+            .toList();
     List<NodeRecord> followers = suspects.isEmpty() ? List.of() : listFollowers();
     if (followers.isEmpty()) {
       return;
@@ -115,26 +125,45 @@ public final class LeaderReachability {
     suspects.forEach(this::postponeProbe);
     isProbing = true;
     long timeoutMillis = CoordinatorTiming.PARTITION_TIMEOUT.getMillis();
+    CompletableFuture<List<Successor>> probe =
+        findSuccessors(followers, suspects, repeatedSuspects, timeoutMillis / 2);
+    suspectProbe = probe;
     loop.observe(
-        findSuccessors(followers, suspects, repeatedSuspects, timeoutMillis / 2)
-            .thenCompose(
-                successors -> {
-                  if (successors.isEmpty()) {
-                    return CompletableFuture.completedFuture(successors);
-                  }
-                  membership.deferFailures(MAX_DEFERRAL_MILLIS);
-                  List<NodeRecord> allNodes = List.copyOf(nodes.getNodes());
-                  return findSuccessors(
-                      successors.stream().map(Successor::node).toList(),
-                      allNodes,
-                      allNodes,
-                      timeoutMillis);
-                }),
+        probe.thenCompose(
+            successors -> {
+              if (successors.isEmpty()) {
+                return CompletableFuture.completedFuture(successors);
+              }
+              membership.deferFailures(MAX_DEFERRAL_MILLIS);
+              List<NodeRecord> allNodes = List.copyOf(nodes.getNodes());
+              return findSuccessors(
+                  successors.stream().map(Successor::node).toList(),
+                  allNodes,
+                  allNodes,
+                  timeoutMillis);
+            }),
         successors ->
             successors.stream()
                 .min(Comparator.comparingInt(Successor::unreachableCount))
                 .ifPresentOrElse(this::transferLeadership, this::finishProbing),
         _ -> finishProbing());
+  }
+
+  /** This node's own probes pass a firewall that blocks only the connections to it. */
+  private void checkInboundBlock() {
+    boolean isBlocked = !listFollowers().isEmpty() && blockDetector.detectBlock();
+    if (isBlocked == isInboundBlocked) {
+      return;
+    }
+    isInboundBlocked = isBlocked;
+    if (isBlocked) {
+      schedules.clear();
+      // The probe may wait on a blocked session, unless it has already found a partition.
+      if (!membership.areFailuresDeferred()) {
+        suspectProbe.cancel(false);
+      }
+    }
+    membership.deferFailuresForInboundBlock(isBlocked ? MAX_DEFERRAL_MILLIS : 0);
   }
 
   private void finishProbing() {
@@ -206,7 +235,9 @@ public final class LeaderReachability {
     for (NodeRecord coordinator : coordinators) {
       // A firewall at this node also blocks its followers' sessions, but not its own connections.
       Connection session =
-          isLate(coordinator) ? null : membership.findConnection(coordinator.getNodeId());
+          isInboundBlocked || isLate(coordinator)
+              ? null
+              : membership.findConnection(coordinator.getNodeId());
       Connection connection =
           session == null ? connections.getConnection(coordinator.info().address()) : session;
       long callTimeoutMillis =

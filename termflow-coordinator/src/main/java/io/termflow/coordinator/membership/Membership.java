@@ -78,6 +78,7 @@ public final class Membership {
   private @Nullable Listener listener;
   private boolean isConfirmingFailures;
   private long deferralEndMillis;
+  private long inboundDeferralEndMillis;
   private boolean hasLeadershipId;
 
   public Membership(
@@ -118,8 +119,13 @@ public final class Membership {
     deferralEndMillis = clock.getMillis() + durationMillis;
   }
 
+  /** Like {@link #deferFailures}, whose calls do not end this deferral. */
+  void deferFailuresForInboundBlock(long durationMillis) {
+    inboundDeferralEndMillis = clock.getMillis() + durationMillis;
+  }
+
   boolean areFailuresDeferred() {
-    return clock.getMillis() < deferralEndMillis;
+    return clock.getMillis() < Math.max(deferralEndMillis, inboundDeferralEndMillis);
   }
 
   public void setListener(Listener newListener) {

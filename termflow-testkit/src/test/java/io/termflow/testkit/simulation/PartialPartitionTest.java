@@ -52,6 +52,29 @@ final class PartialPartitionTest {
     cluster.checkViewsAreCurrent();
   }
 
+  /** One worker keeps its session, as it does if it shares the leader's host. */
+  @ParameterizedTest
+  @CsvSource({"1, true", "2, true", "3, true", "4, true", "1, false", "2, false"})
+  void firewallAtTheLeaderResetsNothing(long seed, boolean blocksFollowers) {
+    startCluster(seed, 2);
+    cluster.world.runFor(70 * seed);
+    List<Long> terms = listTerms();
+    String leaderId = findLeader(Role.COORDINATOR);
+    List<String> initiatorIds = new ArrayList<>(listNodeIds(Role.WORKER));
+    initiatorIds.removeFirst();
+    if (blocksFollowers) {
+      initiatorIds.addAll(listNodeIds(Role.COORDINATOR));
+      initiatorIds.addAll(listNodeIds(Role.LOG));
+      initiatorIds.remove(leaderId);
+    }
+    initiatorIds.forEach(nodeId -> cluster.world.getNetwork().blockConnections(nodeId, leaderId));
+    cluster.world.runFor(2000);
+    assertFalse(List.of(leaderId, "none").contains(findLeader(Role.COORDINATOR)));
+    cluster.world.runFor(15_000);
+    assertEquals(terms, listTerms());
+    cluster.checkViewsAreCurrent();
+  }
+
   /** The follower is not late yet when the worker is, and keeps its session as a busy process. */
   @ParameterizedTest
   @CsvSource({"false, 2000", "true, 4000"})
