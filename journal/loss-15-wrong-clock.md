@@ -36,8 +36,19 @@ shorter. A correct step forward soon after the start takes 5 minutes to reach `n
 
 ## What no clock can show
 
-A view's time still follows clocks that are ahead when all hosts start: that is indistinguishable from an
-outage. The first view of a cluster takes the clock of the coordinator's host if no other host runs.
+A view's time still follows clocks that are ahead when all hosts start. No fix exists that keeps the other promises. Compare two
+histories in which all machines lose power:
+
+1. They boot a minute later, with all clocks a day ahead.
+2. They boot a day later, with correct clocks.
+
+The nodes have the same disks and read the same clocks in both. In the second, the views must resume at the current time without an
+operator (P7), so they commit that time in the first too. After the clocks are corrected, returning to them would decrease an epoch's time
+(READ-2), and would need the rows that the windows have expired. A stored reading of the monotonic clock could tell the two
+apart only on a machine that has not rebooted, so it does not cover these histories; it has not been tried.
+
+The first view of a cluster takes the clock of the coordinator's host if no other host runs.
+`view_time_stays_ahead_after_start.py` is the expected failure.
 
 ## Tests
 

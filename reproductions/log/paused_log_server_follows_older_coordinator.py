@@ -25,6 +25,8 @@ def has_bug(worker_delay_seconds=3.5):
         copy_node_directory(cluster, "c0", copy_directory)
         cluster.run_sql("DROP TABLE dropped")
         cluster.kill_nodes("c0", "f0")
+        # The worker is the only witness, as if the frontend had been replaced.
+        os.remove(cluster.get_node_directory("f0") + "/coordinator-position")
         os.rename(directory, current_directory)
         os.rename(copy_directory, directory)
         if IS_CONTROL:

@@ -24,7 +24,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  * directory then cannot hide the change.
  */
 final class CatalogWitnesses {
-  /** The witnesses of a single coordinator while no log server answers, in order of preference. */
+  /** The witnesses of a single coordinator while no log server answers. */
   static final List<Role> SUBSTITUTE_ROLES = List.of(Role.WORKER, Role.FRONTEND);
 
   private static final long SAVE_TIMEOUT_MILLIS = 2000;
@@ -93,16 +93,16 @@ final class CatalogWitnesses {
   /** Without a witness, it fails with a retryable error only if {@code isRequired}. */
   CompletableFuture<Done> recordPosition(boolean isRequired) {
     if (!isRequired) {
-      CompletableFuture<Boolean> result = savePosition(Role.LOG);
-      if (group.getMembers().size() == 1) {
-        for (Role role : SUBSTITUTE_ROLES) {
-          result =
-              result.thenCompose(
-                  isSaved ->
-                      isSaved ? CompletableFuture.completedFuture(true) : savePosition(role));
-        }
-      }
-      return result.thenApply(_ -> Message.DONE);
+      return savePosition(Role.LOG)
+          .thenCompose(
+              isSaved ->
+                  isSaved || group.getMembers().size() != 1
+                      ? CompletableFuture.completedFuture(Message.DONE)
+                      : CompletableFuture.allOf(
+                              SUBSTITUTE_ROLES.stream()
+                                  .map(this::savePosition)
+                                  .toArray(CompletableFuture<?>[]::new))
+                          .thenApply(_ -> Message.DONE));
     }
     long index = state.getLeaders().getLastIndex();
     requiredIndex = index;

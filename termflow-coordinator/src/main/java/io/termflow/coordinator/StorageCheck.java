@@ -115,7 +115,7 @@ final class StorageCheck {
   /** Tells the log servers of a newly applied entry, before any of its effects is visible. */
   void announcePosition() {
     CoordinatorPosition position = state.getLeaders().getPosition(term);
-    if (position.index() > announcedIndex) {
+    if (position.index() > announcedIndex && membership.isHistoryConfirmed()) {
       announcedIndex = position.index();
       membership.sendToLogServers(position);
     }

@@ -16,7 +16,7 @@ import java.util.concurrent.atomic.AtomicReference;
  * The latest position of the coordinators that this node has seen, which lets a coordinator detect
  * the loss of its own entries. For a restart of all nodes, a node with data saves the first
  * position of each leadership, and a log server also that of each catalog change, and the latest
- * one every few seconds. Workers or frontends save those of the catalog changes without a log
+ * one every few seconds. Workers and frontends save those of the catalog changes without a log
  * server.
  */
 final class PositionWitness {

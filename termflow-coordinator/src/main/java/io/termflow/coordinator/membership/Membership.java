@@ -80,6 +80,7 @@ public final class Membership {
   private long deferralEndMillis;
   private long inboundDeferralEndMillis;
   private boolean hasLeadershipId;
+  private boolean hasRegisteredWorkerOrFrontend;
 
   public Membership(
       EventLoop loop, ClusterState state, Proposer proposer, ActiveClock clock, long leaderTerm) {
@@ -303,6 +304,7 @@ public final class Membership {
     if (node.info().role() == Role.LOG) {
       logSessions.add(session);
     }
+    hasRegisteredWorkerOrFrontend |= node.isWorker() || node.info().role() == Role.FRONTEND;
     setRecovering(node.getNodeId(), request.isRecovering());
     if (node.isWorker()) {
       Optional.ofNullable(awaitedRegistrations.remove(node.getNodeId()))
@@ -331,17 +333,25 @@ public final class Membership {
       logStatuses.recordLogStatus(heartbeat.nodeId(), heartbeat.log());
       setRecovering(heartbeat.nodeId(), heartbeat.isRecovering());
     }
-    // Without a log server to confirm it, this may be an empty or older replacement of the real
-    // coordinator, which a node that remembered its position would stop.
     return new HeartbeatResult(
         hasSession,
-        logSessions.isEmpty()
-            ? CoordinatorPosition.NONE
-            : state.getLeaders().getPosition(leaderTerm),
+        isHistoryConfirmed()
+            ? state.getLeaders().getPosition(leaderTerm)
+            : CoordinatorPosition.NONE,
         time,
         hasSession
             ? logStatuses.describeAssignment(state.getNodes().getNode(heartbeat.nodeId()).info())
             : LogAssignment.NONE);
+  }
+
+  /**
+   * Returns false while this may be an empty or older replacement of the real coordinator, which a
+   * node that remembered its position would stop. Only workers and frontends have seen the changes
+   * of a single coordinator during an outage of the log.
+   */
+  public boolean isHistoryConfirmed() {
+    return !logSessions.isEmpty()
+        && (hasRegisteredWorkerOrFrontend || proposer.getCoordinators().size() > 1);
   }
 
   private void setRecovering(String nodeId, boolean isRecovering) {

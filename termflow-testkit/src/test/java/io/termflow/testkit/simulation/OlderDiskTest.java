@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.coordinator.CoordinatorNode;
 import io.termflow.log.LogNode;
+import io.termflow.protocol.client.NodeSession;
 import io.termflow.protocol.message.CatalogMessage.CreateRelation;
 import io.termflow.protocol.message.CatalogMessage.DropRelations;
 import io.termflow.protocol.message.CatalogMessage.SetRetention;
@@ -15,9 +16,12 @@ import io.termflow.protocol.message.MembershipMessage.GetClusterStatus;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.Role;
 import io.termflow.protocol.model.ViewState;
+import io.termflow.protocol.runtime.Connection;
+import io.termflow.protocol.runtime.NodeEnvironment;
 import io.termflow.simulation.SimulatedCluster;
 import io.termflow.simulation.SimulatedDisk;
 import io.termflow.simulation.SimulatedMachine;
+import io.termflow.simulation.SimulatedProcess;
 import io.termflow.worker.WorkerNode;
 import java.util.ArrayList;
 import java.util.List;
@@ -145,9 +149,16 @@ final class OlderDiskTest {
     cluster.await(extension, TIMEOUT_MILLIS);
   }
 
-  @Test
-  void copyFromAnOutageOfTheLogIsRefusedBeforeTheLogServerFollowsIt() {
+  /** With {@code hasFrontend}, the frontend starts before the worker. */
+  @ParameterizedTest
+  @CsvSource({"3000, false", "30000, false", "30000, true"})
+  void copyFromAnOutageOfTheLogIsRefusedBeforeTheLogServerFollowsIt(
+      long witnessDelayMillis, boolean hasFrontend) {
     startCluster(1);
+    if (hasFrontend) {
+      machines.add(cluster.addMachine("frontend-0", Role.FRONTEND, "host"));
+      startStoppedNodes();
+    }
     cluster.getMachine("log-0").killProcess();
     cluster.runFor(1000);
     Runnable olderLog = cluster.copyCoordinatorLog();
@@ -158,8 +169,15 @@ final class OlderDiskTest {
     SimulatedMachine coordinator = cluster.getMachine("coordinator-0");
     CoordinatorNode.start(coordinator.startProcess(), cluster.getConsensus());
     LogNode.start(cluster.getMachine("log-0").startProcess(), cluster.getConsensus());
-    cluster.runFor(3000);
-    assertNodeIsRefused(coordinator, "node worker-0 has seen");
+    cluster.runFor(witnessDelayMillis);
+    if (hasFrontend) {
+      coordinator.expectHalt();
+      startFrontend(cluster.getMachine("frontend-0").startProcess());
+      cluster.runUntil(() -> !coordinator.isRunning(), TIMEOUT_MILLIS);
+      assertTrue(coordinator.getHaltCause().getMessage().contains("node frontend-0 has seen"));
+    } else {
+      assertNodeIsRefused(coordinator, "node worker-0 has seen");
+    }
 
     currentLog.run();
     startStoppedNodes();
@@ -296,9 +314,18 @@ final class OlderDiskTest {
         switch (machine.getConfig().role()) {
           case COORDINATOR -> CoordinatorNode.start(machine.startProcess(), cluster.getConsensus());
           case LOG -> LogNode.start(machine.startProcess(), cluster.getConsensus());
+          case FRONTEND -> startFrontend(machine.startProcess());
           default -> WorkerNode.start(machine.startProcess());
         }
       }
     }
+  }
+
+  private static void startFrontend(SimulatedProcess process) {
+    NodeSession.start(
+        process,
+        process,
+        process.listen(List.of(new NodeEnvironment.Acceptor(process, Connection.Handler.NONE))),
+        new NodeSession.Listener() {});
   }
 }
