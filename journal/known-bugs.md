@@ -45,11 +45,13 @@ the [README](../README.md#known-issues) says what remains.
 | LOSS-35 | Fixed | [a drain left all copies of a pinned epoch on one host](loss-35-handover-to-one-host.md) |
 | LOSS-36 | Fixed | [the removal of a log group lost updates of keyed tables](loss-36-log-group-removal.md) |
 | LOSS-37 | Fixed | [compaction left an outdated large value without a report](loss-37-compacted-large-value.md) |
-| LOSS-38 | Fixed | [Avro records were skipped while the schema registry lagged](loss-38-lagging-schema-registry.md) |
+| LOSS-38 | **Open** | [Avro records were skipped while the schema registry lagged](loss-38-lagging-schema-registry.md) |
 | LOSS-39 | Fixed | [MySQL changes were skipped after a truncate and a failover](loss-39-mysql-failover-after-truncate.md) |
 | LOSS-40 | Fixed | [another Kafka table made a Debezium table lose rows](loss-40-fetch-size-restarts-reader.md) |
 | LOSS-41 | **Open** | [changes from a replica's binlog were skipped after a truncate](loss-41-replica-binlog-after-truncate.md) |
 | LOSS-42 | Fixed | [a Debezium update from or to a NULL key lost or kept a row](loss-42-debezium-null-key.md) |
+| LOSS-43 | Fixed | [ended Debezium sessions kept their memory, and later transactions lost rows](loss-43-shared-key-reservation.md) |
+| LOSS-44 | Fixed | [a Debezium key change lost its row if the key had a timestamp](loss-44-timestamp-in-key-change.md) |
 
 ## Wrong answers
 
@@ -110,6 +112,10 @@ the [README](../README.md#known-issues) says what remains.
 | WRONG-54 | Fixed | [`INSERT ... SELECT` stored values from a discarded run of an earlier `UPDATE`](wrong-54-insert-from-discarded-run.md) |
 | WRONG-55 | Fixed | [an open Kafka transaction moved a table's start back](wrong-55-kafka-start-in-open-transaction.md) |
 | WRONG-56 | Fixed | [a repeated insert of another MySQL server survived a truncate](wrong-56-repeat-survives-truncate.md) |
+| WRONG-57 | Fixed | [a query read the changed rows of one table in place of another's](wrong-57-changed-rows-of-two-tables.md) |
+| WRONG-58 | Fixed | [a CSV record from Kafka kept its byte order mark](wrong-58-kafka-byte-order-mark.md) |
+| WRONG-60 | Fixed | [a large cursor omitted the rows that its block updated later](wrong-60-cursor-omits-updated-rows.md) |
+| WRONG-61 | Fixed | [`to_timestamp` misread some offsets, and `ANY` ignored the padding of `char`](wrong-61-offsets-in-timestamp-templates.md) |
 
 ## Security
 
@@ -131,7 +137,7 @@ the [README](../README.md#known-issues) says what remains.
 | CRASH-7 | Fixed | [coordinators grew under load](crash-7-coordinator-growth.md) |
 | CRASH-8 | Fixed | [the epochs that were retained for subscribers ended the coordinator](crash-8-subscription-history.md) |
 | CRASH-9 | Fixed | [one reader of large rows ended a small log server](crash-9-reads-of-large-rows.md) |
-| CRASH-10 | **Open** | [views over wide rows ended healthy workers](crash-10-wide-rows.md) |
+| CRASH-10 | Fixed | [views over wide rows ended healthy workers](crash-10-wide-rows.md) |
 | CRASH-11 | Fixed | [slow calls of many views on one large value ended a worker](crash-11-queued-evaluations.md) |
 | CRASH-12 | Fixed | [a backlog of many Kafka tables ended the frontend](crash-12-kafka-fetch-buffers.md) |
 | CRASH-13 | **Open** | [the stored outcomes of producers end a log server](crash-13-stored-outcomes.md) |
@@ -185,9 +191,10 @@ the [README](../README.md#known-issues) says what remains.
 | HANG-40 | Fixed | [MySQL key changes stalled the Kafka reader](hang-40-mysql-key-changes.md) |
 | HANG-41 | Fixed | [large write records left a moved partition sealed](hang-41-large-write-records-block-move.md) |
 | HANG-42 | Fixed | [a suspended dependent kept a view unreadable after an upgrade](hang-42-suspended-dependent-blocks-repair.md) |
-| HANG-43 | **Open** | [a firewall at a log leader stops all writes](hang-43-log-leader-behind-firewall.md) |
+| HANG-43 | Fixed | [a firewall at a log leader stops all writes](hang-43-log-leader-behind-firewall.md) |
 | HANG-44 | **Open** | [slow views block similar input of a fast view](hang-44-input-of-same-table.md) |
 | HANG-45 | Fixed | [slow views blocked the input of an unrelated view](hang-45-input-of-unrelated-views.md) |
+| HANG-46 | Fixed | [a view on a table and a view stopped committing after large input](hang-46-shared-input-account.md) |
 
 ## Other promises
 
@@ -234,4 +241,7 @@ the [README](../README.md#known-issues) says what remains.
 | PROMISE-36 | Fixed | [a read of a permanently lost view waited for 60 s](promise-36-read-of-lost-view.md) |
 | PROMISE-37 | **Open** | [two inputs of one dependent block each other's replacement](promise-37-two-inputs-block-replacement.md) |
 | PROMISE-38 | **Open** | [a firewall at the coordinator leader's host resets the views of other hosts](promise-38-firewall-at-leader-host.md) |
-| PROMISE-39 | **Open** | [the loss of both leaders sometimes delays views by 3.5 s](promise-39-loss-of-both-leaders.md) |
+| PROMISE-39 | Fixed | [the loss of both leaders sometimes delayed views by 3.5 s](promise-39-loss-of-both-leaders.md) |
+| PROMISE-40 | Fixed | [an error named a replacement after its switch](promise-40-error-names-replacement.md) |
+| PROMISE-41 | Fixed | [asyncpg's first array parameter aborted a transaction block](promise-41-asyncpg-array-aborts-block.md) |
+| PROMISE-42 | Fixed | [pgJDBC could not bind an interval or a date before year 1](promise-42-interval-and-era-parameters.md) |
