@@ -25,13 +25,14 @@ the catalog. A failing write after them left those rows, which pgJDBC reported a
 
 - `Speculation` first skips such statements, and buffers the later writes. If one fails, nothing has been stored or defined. Otherwise `WithheldResponses` discards
   the writes, and replays the batch with its commits in their original order.
+  It covers only writes without a query or a session function; see [HANG-48](hang-48-quadratic-speculation.md) and [PROMISE-43](promise-43-speculation-reads-old-comment.md).
 - Every error after an early commit is `40003`, until the next `COMMIT`.
 - A query no longer commits a write with a new write id. That commit had let other clients increment a counter before `INSERT ... SELECT` read it: 100 queries stored 53 distinct values.
 
 Running the skipped statements after one final commit was rejected. A subscriber would miss the state at each `FLUSH`, and a new view would fail on the rows that follow its creation.
 
 **What remains.** A statement that needs the result of a definition or `FLUSH` can be run only after the commit, and so can that definition or `FLUSH` itself. If it fails, the rows stay,
-and the error is `40003`. The same holds for a batch above the size limit of a transaction, a second write id, and a fault between the commits of two tables. pgJDBC marks every entry since its last
+and the error is `40003`. The same holds for a later statement that the speculation does not cover, a batch above the size limit of a transaction, a second write id, and a fault between the commits of two tables. pgJDBC marks every entry since its last
 `Sync` as failed, whatever the error. After an early commit, a query also sees what other clients have since done to the written rows, which PostgreSQL would have locked.
 Both need a commit that spans the log, the catalog and the views, or a refusal of scripts that work.
 

@@ -1,8 +1,6 @@
 package io.termflow.frontend.session;
 
 import io.termflow.core.TermflowException;
-import io.termflow.frontend.system.SystemTables;
-import io.termflow.protocol.model.Relation;
 import io.termflow.sql.ast.StatementNode;
 import io.termflow.sql.ast.UtilityStatement;
 import io.termflow.sql.binder.BoundStatement;
@@ -20,11 +18,10 @@ final class Speculation {
   private final Session session;
   private final StatementBinder binder;
 
-  /** The relations that a skipped statement drops, alters or replaces. */
+  /** The relations that a skipped statement drops or alters. */
   private final Set<Long> changedIds = new HashSet<>();
 
-  /** Whether a skipped statement can add a relation or a column. */
-  private boolean canAddNames;
+  private boolean hasSkippedDefinition;
 
   Speculation(Session session, StatementBinder binder) {
     this.session = session;
@@ -42,16 +39,11 @@ final class Speculation {
     if (command == null || !tryStart()) {
       return null;
     }
-    BoundStatement statement = plan.binding().statement();
-    canAddNames |= !(statement instanceof BoundStatement.DropRelations);
-    switch (statement) {
+    hasSkippedDefinition = true;
+    switch (plan.binding().statement()) {
       case BoundStatement.DropRelations drop ->
           drop.relations().forEach(relation -> changedIds.add(relation.id()));
       case BoundStatement.AlterSchema alter -> changedIds.add(alter.relation().id());
-      case BoundStatement.CreateView create when create.replaced() != null ->
-          changedIds.add(create.replaced().id());
-      case BoundStatement.CreatePlainView create when create.replaced() != null ->
-          changedIds.add(create.replaced().id());
       default -> {}
     }
     return Result.fromTag(command);
@@ -73,7 +65,7 @@ final class Speculation {
       return true;
     }
     changedIds.clear();
-    canAddNames = false;
+    hasSkippedDefinition = false;
     return hasImplicitWrites() && session.batch.tryStartSpeculation();
   }
 
@@ -88,25 +80,22 @@ final class Speculation {
     try {
       StatementPlan plan = binder.bindWithCachedCatalog(statement);
       return statement.isWrite()
-          ? usesOnlyUnchangedTables(plan)
+          ? isSelfContained(plan)
           : DeferredDefinitions.findCommand(plan) != null;
     } catch (TermflowException failure) {
       // The caller reports the error when it binds the statement.
-      return statement.isWrite()
-          && (!canAddNames || (changedIds.isEmpty() && failure.getSqlState().isDataError()));
+      return statement.isWrite() && !hasSkippedDefinition;
     }
   }
 
-  private boolean usesOnlyUnchangedTables(StatementPlan plan) {
-    StatementPlan.PlannedQuery query = plan.query();
-    return plan.namedRelations().stream().allMatch(this::isUnchangedTable)
-        && plan.epochArguments().isEmpty()
-        && (query == null || query.relations().stream().allMatch(this::isUnchangedTable));
-  }
-
-  private boolean isUnchangedTable(Relation relation) {
-    return relation instanceof Relation.Table
-        && !SystemTables.isSystemTable(relation.id())
-        && !changedIds.contains(relation.id());
+  /**
+   * Returns whether a write depends only on its own text and on a table whose definition is
+   * unchanged. A session function can read the catalog, and a query needs a dry run of all earlier
+   * changes, which the skipped commits would have bounded.
+   */
+  private boolean isSelfContained(StatementPlan plan) {
+    return plan.query() == null
+        && !plan.binding().usesSessionFunctions()
+        && plan.namedRelations().stream().noneMatch(table -> changedIds.contains(table.id()));
   }
 }
