@@ -195,6 +195,7 @@ the [README](../README.md#known-issues) says what remains.
 | HANG-44 | **Open** | [slow views block similar input of a fast view](hang-44-input-of-same-table.md) |
 | HANG-45 | Fixed | [slow views blocked the input of an unrelated view](hang-45-input-of-unrelated-views.md) |
 | HANG-46 | Fixed | [a view on a table and a view stopped committing after large input](hang-46-shared-input-account.md) |
+| HANG-48 | Fixed | [a script of `UPDATE`, `FLUSH` and `INSERT ... SELECT` took quadratic time](hang-48-quadratic-speculation.md) |
 
 ## Other promises
 
@@ -245,3 +246,4 @@ the [README](../README.md#known-issues) says what remains.
 | PROMISE-40 | Fixed | [an error named a replacement after its switch](promise-40-error-names-replacement.md) |
 | PROMISE-41 | Fixed | [asyncpg's first array parameter aborted a transaction block](promise-41-asyncpg-array-aborts-block.md) |
 | PROMISE-42 | Fixed | [pgJDBC could not bind an interval or a date before year 1](promise-42-interval-and-era-parameters.md) |
+| PROMISE-43 | Fixed | [a valid write was checked against the catalog from before a skipped `COMMENT`](promise-43-speculation-reads-old-comment.md) |
