@@ -18,6 +18,9 @@ import io.termflow.protocol.client.NodeIdentity;
 import io.termflow.protocol.client.NodeSession;
 import io.termflow.protocol.message.MembershipMessage.LogAssignment;
 import io.termflow.protocol.message.MembershipMessage.LogStatus;
+import io.termflow.protocol.message.Message;
+import io.termflow.protocol.message.ReconfigurationMessage.RequestLeadership;
+import io.termflow.protocol.message.Request;
 import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.LogGroups;
 import io.termflow.protocol.runtime.ClusterClock;
@@ -26,6 +29,7 @@ import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeEnvironment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Starts a log server: one loop that orders the writes, and several that serve connections. */
 public final class LogNode {
@@ -88,6 +92,13 @@ public final class LogNode {
           @Override
           public void handleRegistered(NodeSession session) {
             witness.handleRegistered();
+          }
+
+          @Override
+          public CompletableFuture<? extends Message> handleRequest(Request<?> request) {
+            return request instanceof RequestLeadership leadership
+                ? replica.requestLeadership(loop, leadership)
+                : NodeSession.Listener.super.handleRequest(request);
           }
         });
   }

@@ -38,7 +38,6 @@ import io.termflow.protocol.message.ReconfigurationMessage.GetGroupMembers;
 import io.termflow.protocol.message.ReconfigurationMessage.PartitionGeneration;
 import io.termflow.protocol.message.ReconfigurationMessage.PreloadIndex;
 import io.termflow.protocol.message.ReconfigurationMessage.ReleasePartition;
-import io.termflow.protocol.message.ReconfigurationMessage.RequestLeadership;
 import io.termflow.protocol.message.ReconfigurationMessage.SealPartition;
 import io.termflow.protocol.message.ReconfigurationMessage.SetMembership;
 import io.termflow.protocol.message.ReconfigurationMessage.TransferLeadership;
@@ -105,7 +104,6 @@ final class RequestHandler implements Connection.Handler {
       case MoveProducer move -> replica.commitAtLeader(loop, leader -> leader.moveProducer(move));
       case TransferLeadership(Address successor) ->
           replica.callLeader(loop, leader -> leader.transferLeadership(successor));
-      case RequestLeadership leadership -> replica.requestLeadership(loop, leadership);
       case UploadPiece piece -> {
         uploads.addPiece(connection, piece.uploadId(), piece.rows());
         yield CompletableFuture.completedFuture(Message.DONE);

@@ -1,5 +1,7 @@
 package io.termflow.coordinator.reconfiguration;
 
+import static java.util.Objects.requireNonNull;
+
 import io.termflow.coordinator.membership.Membership;
 import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.NodeTable;
@@ -122,8 +124,8 @@ final class LogLeaderBalancer {
   }
 
   /**
-   * Sends the request to each of {@code successors} in turn, because the leader may be unreachable
-   * from here too. From the second round on, a slow successor is accepted.
+   * Asks each of {@code successors} in turn on its session, because this node may be unable to
+   * connect to any member. From the second round on, a slow successor is accepted.
    */
   private void requestLeadership(int group, List<Address> leaders, List<NodeRecord> successors) {
     int requestIndex = requestCountsByGroup.merge(group, 1, Integer::sum) - 1;
@@ -136,9 +138,10 @@ final class LogLeaderBalancer {
           leaders);
     }
     var _ =
-        log.callServer(
-            successor.info().address(),
-            new RequestLeadership(leaders, requestIndex >= successors.size()));
+        requireNonNull(membership.findConnection(successor.getNodeId()))
+            .call(
+                new RequestLeadership(leaders, requestIndex >= successors.size()),
+                CHECK_INTERVAL_MILLIS);
   }
 
   /**

@@ -45,7 +45,9 @@ public sealed interface ReconfigurationMessage extends Message {
   /** To a log group's leader, which ignores it if {@code successor} lags. */
   record TransferLeadership(Address successor) implements ReconfigurationMessage, Request<Done> {}
 
-  /** To a follower, with the arguments of {@code ConsensusGroup.requestLeadership}. */
+  /**
+   * To a follower, on its session, with the arguments of {@code ConsensusGroup.requestLeadership}.
+   */
   record RequestLeadership(List<Address> leaders, boolean isForced)
       implements ReconfigurationMessage, Request<Done> {}
 

@@ -46,6 +46,14 @@ public final class PendingGroup implements ConsensusGroup {
   }
 
   @Override
+  public void requestLeadership(List<Address> leaders, boolean isForced) {
+    ConsensusGroup started = member;
+    if (started != null) {
+      started.requestLeadership(leaders, isForced);
+    }
+  }
+
+  @Override
   public List<Address> getMembers() {
     ConsensusGroup started = member;
     return started == null ? List.of() : started.getMembers();

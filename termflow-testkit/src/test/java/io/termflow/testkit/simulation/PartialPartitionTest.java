@@ -183,6 +183,22 @@ final class PartialPartitionTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void logLeaderMovesIfTheCoordinatorsCannotConnectToItsFollowers(boolean blocksLeader) {
+    startCluster(1, 2);
+    String leaderId = findLeader(Role.LOG);
+    for (String serverId : listNodeIds(Role.LOG)) {
+      if (blocksLeader || !serverId.equals(leaderId)) {
+        listNodeIds(Role.COORDINATOR)
+            .forEach(nodeId -> cluster.world.getNetwork().blockConnections(nodeId, serverId));
+      }
+    }
+    blockLinks(List.of(leaderId), List.of("writer"));
+    cluster.world.runFor(4000);
+    assertFalse(List.of(leaderId, "none").contains(findLeader(Role.LOG)));
+  }
+
+  @ParameterizedTest
   @ValueSource(longs = {1, 2})
   void leaderStaysIfEachCoordinatorLacksAnotherWorker(long seed) {
     startCluster(seed, 2);
