@@ -72,5 +72,7 @@ final class CsvRecordSplitter extends RecordSplitter {
               + " fields");
     }
     fieldData = lines.fieldData;
+    // The array can be a whole fetch response, and the fields are in a copy of the record.
+    input.data = fieldData;
   }
 }

@@ -213,6 +213,8 @@ public final class RecordDecoder {
   }
 
   public Batch finishBatch() {
+    // The latest record's array can be a whole fetch response.
+    splitter.fieldData = new byte[0];
     int rowCount = builders[0].getRowCount();
     Batch batch =
         new Batch(rowCount, Arrays.stream(builders).map(VectorBuilder::build).toList(), null);

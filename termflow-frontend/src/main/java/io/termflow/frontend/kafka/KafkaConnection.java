@@ -45,7 +45,7 @@ final class KafkaConnection {
   private static final int MAX_FETCH_BYTES = 16 << 20;
 
   /** A consumer receives a broker's next response while the previous one is being parsed. */
-  private static final int RESPONSES_PER_BROKER = 2;
+  static final int RESPONSES_PER_BROKER = 2;
 
   private static final Pattern SECRET_KEY =
       Pattern.compile(".*(password|secret|jaas|user\\.info|keystore\\.key).*");
@@ -66,7 +66,7 @@ final class KafkaConnection {
     pollLimiter = new PollLimiter(budget.createReservation("kafka_records"));
     metadataObserver = new MetadataObserver(pollLimiter);
     this.source = source;
-    totalFetchBytes = budget.getCapacityBytes() / 16 * 3;
+    totalFetchBytes = computeTotalFetchBytes(budget);
     settings.putAll(
         Map.of(
             "client.id",
@@ -108,6 +108,15 @@ final class KafkaConnection {
             "allow.auto.create.topics",
             "false"));
     settings.remove("group.id");
+  }
+
+  static long computeTotalFetchBytes(Budget budget) {
+    return budget.getCapacityBytes() / 16 * 3;
+  }
+
+  /** Returns the memory of a consumer whose responses have {@code fetchBytes} each. */
+  long computeResponseBytes(int fetchBytes) {
+    return brokerCount * RESPONSES_PER_BROKER * fetchBytes;
   }
 
   /** Returns null for a text format. */

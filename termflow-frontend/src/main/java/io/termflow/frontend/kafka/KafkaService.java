@@ -51,10 +51,13 @@ public final class KafkaService implements Connection.Handler {
 
   private final ClusterGateway cluster;
   private final Map<ReaderId, KafkaReader> readers = new ConcurrentHashMap<>();
+  private final FetchPermit.Pool fetchPool;
   private volatile int assignedReaderCount;
 
   public KafkaService(ClusterGateway cluster) {
     this.cluster = cluster;
+    fetchPool =
+        new FetchPermit.Pool(KafkaConnection.computeTotalFetchBytes(cluster.getMemoryBudget()));
   }
 
   public void start() {
@@ -229,7 +232,8 @@ public final class KafkaService implements Connection.Handler {
                           table,
                           id.readerIndex(),
                           getConnectionDirectory(config),
-                          () -> assignedReaderCount);
+                          () -> assignedReaderCount,
+                          fetchPool);
                   reader.start();
                   return reader;
                 }));

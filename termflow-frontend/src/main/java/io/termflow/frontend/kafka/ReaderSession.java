@@ -85,6 +85,7 @@ final class ReaderSession implements AutoCloseable {
   private final int readerIndex;
   private final KafkaConnection connection;
   private final Admin admin;
+  private final FetchPermit fetchPermit;
   private final @Nullable Integer maxPollRecordCount;
   private final RecordDecoder decoder;
   private final ChangeDecoder changeDecoder;
@@ -117,6 +118,7 @@ final class ReaderSession implements AutoCloseable {
       int readerIndex,
       KafkaConnection connection,
       Admin admin,
+      FetchPermit fetchPermit,
       int maxFetchBytes,
       @Nullable Integer maxPollRecordCount,
       AtomicLong errorCount) {
@@ -126,6 +128,7 @@ final class ReaderSession implements AutoCloseable {
     this.readerIndex = readerIndex;
     this.connection = connection;
     this.admin = admin;
+    this.fetchPermit = fetchPermit;
     this.maxFetchBytes = maxFetchBytes;
     this.maxPollRecordCount = maxPollRecordCount;
     this.errorCount = errorCount;
@@ -170,8 +173,11 @@ final class ReaderSession implements AutoCloseable {
     while (!reader.isStopped()
         && !(storesEachPoll && System.nanoTime() - startNanos > SMALL_WRITES_NANOS)) {
       refreshMetadata();
-      applyFetchSize(connection.computeMaxFetchBytes(reader.getFrontendReaderCount()));
-      pollRecords();
+      int fetchBytes = connection.computeMaxFetchBytes(reader.getFrontendReaderCount());
+      if (fetchBytes != maxFetchBytes) {
+        replaceConsumer(fetchBytes);
+      }
+      boolean hasRecords = pollRecords();
       if (isTableTruncated || !latestTable.equals(table)) {
         reader.setTable(latestTable);
         writers.values().forEach(PartitionWriter::storeRecords);
@@ -190,22 +196,32 @@ final class ReaderSession implements AutoCloseable {
         statusNanos = System.nanoTime();
         reader.reportProgress(describePartitions());
       }
+      // A new consumer would restart the timeout of a waiting key change.
+      if (!fetchPermit.checkConsumer(consumer, maxFetchBytes, hasRecords, this::isCaughtUp)
+          && keyChanges.getQueuedBytes() == 0) {
+        writers.values().forEach(PartitionWriter::storeRecords);
+        reader.reportProgress(describePartitions());
+        replaceConsumer(maxFetchBytes);
+      }
     }
   }
 
   /** Replaces only the consumer, because a new session would lack the unstored Debezium history. */
-  private void applyFetchSize(int fetchBytes) {
-    if (fetchBytes == maxFetchBytes) {
-      return;
-    }
+  private void replaceConsumer(int fetchBytes) {
     consumer.close(CloseOptions.timeout(Duration.ZERO));
     consumer = connection.createConsumer(maxPollRecordCount, fetchBytes);
+    fetchPermit.close();
     maxFetchBytes = fetchBytes;
     if (!writers.isEmpty()) {
       writers.keySet().forEach(keyChanges::discardRecords);
       consumer.assign(writers.keySet());
       seekPartitions(writers.keySet());
     }
+  }
+
+  private boolean isCaughtUp() {
+    return writers.keySet().stream()
+        .allMatch(partition -> consumer.currentLag(partition).orElse(1) <= 0);
   }
 
   /** The consumer hides outages, so the metadata requests are what detects one. */
@@ -302,6 +318,9 @@ final class ReaderSession implements AutoCloseable {
           partition,
           new OffsetAndMetadata(
               position.offset, Optional.of(position.leaderEpoch).filter(epoch -> epoch >= 0), ""));
+      if (end != null && position.offset < end.offset()) {
+        fetchPermit.acquireForBacklog(maxFetchBytes);
+      }
     }
   }
 
@@ -324,10 +343,11 @@ final class ReaderSession implements AutoCloseable {
     }
   }
 
-  private void pollRecords() {
+  /** Returns whether the poll has advanced a partition. */
+  private boolean pollRecords() {
     if (writers.isEmpty()) {
       LockSupport.parkNanos(IDLE_POLL_TIMEOUT.toNanos());
-      return;
+      return false;
     }
     connection.beginPoll(countUnstoredBytes() + keyChanges.getQueuedBytes());
     ConsumerRecords<ByteBuffer, ByteBuffer> records;
@@ -339,11 +359,11 @@ final class ReaderSession implements AutoCloseable {
                   : IDLE_POLL_TIMEOUT);
     } catch (OffsetOutOfRangeException failure) {
       handleMissingOffsets(failure);
-      return;
+      return false;
     }
     refreshTable();
     if (!latestTable.equals(table)) {
-      return;
+      return false;
     }
     if (!records.nextOffsets().isEmpty() && connection.pollMetadataUpdate()) {
       // Records do not name their topic's id, and those of a successor would be stored twice.
@@ -362,6 +382,7 @@ final class ReaderSession implements AutoCloseable {
               (partition, next) ->
                   decodeRecords(partition, records.records(partition), next, null));
     }
+    return !records.nextOffsets().isEmpty();
   }
 
   /** Follows each poll, so that a record sent after ADD COLUMN is decoded with that column. */
