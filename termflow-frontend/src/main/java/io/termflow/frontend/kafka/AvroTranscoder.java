@@ -110,8 +110,8 @@ final class AvroTranscoder {
       case NULL -> json.writeNull();
       case BOOLEAN -> json.writeBoolean(input.readBoolean());
       case INT, LONG -> writeInteger(schema, input.readLong(), json);
-      case FLOAT -> json.writeNumber(input.readFloat());
-      case DOUBLE -> json.writeNumber(input.readDouble());
+      case FLOAT -> writeFloatingPoint(input.readFloat(), json);
+      case DOUBLE -> writeFloatingPoint(input.readDouble(), json);
       case ENUM -> json.writeString(schema.getEnumSymbols().get(input.readEnum()));
       case UNION -> writeValue(schema.getTypes().get(input.readIndex()), json);
       case STRING -> {
@@ -164,6 +164,20 @@ final class AvroTranscoder {
       json.writeNumber(value);
     } else {
       json.writeString(text);
+    }
+  }
+
+  /** The shortest decimal of a large value differs from it, which an integer column would keep. */
+  private static void writeFloatingPoint(Number number, JsonGenerator json) throws IOException {
+    double value = number.doubleValue();
+    if (value == Math.rint(value)
+        && Math.abs(value) <= 0x1p63
+        && new BigDecimal(value).compareTo(new BigDecimal(number.toString())) != 0) {
+      json.writeNumber(new BigDecimal(value));
+    } else if (number instanceof Float single) {
+      json.writeNumber(single);
+    } else {
+      json.writeNumber(value);
     }
   }
 
