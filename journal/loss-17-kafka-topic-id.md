@@ -1,4 +1,4 @@
-# LOSS-17: another topic of the same name went unreported
+# LOSS-17: another topic of the same name went unreported (open)
 
 Found by independent testers of the clients and of the operator's tools.
 
@@ -27,6 +27,11 @@ definition.
 - Records do not name their topic's id. The reader asks for it after each change of the consumer's metadata. If the asked
   broker lags behind the partition's leader for as long as it takes to delete, create and fill the topic, records could be
   stored twice. One broker cannot show this, and it was not tried with several.
+
+## Why the remainder has no fix
+
+Such a backup has the topic's name and start offsets, and no topic id, position or row. A mirror with 150 of the table's records and an original topic whose first 100 records
+precede the table's start can have the same content. The same backup must then give 150 rows in one case and 50 in the other.
 
 ## Tests
 

@@ -1,4 +1,4 @@
-# LOSS-22: a Debezium key change lost its row
+# LOSS-22: a Debezium key change lost its row (open)
 
 Found in the project's own documents, which admitted it.
 
@@ -17,12 +17,16 @@ A creation without a header is paired with a deletion that directly precedes it.
 the value fails after Kafka's retention.
 
 **Limits.** The creation is still `MALFORMED` if the row exceeds 32 MiB, if headers were removed and the partitions differ, or if it is late
-and the log was compacted meanwhile. So is a repeat that is older than the reader's history ([WRONG-41](wrong-41-repeated-key-change.md)).
+and the log was compacted or restored from a backup meanwhile. So is a repeat that is older than the reader's history ([WRONG-41](wrong-41-repeated-key-change.md)).
 An `UNVERIFIED` row is not corrected after a restart of the reader. Every such case is reported, and `REPLICA IDENTITY FULL` avoids all of them.
+
+**Not attempted.** Without headers, a key change's deletion looks like any other. Pairing across partitions would need the row of every deletion, and so a lookup
+for each. After a compaction or a restore, the omitted value is in neither the table nor the event; a fix would have to store whole rows with the position.
 
 **Cost.** Two dry runs and up to two rounds of writes per key change that omits a value. One more write per poll that ends with a deletion.
 
 **Tests.** `reproductions/clients/debezium_key_change_loses_row.py` and `debezium_key_change_misses_late_update.py`; in `MissingRecordsTest`, `keyChangesKeepOmittedValuesThroughReusedKeysAndAFailure`
 and `keyChangeKeepsOmittedValueIfOneEventIsLate`.
 
-**Expected failure.** `reproductions/clients/debezium_key_change_without_headers_loses_row.py`. A row over 32 MiB and a compacted log have no script.
+**Expected failures.** `reproductions/clients/debezium_key_change_without_headers_loses_row.py` and `reproductions/operations/backup_within_key_change_loses_row.py`.
+A row over 32 MiB and a compacted log have no script.

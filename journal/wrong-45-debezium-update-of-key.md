@@ -1,4 +1,4 @@
-# WRONG-45: a Debezium update of the table's key kept the old row
+# WRONG-45: a Debezium update of the table's key kept the old row (open)
 
 An independent tester of the clients found it.
 
@@ -22,6 +22,9 @@ and for one dry run. Repeated events on reused keys can be reported although the
 `UNVERIFIED`, unless the repeat starts while the key is shared and the reader no longer knows that: a restarted one knows the latest 256 such keys.
 A restart also loses the replaced rows above 128 KiB, with one report for their transaction. The expected failures are
 `debezium_repeated_shared_key_loses_row.py` and `debezium_restart_during_large_key_shift_loses_rows.py`. A row whose deletion was compacted away stays, and is reported.
+
+**Not attempted.** A complete fix would store the table by the source's key, which changes its stored format. Skipping all repeats needs a position in commit order,
+which `lsn` is not for concurrent transactions.
 
 **Tests.** In `reproductions/clients`: `debezium_random_shared_keys.py`, `debezium_restart_during_key_swap_loses_row.py`, `debezium_rewritten_row_ignores_deletion.py`,
 `debezium_separated_tombstone_deletes_other_row.py`, `debezium_migration_ignores_deletion.py`, `debezium_overlapping_keys_lose_row.py`,
