@@ -12,14 +12,14 @@
 | An infinite `RANGE` offset got `22013` | Its sign was tested against `x - x`, which is NaN | It is accepted | |
 | A `RANGE` offset of NaN was accepted | NaN is not negative | `22013` | |
 | `to_char` with `SP` or without integer digits; a `json` scalar at an empty path | PostgreSQL ignores `SP`, overflows, and keeps leading whitespace | Calls that can have such an argument get a new name, which does the same | |
-| Casts to `name`, `"char"` and `oid` | They were casts to `text` and `bigint` | `CatalogCasts` applies each type's range | |
+| Casts of text to `name` and `"char"` | They were casts to `text` | `CatalogCasts` truncates | Converting integers too was [undone](wrong-64-casts-back-to-integer.md) |
 | `SELECT 1 AS x, 1 AS y GROUP BY ROLLUP (x)` made `y` NULL | Keys were matched by value | A constant key denotes one entry of the select list | |
 | Signatures that only PostgreSQL has | They got `42883` or `22023` | `0A000` | |
 
 A stored view with one of these functions, or with an affected zone, is replaced.
 
 **What remains.** The C library misrounds about 1 result in 1,000, such as `10 ^ 23`; only a copy of its tables would match that. `cbrt` and the hyperbolic functions
-still use `StrictMath`. Columns and arrays of `name`, `"char"` and `oid` keep the range of `text` and `bigint`: a column would need
+still use `StrictMath`. Columns and arrays of `name`, `"char"` and `oid`, and integers that are cast to them, keep the range of `text` and `bigint`: a column would need
 a new stored type, and drivers send `oid[]`, so they are not refused. `small_differences.sql` has the open cases. In its `RANGE` frame of days across a change of the
 UTC offset, Termflow computes each row's own bound, as the equivalent subquery does in both systems. PostgreSQL never moves a bound backwards,
 so its frame depends on earlier rows. That was not copied, and such frames are too common to refuse.

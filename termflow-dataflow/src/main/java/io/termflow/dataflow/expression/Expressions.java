@@ -153,11 +153,8 @@ public final class Expressions {
   /** Truncates text to 63 bytes. */
   public static final String CAST_TO_NAME = "cast_to_name";
 
-  /** Converts text or an integer to the text of a single byte. */
+  /** Truncates text to a single byte. */
   public static final String CAST_TO_CHAR = "cast_to_char";
-
-  /** (value, minValue): converts a bigint of at least minValue to an unsigned 32-bit number. */
-  public static final String CAST_TO_OID = "cast_to_oid";
 
   /** Like a cast of a numeric to double precision, but an underflow yields 0. */
   public static final String NEAREST_DOUBLE = "nearest_double";

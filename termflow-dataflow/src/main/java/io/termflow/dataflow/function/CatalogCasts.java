@@ -1,19 +1,14 @@
 package io.termflow.dataflow.function;
 
-import static io.termflow.core.type.TypeKind.BIGINT;
-import static io.termflow.core.type.TypeKind.INTEGER;
 import static io.termflow.core.type.TypeKind.TEXT;
 
-import io.termflow.core.SqlState;
-import io.termflow.core.TermflowException;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.value.Utf8;
 import java.util.regex.Pattern;
 
-/** Restricts text and bigint values to the ranges of the catalog types name, "char" and oid. */
+/** Restricts text to the ranges of the catalog types name and "char". */
 final class CatalogCasts {
   private static final int MAX_NAME_BYTES = 63;
-  private static final long MAX_OID = 0xFFFF_FFFFL;
   private static final Pattern OCTAL_ESCAPE = Pattern.compile("\\\\[0-7]{3}");
 
   private CatalogCasts() {}
@@ -22,20 +17,11 @@ final class CatalogCasts {
     switch (name) {
       case Expressions.CAST_TO_NAME ->
           functions.define(TEXT, TEXT).markInfallible().computeObject(CatalogCasts::truncateName);
-      case Expressions.CAST_TO_CHAR -> {
-        functions
-            .define(TEXT, TEXT)
-            .markInfallible()
-            .computeObject(row -> formatByte(parseByte(row)));
-        functions
-            .define(TEXT, INTEGER)
-            .computeObject(
-                row -> formatByte((byte) checkRange(row, Byte.MIN_VALUE, Byte.MAX_VALUE, "char")));
-      }
-      case Expressions.CAST_TO_OID ->
+      case Expressions.CAST_TO_CHAR ->
           functions
-              .define(BIGINT, BIGINT, BIGINT)
-              .computeLong(row -> checkRange(row, row.getLong(1), MAX_OID, "oid") & MAX_OID);
+              .define(TEXT, TEXT)
+              .markInfallible()
+              .computeObject(row -> formatByte(parseByte(row)));
       default -> {}
     }
   }
@@ -63,15 +49,5 @@ final class CatalogCasts {
       return "\\" + Integer.toOctalString(Byte.toUnsignedInt(value));
     }
     return value == 0 ? "" : Character.toString(value);
-  }
-
-  private static long checkRange(Arguments row, long minValue, long maxValue, String typeName) {
-    long value = row.getLong(0);
-    if (value < minValue || value > maxValue) {
-      throw new TermflowException(
-          SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
-          "value " + value + " is out of range for type \"" + typeName + "\"");
-    }
-    return value;
   }
 }

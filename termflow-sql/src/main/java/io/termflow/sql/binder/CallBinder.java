@@ -49,7 +49,6 @@ final class CallBinder {
           Expressions.ADD_SATURATING,
           Expressions.CAST_TO_NAME,
           Expressions.CAST_TO_CHAR,
-          Expressions.CAST_TO_OID,
           Expressions.CHECK_SINGLE_ROW);
 
   private static final Set<String> SYSTEM_SCHEMAS =

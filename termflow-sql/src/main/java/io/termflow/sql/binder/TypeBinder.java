@@ -108,21 +108,19 @@ final class TypeBinder {
         : modified;
   }
 
-  /** A cast to a catalog type also applies the range of that type. */
+  /**
+   * A cast to name or "char" also truncates. An integer is not converted to a character, because
+   * the result has type text, and a cast back could not invert that.
+   */
   static Expression bindCast(Expression operand, TypeName name, BindContext context) {
     Expression cast = context.resolveCast(operand, bindType(name));
-    TypeKind sourceKind = operand.type().kind();
     Expression restricted =
         switch (name.isArray() ? "" : name.name()) {
           case "name" -> context.resolveCall(Expressions.CAST_TO_NAME, cast);
           case "char" ->
-              context.resolveCall(
-                  Expressions.CAST_TO_CHAR, sourceKind == TypeKind.INTEGER ? operand : cast);
-          case "oid" ->
-              context.resolveCall(
-                  Expressions.CAST_TO_OID,
-                  cast,
-                  Expressions.createBigint(sourceKind == TypeKind.BIGINT ? 0 : Integer.MIN_VALUE));
+              operand.type().kind() == TypeKind.INTEGER
+                  ? null
+                  : context.resolveCall(Expressions.CAST_TO_CHAR, cast);
           default -> null;
         };
     if (restricted == null

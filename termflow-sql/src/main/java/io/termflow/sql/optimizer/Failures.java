@@ -22,8 +22,6 @@ import java.util.stream.IntStream;
 final class Failures {
   private static final Set<String> PARTIAL_FUNCTIONS =
       Set.of(
-          Expressions.CAST_TO_CHAR,
-          Expressions.CAST_TO_OID,
           Expressions.CHECK_SINGLE_ROW,
           Expressions.JSON_ELEMENTS,
           Expressions.JSON_MEMBERS,

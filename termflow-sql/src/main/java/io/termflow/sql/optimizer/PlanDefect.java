@@ -32,7 +32,7 @@ public enum PlanDefect {
   PADDED_ELEMENTS(
       3, Effect.UNLIKELY, "ANY or ALL over an array of char does not ignore trailing spaces"),
   CATALOG_TYPE_RANGE(
-      3, Effect.UNLIKELY, "a cast to name, \"char\" or oid can exceed the range of that type"),
+      3, Effect.UNLIKELY, "a cast to name or \"char\" can exceed the range of that type"),
   SHARED_CONSTANT_KEY(
       3,
       Effect.UNLIKELY,

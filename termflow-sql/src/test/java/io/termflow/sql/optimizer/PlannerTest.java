@@ -198,9 +198,6 @@ class PlannerTest {
     assertFailure(
         SqlState.INVALID_PRECEDING_OR_FOLLOWING_SIZE,
         "SELECT sum(a) OVER (ORDER BY id::float8 RANGE 'NaN' PRECEDING) FROM t");
-    assertFailure(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "SELECT (-1)::bigint::oid");
-    assertFailure(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "SELECT '4294967296'::oid");
-    assertFailure(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "SELECT 128::\"char\"");
     assertFailure(SqlState.INVALID_PARAMETER_VALUE, "SELECT * FROM generate_series(1, 2, 0)");
     assertFailure(SqlState.INVALID_ARGUMENT_FOR_NTILE_FUNCTION, "SELECT ntile(0) OVER () FROM t");
   }
