@@ -116,6 +116,8 @@ the [README](../README.md#known-issues) says what remains.
 | WRONG-58 | Fixed | [a CSV record from Kafka kept its byte order mark](wrong-58-kafka-byte-order-mark.md) |
 | WRONG-60 | Fixed | [a large cursor omitted the rows that its block updated later](wrong-60-cursor-omits-updated-rows.md) |
 | WRONG-61 | Fixed | [`to_timestamp` misread some offsets, and `ANY` ignored the padding of `char`](wrong-61-offsets-in-timestamp-templates.md) |
+| WRONG-62 | Fixed | [a large Avro double changed its last digits in an integer column](wrong-62-avro-integral-doubles.md) |
+| WRONG-64 | Fixed | [casts from `"char"` and `oid` back to an integer failed](wrong-64-casts-back-to-integer.md) |
 
 ## Security
 
@@ -195,6 +197,7 @@ the [README](../README.md#known-issues) says what remains.
 | HANG-44 | **Open** | [slow views block similar input of a fast view](hang-44-input-of-same-table.md) |
 | HANG-45 | Fixed | [slow views blocked the input of an unrelated view](hang-45-input-of-unrelated-views.md) |
 | HANG-46 | Fixed | [a view on a table and a view stopped committing after large input](hang-46-shared-input-account.md) |
+| HANG-47 | Fixed | [a request for the leadership did not reach a log follower](hang-47-leadership-request-is-lost.md) |
 | HANG-48 | Fixed | [a script of `UPDATE`, `FLUSH` and `INSERT ... SELECT` took quadratic time](hang-48-quadratic-speculation.md) |
 
 ## Other promises
@@ -241,7 +244,7 @@ the [README](../README.md#known-issues) says what remains.
 | PROMISE-35 | Fixed | [Avro records were skipped for a hyphen in their namespace](promise-35-avro-names.md) |
 | PROMISE-36 | Fixed | [a read of a permanently lost view waited for 60 s](promise-36-read-of-lost-view.md) |
 | PROMISE-37 | **Open** | [two inputs of one dependent block each other's replacement](promise-37-two-inputs-block-replacement.md) |
-| PROMISE-38 | **Open** | [a firewall at the coordinator leader's host resets the views of other hosts](promise-38-firewall-at-leader-host.md) |
+| PROMISE-38 | Fixed | [a firewall at the coordinator leader's host resets the views of other hosts](promise-38-firewall-at-leader-host.md) |
 | PROMISE-39 | Fixed | [the loss of both leaders sometimes delayed views by 3.5 s](promise-39-loss-of-both-leaders.md) |
 | PROMISE-40 | Fixed | [an error named a replacement after its switch](promise-40-error-names-replacement.md) |
 | PROMISE-41 | Fixed | [asyncpg's first array parameter aborted a transaction block](promise-41-asyncpg-array-aborts-block.md) |
