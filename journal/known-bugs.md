@@ -250,3 +250,4 @@ the [README](../README.md#known-issues) says what remains.
 | PROMISE-41 | Fixed | [asyncpg's first array parameter aborted a transaction block](promise-41-asyncpg-array-aborts-block.md) |
 | PROMISE-42 | Fixed | [pgJDBC could not bind an interval or a date before year 1](promise-42-interval-and-era-parameters.md) |
 | PROMISE-43 | Fixed | [a valid write was checked against the catalog from before a skipped `COMMENT`](promise-43-speculation-reads-old-comment.md) |
+| PROMISE-46 | **Open** | [a firewall at both leaders delays views by over 2 s](promise-46-firewall-at-both-leaders.md) |
