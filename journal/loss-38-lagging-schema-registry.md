@@ -7,11 +7,11 @@ An independent tester listed it as a lead.
 **Cause.** The first such answer counted as final.
 
 **Fix.** `SchemaTimeout` retries for 15 s. A producer registers a schema before it sends a record, so that wait also counts for all records
-below the partitions' end offsets at its start. Every later record gets a wait of its own.
+below the partitions' end offsets at its start. A later record gets a wait of its own, unless its own id has just timed out ([HANG-49](hang-49-avro-wait-per-fetch.md)).
 
 **Failed attempt.** After a timeout, unknown ids failed at once for 2 minutes. One invalid record then lost the valid ones of a briefly lagging registry.
 
-**Cost.** While records with unknown ids keep arriving, their reader advances only every 15 s.
+**Cost.** While records with ever different unknown ids keep arriving, their reader advances only every 15 s.
 
 **Open.** A record is still `MALFORMED` if the registry denies its schema for over 15 s. No fix is possible: a lagging registry and an id that never
 exists give the same answers for any finite time. Waiting without a limit lets one invalid record stop the table, and storing the record later breaks its partition's order.

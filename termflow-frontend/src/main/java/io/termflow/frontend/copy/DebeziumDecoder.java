@@ -91,12 +91,8 @@ final class DebeziumDecoder {
       return isDeletion() ? "before" : "after";
     }
 
-    /** Returns the type names in {@code schema} of that member's fields. */
-    Map<String, String> mapTypeNames() {
-      Map<String, String> typeNames = new HashMap<>();
-      mapFields(mapFields(schema).getOrDefault(getRowMember(), MissingNode.getInstance()))
-          .forEach((name, field) -> typeNames.put(name, field.path("name").asText()));
-      return typeNames;
+    JsonNode getRowSchema() {
+      return mapFields(schema).getOrDefault(getRowMember(), MissingNode.getInstance());
     }
 
     /** Reads the log positions of the connectors for PostgreSQL, Oracle, MySQL and MariaDB. */
@@ -214,11 +210,14 @@ final class DebeziumDecoder {
   }
 
   byte[] convertKey(byte[] text) {
-    return convertKey(text, Map.of());
+    return convertKey(text, MissingNode.getInstance(), Map.of());
   }
 
-  /** {@code typeNames} give the units of the temporal fields, since a header has no schema. */
-  byte[] convertKey(byte[] text, Map<String, String> typeNames) {
+  /**
+   * Converts a header like the row of its event: with {@code rowSchema} unless it has its own, and
+   * after the formatting that a {@link JsonConverter} applies to {@code typeNames}.
+   */
+  byte[] convertKey(byte[] text, JsonNode rowSchema, Map<String, String> typeNames) {
     JsonNode record = parseRecord(text);
     JsonNode key = getPayload(record);
     for (Map.Entry<String, JsonNode> field : key.properties()) {
@@ -229,7 +228,8 @@ final class DebeziumDecoder {
         field.setValue(TextNode.valueOf(formatted));
       }
     }
-    return convertRow(key, record.path("schema"), true, new ArrayList<>());
+    return convertRow(
+        key, record.has("schema") ? record.path("schema") : rowSchema, true, new ArrayList<>());
   }
 
   /**

@@ -67,9 +67,9 @@ public final class KeyChangeParser {
           DebeziumDecoder.parseEvent(ChangeDecoder.readText(value, jsonConverter));
       Map<String, String> typeNames =
           jsonConverter == null
-              ? event.mapTypeNames()
+              ? Map.of()
               : jsonConverter.mapTypeNames(ChangeDecoder.copyBytes(value), event.getRowMember());
-      return rows.decodeKey(debezium.convertKey(json, typeNames));
+      return rows.decodeKey(debezium.convertKey(json, event.getRowSchema(), typeNames));
     } catch (TermflowException | ArithmeticException | DateTimeException _) {
       return null;
     }

@@ -149,7 +149,7 @@ final class ReaderSession implements AutoCloseable {
             cluster.getMemoryBudget());
     keyChanges =
         new KeyChangeSequencer(
-            this::getConsumer, writers, keyParser, storedRows, this::decodeRecords);
+            this::getConsumer, writers, keyParser, storedRows, schemaTimeout, this::decodeRecords);
     consumer = connection.createConsumer(maxPollRecordCount, maxFetchBytes);
   }
 
@@ -404,6 +404,7 @@ final class ReaderSession implements AutoCloseable {
       List<ConsumerRecord<ByteBuffer, ByteBuffer>> records,
       OffsetAndMetadata next,
       @Nullable Supplier<@Nullable List<Value>> previousRow) {
+    schemaTimeout.selectPartition(partition);
     PartitionWriter writer = getWriter(partition);
     ReadPosition position = writer.position;
     if (source.isDebezium()) {

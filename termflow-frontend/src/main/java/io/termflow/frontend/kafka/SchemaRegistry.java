@@ -66,7 +66,7 @@ final class SchemaRegistry {
 
   /** Parses the schemas that the one at {@code path} refers to, and then that one. */
   private Schema parseSchema(String path, Schema.Parser parser, Set<String> visitedPaths) {
-    JsonNode response = timeout.waitForResult(() -> fetchResponse(path));
+    JsonNode response = timeout.waitForResult(path, () -> fetchResponse(path));
     if (visitedPaths.size() > MAX_REFERENCE_COUNT) {
       throw new AvroRuntimeException("it has more than " + MAX_REFERENCE_COUNT + " references");
     }

@@ -2,12 +2,16 @@ package io.termflow.frontend.kafka;
 
 import io.termflow.core.TermflowException;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds a reader's wait for a schema that the registry does not find: it can be lagging, or the id
@@ -18,14 +22,23 @@ import org.apache.kafka.common.TopicPartition;
 final class SchemaTimeout {
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(250);
+  private static final Duration MISSING_PATH_RETENTION = Duration.ofMinutes(2);
 
   private final Supplier<Map<TopicPartition, ListOffsetsResultInfo>> partitionEnds;
 
   /** The partitions' ends at the start of the latest timeout that has expired. */
   private Map<TopicPartition, ListOffsetsResultInfo> expiredEnds = Map.of();
 
-  /** Whether every polled record was in the topic at the start of that timeout. */
-  private boolean isExpired;
+  /** The partitions whose polled records were all in the topic at the start of that timeout. */
+  private final Set<TopicPartition> expiredPartitions = new HashSet<>();
+
+  /**
+   * When each schema's timeout expired. Without this, a producer with an invalid id in one
+   * partition would leave the others one fetch per timeout.
+   */
+  private final Map<String, Long> expiryNanosByPath = new HashMap<>();
+
+  private @Nullable TopicPartition currentPartition;
 
   SchemaTimeout(Supplier<Map<TopicPartition, ListOffsetsResultInfo>> partitionEnds) {
     this.partitionEnds = partitionEnds;
@@ -33,26 +46,37 @@ final class SchemaTimeout {
 
   /** Precedes the decoding of a poll's records. */
   void recordPoll(Map<TopicPartition, OffsetAndMetadata> nextOffsets) {
-    if (isExpired) {
-      nextOffsets.forEach(
-          (partition, next) -> {
-            ListOffsetsResultInfo end = expiredEnds.get(partition);
-            isExpired &= end != null && next.offset() <= end.offset();
-          });
-    }
+    nextOffsets.forEach(
+        (partition, next) -> {
+          ListOffsetsResultInfo end = expiredEnds.get(partition);
+          if (end == null || next.offset() > end.offset()) {
+            expiredPartitions.remove(partition);
+          }
+        });
+  }
+
+  /** Precedes the parsing of a record of {@code partition}. */
+  void selectPartition(TopicPartition partition) {
+    currentPartition = partition;
   }
 
   /** Follows a truncation, after which the broker assigns its offsets to new records. */
   void resetTimeout() {
-    isExpired = false;
+    expiredPartitions.clear();
   }
 
-  /** Repeats {@code lookup} while it throws a {@link TermflowException}, until the timeout. */
-  <T> T waitForResult(Supplier<T> lookup) {
+  /**
+   * Repeats the {@code lookup} of {@code path} while it throws a {@link TermflowException}, until
+   * the timeout.
+   */
+  <T> T waitForResult(String path, Supplier<T> lookup) {
     try {
       return lookup.get();
     } catch (TermflowException notFound) {
-      if (isExpired) {
+      expiryNanosByPath
+          .values()
+          .removeIf(nanos -> System.nanoTime() - nanos > MISSING_PATH_RETENTION.toNanos());
+      if (expiredPartitions.contains(currentPartition) || expiryNanosByPath.containsKey(path)) {
         throw notFound;
       }
     }
@@ -65,7 +89,9 @@ final class SchemaTimeout {
       } catch (TermflowException notFound) {
         if (System.nanoTime() - startNanos > TIMEOUT.toNanos()) {
           expiredEnds = ends;
-          isExpired = true;
+          expiredPartitions.clear();
+          expiredPartitions.addAll(ends.keySet());
+          expiryNanosByPath.put(path, System.nanoTime());
           throw notFound;
         }
       }

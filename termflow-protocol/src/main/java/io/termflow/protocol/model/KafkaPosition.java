@@ -109,12 +109,18 @@ public record KafkaPosition(
       return hasOrderConflict(other) && !hasComparableGtid(other);
     }
 
-    /** A server numbers its transactions in commit order, and they keep their GTID in a replica. */
+    /**
+     * A server numbers its transactions in commit order, and they keep their GTID in a replica. A
+     * reset restarts the numbers, so they must not contradict the server's clock.
+     */
     private boolean hasComparableGtid(ChangePosition other) {
       return gtidSequence != 0
           && other.gtidSequence != 0
           && gtidSourceHash == other.gtidSourceHash
-          && serverId == other.serverId;
+          && serverId == other.serverId
+          && (timeMillis == other.timeMillis
+              || Long.signum(gtidSequence - other.gtidSequence)
+                  == Long.signum(timeMillis - other.timeMillis));
     }
 
     /**
