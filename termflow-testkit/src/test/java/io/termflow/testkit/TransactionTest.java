@@ -519,6 +519,23 @@ final class TransactionTest {
     assertEquals("1100", execute("SELECT sum(amount) FROM created"));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE items SET amount = 5 WHERE id = 2; SELECT amount FROM items WHERE id = 1",
+        "DELETE FROM items WHERE id = 1 RETURNING amount"
+      })
+  void rollbackToSavepointDoesNotReturnToOlderRows(String sql) throws SQLException {
+    execute("INSERT INTO items VALUES (1, 1), (2, 1)");
+    connection.setAutoCommit(false);
+    assertEquals("1", execute("SELECT amount FROM items WHERE id = 1"));
+    execute(other, "UPDATE items SET amount = 2 WHERE id = 1");
+    execute("SAVEPOINT step");
+    assertTrue(execute(sql).endsWith("2"));
+    execute("ROLLBACK TO step");
+    assertEquals("1|2,2|1", execute("SELECT * FROM items ORDER BY id"));
+  }
+
   @Test
   void batchOfUpdatesWithoutKeyReportsEachRowCount() throws SQLException {
     execute("INSERT INTO items SELECT id, id / 2 FROM generate_series(0, 99) id");

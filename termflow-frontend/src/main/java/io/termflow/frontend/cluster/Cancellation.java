@@ -58,10 +58,15 @@ public final class Cancellation {
     }
   }
 
-  public void throwIfCanceled() {
+  /** Reports a request that {@link #beginStatement} would discard. Ignores the timeout. */
+  public void throwIfRequested() {
     if (isRequested) {
       throw createCanceled("user request");
     }
+  }
+
+  public void throwIfCanceled() {
+    throwIfRequested();
     if (isClientDisconnected) {
       throw createCanceled("a closed connection");
     }

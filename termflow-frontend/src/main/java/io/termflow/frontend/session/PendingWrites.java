@@ -434,12 +434,15 @@ final class PendingWrites {
   UnaryOperator<Batch> createAppendedKeyFilter(List<Integer> keyColumns) {
     KeySteps keySteps = steps;
     int stepCount = statementCount;
+    if (keySteps == null) {
+      return UnaryOperator.identity();
+    }
+    SortedKeys sortedKeys = new SortedKeys(requireNonNull(table), rows.listAllRows());
     return stored -> {
-      int[] kept =
-          keySteps == null
-              ? null
-              : keySteps.findOtherKeys(stored.selectColumns(keyColumns), stepCount);
-      return kept == null ? stored : stored.gather(kept, kept.length);
+      Batch keys = stored.selectColumns(keyColumns);
+      int[] indexed = keySteps.findOtherKeys(keys, stepCount);
+      int[] kept = indexed != null ? indexed : sortedKeys.findOtherKeys(keys);
+      return stored.gather(kept, kept.length);
     };
   }
 

@@ -364,6 +364,7 @@ final class QueryExecutor {
       Relation.Table table, PendingWrites writes, List<DataflowPlan.Source> sources) {
     if (session.transaction != null) {
       session.transaction.checkChangesAreReadable(table, session.getSettings());
+      session.transaction.unpinTable(table);
     }
     return writes.readRows(
         sources.stream()

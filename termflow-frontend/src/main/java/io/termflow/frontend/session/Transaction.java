@@ -189,6 +189,14 @@ final class Transaction implements AutoCloseable {
     }
   }
 
+  /**
+   * Accompanies a dry run that returns the latest rows of {@code table}. After ROLLBACK TO has
+   * undone the changes, a query at the pinned offsets would return older ones.
+   */
+  void unpinTable(Relation.Table table) {
+    pinnedTables.remove(table.id());
+  }
+
   private static TermflowException createNotAtomicError(String command) {
     return new TermflowException(
         SqlState.ACTIVE_SQL_TRANSACTION,

@@ -263,6 +263,9 @@ final class WriteExecutor {
         execution.plan.binding().statement().returning().isEmpty() ? null : createReturningClause();
     if (session.transaction != null) {
       session.transaction.checkDeferrable(command, table, session.getSettings());
+      if (returning != null) {
+        session.transaction.unpinTable(table);
+      }
     }
     if (!commitsAlone(table)) {
       return bufferWrite(

@@ -42,6 +42,7 @@ final class Portal implements AutoCloseable {
 
   private int nextRow;
   private boolean hasStarted;
+  private boolean isResultFixed;
   private long savepointCount;
 
   Portal(
@@ -87,6 +88,22 @@ final class Portal implements AutoCloseable {
     computeResult(false);
   }
 
+  /**
+   * Precedes another portal's statement. Returns true the first time that this portal has computed
+   * a result for a later Execute, where running it again could give other rows.
+   */
+  boolean tryFixResult() {
+    if (result == null || hasStarted || isResultFixed) {
+      return false;
+    }
+    isResultFixed = true;
+    return true;
+  }
+
+  boolean isResultFixed() {
+    return isResultFixed;
+  }
+
   /** Runs the statement, or continues it. {@link #sendResult} follows. */
   void startStatement() {
     if (result != null && result.columns() == null) {
@@ -99,7 +116,7 @@ final class Portal implements AutoCloseable {
 
   /**
    * Returns whether a new portal would produce all of the output that the next execution of this
-   * one does.
+   * one does, or that output can be kept because {@link #isResultFixed}.
    */
   boolean isRepeatable() {
     return !hasStarted && !statement.readsClientData();

@@ -127,6 +127,9 @@ final class QueryProtocol implements AutoCloseable {
   private void handleQuery(String sql) {
     List<PreparedStatement> statements = session.parseScript(sql);
     for (int index = 0; index < statements.size(); index++) {
+      if (index > 0) {
+        session.getCancellation().throwIfRequested();
+      }
       responses.setRemainingStatementCount(statements.size() - 1 - index);
       try (Portal portal =
           new Portal(session, statements.get(index), List.of(), FormatCodes.TEXT)) {
@@ -239,9 +242,13 @@ final class QueryProtocol implements AutoCloseable {
    */
   private void runPendingQueries(@Nullable Portal executing) {
     for (Portal portal : portals.values()) {
-      if (portal != executing && portal.isPendingQuery() && !session.isTransactionFailed()) {
+      if (portal == executing) {
+        continue;
+      }
+      if (portal.isPendingQuery() && !session.isTransactionFailed()) {
         responses.runQuery(session, portal);
       }
+      responses.fixResult(portal);
     }
   }
 

@@ -33,7 +33,7 @@ final class WithheldResponses implements StatementBatch, AutoCloseable {
   private static final class Response {
     final List<byte[]> parts = new ArrayList<>();
 
-    /** Creates a portal that runs the statement again; null for other messages. */
+    /** Creates a portal that runs the statement again; null if the parts are final. */
     @Nullable Supplier<Portal> portalFactory;
 
     /**
@@ -165,6 +165,7 @@ final class WithheldResponses implements StatementBatch, AutoCloseable {
       while (!remaining.isEmpty()) {
         Response response = remaining.removeFirst();
         if (response.portalFactory != null) {
+          session.getCancellation().throwIfRequested();
           try (Portal portal = response.portalFactory.get()) {
             executePortal(session, portal, 0);
           }
@@ -190,6 +191,16 @@ final class WithheldResponses implements StatementBatch, AutoCloseable {
     runWithRetries(session, portal::runQuery);
   }
 
+  /**
+   * Excludes a result that {@code portal} has already computed from repeats and replays. If it can
+   * depend on withheld writes, those cannot run again either.
+   */
+  void fixResult(Portal portal) {
+    if (portal.tryFixResult() && current != null) {
+      canRepeat = false;
+    }
+  }
+
   void executePortal(Session session, Portal portal, int maxRowCount) {
     prepareStep(session, portal.isRepeatable() && !portal.returnsRows());
     hasEarlierWrites = !session.getImplicitTransaction().isEmpty();
@@ -207,7 +218,7 @@ final class WithheldResponses implements StatementBatch, AutoCloseable {
       writer.withholdOutput(this::collectOutput, this::releaseResponses);
     }
     Response response = addResponse();
-    response.portalFactory = portal.createFactory();
+    response.portalFactory = portal.isResultFixed() ? null : portal.createFactory();
     canRepeat &= isRepeatable;
     Supplier<String> deferredTag = portal.sendResult(writer, maxRowCount);
     canRepeat &= !portal.isSuspended();

@@ -1,0 +1,13 @@
+# PROMISE-45: a script ignored a cancel request, and committed
+
+An independent tester of transactions found it, as a regression of the check that precedes `FLUSH` (WRONG-6).
+
+**Symptom.** A query of 30 pairs of `UPDATE` and `FLUSH` was canceled after 0.4 seconds, and succeeded several seconds later.
+
+**Cause.** The start of each statement discards earlier cancel requests. The dry run that checks all writes does not notice one, and the first replayed statement discarded it.
+
+**Fix.** A pending request fails the batch before each replayed statement, and before each statement of a simple query other than the first.
+
+**What remains.** The dry run itself runs to its end, and delays the other writers of its table meanwhile.
+
+**Test.** `reproductions/clients/speculation_ignores_cancel.py`.
