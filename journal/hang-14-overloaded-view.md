@@ -18,13 +18,21 @@ A task with such a call fetches about 8,192 rows per response, so the time limit
 still have the old size. Discarding the rest of a response was rejected without an implementation: its batches have no offsets at which an epoch could end.
 The first epoch of a new view has a row limit only if its one input is append-only. An independent
 tester showed that a limit on some inputs made `CREATE` exceed a state limit, and that a dimension table's load raised the limit too far.
-A view on views takes all changes of its inputs in one epoch, so under overload its commits become rarer
+
+**Views on views.** Beyond its input's undo log, a dependent retracted one whole epoch and inserted the next, and its query processed both.
+That took twice as long as its first epoch, so the next step could again exceed the undo log, however light the load.
+`ViewSourceReader` now adds up each such part in a `NetInput`, and the query sees only the difference. The step still reads and hashes both epochs.
+After a change of the input's parallelism, rows have moved between parts and do not cancel in that one step.
+
+A view on views still takes all changes of its inputs in one epoch, so while it is overloaded its commits become rarer
 (`overloaded_dependent_commits_nothing.py`, an expected failure). Stepping through older input epochs was rejected without an
-implementation: beyond the undo log, each step retracts one whole epoch and inserts the next, which costs as much as the present single step.
+implementation. It would retain a checkpoint for each epoch of the lag, the manual promises one epoch, and a single epoch of a fast input
+can already be minutes of work for the dependent. Smaller input epochs would let a dependent delay its input.
 
 **Cost.** Each term needs a few more epochs to reach its full epoch size. The fetch request has one more field.
 With small responses, a new view with `regexp_replace` read 8 million rows in 0.29 to 0.46 s instead of 0.25 to 0.32 s, and
 4 million beside ten overloaded views in 1.2 to 2.3 s instead of 0.4 to 1.3 s.
 
 **Tests.** `reproductions/guards/overloaded_view_commits_nothing.py`, `overloaded_join_commits_nothing.py`,
-`costly_backlog_after_cheap_rows_commits_nothing.py`, `first_epoch_exceeds_state_limit.py`, `EpochRowLimitTest`.
+`costly_backlog_after_cheap_rows_commits_nothing.py`, `first_epoch_exceeds_state_limit.py`,
+`lagging_dependent_repeats_unchanged_rows.py`, `EpochRowLimitTest`.

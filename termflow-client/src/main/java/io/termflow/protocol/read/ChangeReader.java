@@ -33,7 +33,8 @@ import org.jspecify.annotations.Nullable;
  * that has both epochs. Otherwise the slice of each epoch is read from any worker, and the older
  * one is retracted.
  *
- * <p>A part that is larger than its {@link PartMemory} allows yields no rows, and is divided.
+ * <p>A part that is larger than its {@link PartMemory} allows yields no rows, and is divided. If it
+ * is indivisible, the next call reads it again with the largest admission.
  *
  * <p>The parts add up to the exact difference, but a row may be both retracted and inserted. No row
  * is retracted more often than the older epoch contains it.
@@ -70,6 +71,11 @@ public final class ChangeReader {
   /** Whether a slice of the current task had more than one page of changes. */
   private boolean hasLargeChanges;
 
+  /** Whether the first of {@code slices} exceeds the size limit and cannot be divided. */
+  private boolean isSliceOversized;
+
+  private boolean hasUnchangedRows;
+
   /** Reads the tasks whose index satisfies {@code isSelected}. */
   public ChangeReader(
       ViewReader views,
@@ -97,6 +103,11 @@ public final class ChangeReader {
     return taskIndexes.isEmpty();
   }
 
+  /** Returns whether the last part retracts a whole slice of one epoch and inserts the other's. */
+  public boolean hasUnchangedRows() {
+    return hasUnchangedRows;
+  }
+
   /**
    * Reads the next part, after the previous call has completed. If the future fails, the next call
    * reads the same part. Failing the future on the loop abandons the read. The caller may modify
@@ -112,6 +123,7 @@ public final class ChangeReader {
    */
   public CompletableFuture<List<Batch>> readNextPart(Predicate<List<Batch>> canRetainPart) {
     int taskIndex = taskIndexes.element();
+    hasUnchangedRows = false;
     if (slices.isEmpty()) {
       long stateBytes =
           Math.max(getStateBytes(step.from(), taskIndex), getStateBytes(step.to(), taskIndex));
@@ -193,7 +205,7 @@ public final class ChangeReader {
                     owner.nodeId(),
                     views.connector.apply(owner),
                     new ReadChanges(createRequest(from), createRequest(step.to())));
-        if (hasLargeChanges) {
+        if (hasLargeChanges || isSliceOversized) {
           runAfter(requestAdmission(), readChanges);
         } else {
           readChanges.run();
@@ -206,7 +218,8 @@ public final class ChangeReader {
     }
 
     private CompletableFuture<?> requestAdmission() {
-      return memory.awaitBytes(Math.min(expectedBytes, memory.getMaxPartBytes()));
+      long maxBytes = memory.getMaxPartBytes();
+      return memory.awaitBytes(isSliceOversized ? 2 * maxBytes : Math.min(expectedBytes, maxBytes));
     }
 
     private void runAfter(CompletableFuture<?> admission, Runnable action) {
@@ -233,10 +246,9 @@ public final class ChangeReader {
       if (result.isDone()) {
         return;
       }
-      long maxBytes = memory.getMaxPartBytes();
       if (byteCount > 0
-          && receivedBytes + byteCount > 2 * maxBytes
-          && expectedBytes > maxBytes / MAX_EXPANSION_FACTOR) {
+          && receivedBytes + byteCount > 2 * memory.getMaxPartBytes()
+          && !isSliceOversized) {
         isTooLarge = true;
         throw new TermflowException(SqlState.OUT_OF_MEMORY, "the part exceeds its size limit");
       }
@@ -245,10 +257,14 @@ public final class ChangeReader {
     }
 
     private void failPart(TermflowException failure) {
-      if (isTooLarge) {
-        divideSlice();
-      } else {
+      if (!isTooLarge) {
         result.completeExceptionally(failure);
+      } else if (expectedBytes > memory.getMaxPartBytes() / MAX_EXPANSION_FACTOR) {
+        divideSlice();
+      } else if (!result.isDone()) {
+        isSliceOversized = true;
+        batches.clear();
+        result.complete(batches);
       }
     }
 
@@ -321,6 +337,7 @@ public final class ChangeReader {
           _ -> {
             before.join().forEach(batch -> batches.add(batch.negateWeights()));
             batches.addAll(after.join());
+            hasUnchangedRows = !before.join().isEmpty() && !after.join().isEmpty();
             finishPart();
           },
           _ -> {});
@@ -346,6 +363,7 @@ public final class ChangeReader {
         return;
       }
       slices.remove();
+      isSliceOversized = false;
       if (slices.isEmpty()) {
         taskIndexes.remove();
         hasLargeChanges = false;

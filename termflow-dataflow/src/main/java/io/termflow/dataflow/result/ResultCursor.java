@@ -8,6 +8,7 @@ import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.ColumnLists;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.ScanSpec;
+import io.termflow.dataflow.state.GatherLimit;
 import io.termflow.dataflow.state.RowStore;
 import io.termflow.dataflow.state.UndoLog;
 import java.time.ZoneId;
@@ -121,16 +122,18 @@ final class ResultCursor implements ResultStore.Cursor {
       System.arraycopy(candidateRows, nextCandidate, tableRows, 0, endCandidate - nextCandidate);
       result.table().prefetchRows(tableRows, endCandidate - nextCandidate);
     }
-    for (int candidate = nextCandidate; candidate < endCandidate; candidate++) {
-      int row = candidateRows == null ? candidate : candidateRows[candidate];
+    GatherLimit limit = new GatherLimit(result.table());
+    for (; nextCandidate < endCandidate && !limit.isReached(); nextCandidate++) {
+      int row = candidateRows == null ? nextCandidate : candidateRows[nextCandidate];
       int image = slice.containsRow(row) ? undoLog.findVersion(row, version) : UndoLog.ABSENT;
       if (image == UndoLog.CURRENT) {
         tableRows[tableCount++] = row;
+        limit.addRow(result.table(), row);
       } else if (image != UndoLog.ABSENT) {
         imageRows[imageCount++] = image;
+        limit.addRow(undoLog.getImages(), image);
       }
     }
-    nextCandidate = endCandidate;
     Batch batch = readRows(result.table(), tableRows, tableCount);
     return imageCount == 0
         ? batch

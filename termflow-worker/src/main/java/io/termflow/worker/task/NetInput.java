@@ -13,8 +13,8 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /**
- * Adds up an epoch's changes of keyed tables before the program sees them, so that rows which were
- * inserted and deleted again never occupy its state. The sums spill like state.
+ * Adds up an input's changes before the program sees them, so that rows which were inserted and
+ * deleted again never occupy its state. The sums spill like state.
  */
 final class NetInput {
   private record Source(NetChanges changes, PageSpace space) {}

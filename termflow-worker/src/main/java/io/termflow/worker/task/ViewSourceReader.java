@@ -32,6 +32,9 @@ import org.slf4j.LoggerFactory;
  * tasks. Task {@code t} of an input is read by task {@code t % members.size()}, and task 0 reports
  * the offsets.
  *
+ * <p>A part that has both epochs whole is added up first. If the program processed its unchanged
+ * rows, each epoch could take so long that the next one again exceeds the input's undo log.
+ *
  * <p>An unavailable input only delays the epoch, so no failure of an input view fails this task.
  */
 final class ViewSourceReader {
@@ -39,7 +42,7 @@ final class ViewSourceReader {
 
   private record Source(int index, ChangeReader reader) {}
 
-  private record Input(int sourceIndex, Batch batch) {}
+  private record Input(int sourceIndex, Batch batch, boolean needsNetting, boolean isLastOfPart) {}
 
   private final WorkerServices services;
   private final Deploy deployment;
@@ -49,6 +52,14 @@ final class ViewSourceReader {
   private final Consumer<TermflowException> onFailure;
   private final Queue<Source> sources = new ArrayDeque<>();
   private final Queue<Input> inputs = new ArrayDeque<>();
+  private final NetInput netInput;
+
+  /** The size of the batches in {@code netInput}, which stay reserved until it is empty. */
+  private long nettedBytes;
+
+  /** Whether {@code netInput} has a complete part. */
+  private boolean isPartNetted;
+
   private List<EpochStep> steps = List.of();
   private @Nullable CompletableFuture<?> pendingRead;
   private long epoch;
@@ -67,6 +78,7 @@ final class ViewSourceReader {
       Consumer<TermflowException> onFailure,
       Runnable onEvicted) {
     memory = services.memory().getViewInputs().openAccount(onEvicted);
+    netInput = new NetInput(services.memory().getBufferPool()::createSpace);
     this.services = services;
     this.deployment = deployment;
     this.evaluationMemory = evaluationMemory;
@@ -84,22 +96,48 @@ final class ViewSourceReader {
 
   /** Passes one batch to the program; false if there is none. */
   boolean feedProgram(TaskProgram program) {
+    if (isPartNetted) {
+      return feedNettedPart(program);
+    }
     Input input = inputs.peek();
     if (input == null || !program.canAcceptInput(input.sourceIndex())) {
       return false;
     }
     inputs.remove();
     long byteCount = input.batch().estimateBytes();
+    if (input.needsNetting()) {
+      netInput.addBatch(input.sourceIndex(), input.batch());
+      nettedBytes += byteCount;
+      isPartNetted = input.isLastOfPart();
+      releaseInput(0);
+    } else {
+      releaseInput(byteCount);
+      program.addInput(input.sourceIndex(), input.batch());
+    }
+    return true;
+  }
+
+  private boolean feedNettedPart(TaskProgram program) {
+    if (!netInput.feedProgram(program)) {
+      return false;
+    }
+    isPartNetted = !netInput.isEmpty();
+    long byteCount = isPartNetted ? 0 : nettedBytes;
+    nettedBytes -= byteCount;
+    releaseInput(byteCount);
+    return true;
+  }
+
+  /** Even with a {@code byteCount} of 0, this records that the task is not stalled. */
+  private void releaseInput(long byteCount) {
     memory.releaseInput(byteCount);
     evaluationMemory.recordFedInput(byteCount);
     readAhead();
-    program.addInput(input.sourceIndex(), input.batch());
-    return true;
   }
 
   /** Returns whether the program has received all changes of the epoch. */
   boolean isFinished() {
-    return !isFetching && sources.isEmpty() && inputs.isEmpty();
+    return !isFetching && sources.isEmpty() && inputs.isEmpty() && netInput.isEmpty();
   }
 
   boolean isFetching() {
@@ -116,6 +154,7 @@ final class ViewSourceReader {
   void close() {
     isClosed = true;
     inputs.clear();
+    netInput.close();
     memory.close();
     if (pendingRead != null) {
       pendingRead.completeExceptionally(
@@ -182,7 +221,7 @@ final class ViewSourceReader {
         .observe(
             part,
             batches -> {
-              batches.forEach(batch -> inputs.add(new Input(source.index(), batch)));
+              addInputs(source, batches);
               memory.finishPart(batches.stream().mapToLong(Batch::estimateBytes).sum());
               // Timers and abandoned requests keep the part reachable.
               batches.clear();
@@ -193,6 +232,14 @@ final class ViewSourceReader {
               }
             },
             this::handleFailure);
+  }
+
+  private void addInputs(Source source, List<Batch> batches) {
+    for (int index = 0; index < batches.size(); index++) {
+      Batch batch = batches.get(index);
+      boolean needsNetting = source.reader().hasUnchangedRows() && !batch.columns().isEmpty();
+      inputs.add(new Input(source.index(), batch, needsNetting, index == batches.size() - 1));
+    }
   }
 
   private boolean tryRetainPart(Source source, List<Batch> batches) {
