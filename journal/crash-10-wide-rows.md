@@ -21,7 +21,7 @@ buffer, in finished reads, and in the standbys' read-ahead and open chunks.
   other values in the state, `min` and `max` reduce positions, and results count towards a step's limit.
 - The arrays that have an element for each row of a window slice took over 100 bytes per row. Beyond 16,384 elements they are
   now temporary pages (`SliceMemory`), which start spilled while the pool is full and do not count as state. `SegmentTree` stores
-  32,768 nodes, and recomputes the others in the same order. A worker of 128 MB evaluated five calls on a partition of 3 million rows.
+  [at most 32,768 nodes](crash-18-segment-trees.md), and recomputes the others in the same order. A worker of 128 MB evaluated five calls on a partition of 3 million rows.
 
 ## What remains
 

@@ -17,7 +17,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class SegmentTree<T> {
   private static final int MAX_STORED_NODE_COUNT = Thresholds.selectValue(1 << 15, 4);
-  private static final int CACHED_NODE_COUNT = Thresholds.selectValue(1 << 12, 2);
+  private static final int MIN_STORED_NODE_COUNT = Thresholds.selectValue(1 << 9, 4);
+  private static final int MAX_CACHED_NODE_COUNT = 1 << 12;
+
+  /** No budget counts the nodes, and the tasks of a worker retain their trees at the same time. */
+  private static final int LEAVES_PER_STORED_NODE = 32;
 
   private final IntFunction<@Nullable T> leaves;
   private final BinaryOperator<T> combiner;
@@ -34,8 +38,12 @@ final class SegmentTree<T> {
     this.leaves = leaves;
     this.combiner = combiner;
     this.leafCount = leafCount;
-    storedCount = Math.min(2 * leafCount, MAX_STORED_NODE_COUNT);
-    cachedNodes = new int[storedCount < 2 * leafCount ? CACHED_NODE_COUNT : 0];
+    int maxCount =
+        Math.clamp(
+            leafCount / LEAVES_PER_STORED_NODE, MIN_STORED_NODE_COUNT, MAX_STORED_NODE_COUNT);
+    storedCount = Math.min(2 * leafCount, maxCount);
+    cachedNodes =
+        new int[storedCount < 2 * leafCount ? Math.min(maxCount / 2, MAX_CACHED_NODE_COUNT) : 0];
     nodes =
         new ArrayList<>(Collections.<@Nullable T>nCopies(storedCount + cachedNodes.length, null));
     for (int node = storedCount - 1; node > 0; node--) {
@@ -65,7 +73,7 @@ final class SegmentTree<T> {
     if (node < storedCount) {
       return nodes.get(node);
     }
-    int slot = node % CACHED_NODE_COUNT;
+    int slot = node % cachedNodes.length;
     if (cachedNodes[slot] != node) {
       nodes.set(storedCount + slot, computeNode(node));
       cachedNodes[slot] = node;
