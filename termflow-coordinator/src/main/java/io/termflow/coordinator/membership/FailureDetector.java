@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Decides when a silent node is dead. Views do not wait for that, because {@link DegradedWorkers}
@@ -28,6 +29,12 @@ final class FailureDetector {
    */
   private static final long PAUSE_MILLIS_PER_HEAP_MIB = 2;
 
+  /**
+   * TCP doubles its retransmission timeout, so a connection can resume as long after an outage as
+   * that lasted. This multiple of the outage's duration includes a margin.
+   */
+  private static final int RESUME_TIMEOUT_FACTOR = 2;
+
   /** Node {@code inspectorId} is to inspect the process of {@code suspect}. */
   record Inspection(NodeInfo suspect, String inspectorId, long requestMillis) {}
 
@@ -35,6 +42,9 @@ final class FailureDetector {
     final NodeInfo node;
     final long warmUpEndMillis;
     long lastContactMillis;
+
+    /** Until then, a worker's silence and delay are attributed to an outage of all workers. */
+    long resumeEndMillis;
 
     long stallMillis;
     long maxPauseMillis;
@@ -55,6 +65,10 @@ final class FailureDetector {
 
     boolean isLate(long nowMillis) {
       return nowMillis - lastContactMillis > CoordinatorTiming.LATE_NODE.getMillis();
+    }
+
+    boolean isResuming(long nowMillis) {
+      return nowMillis < resumeEndMillis && processState != ProcessState.STOPPED;
     }
 
     boolean needsInspection(long nowMillis) {
@@ -112,7 +126,36 @@ final class FailureDetector {
   boolean isDelayExplained(String nodeId, long nowMillis) {
     History history = requireNonNull(histories.get(nodeId));
     return (history.hasBeenBusy && history.isLate(nowMillis))
-        || nowMillis < history.warmUpEndMillis;
+        || nowMillis < history.warmUpEndMillis
+        || history.isResuming(nowMillis);
+  }
+
+  /** Returns whether the worker is late, and still has time to return from a common outage. */
+  boolean isAwaited(String nodeId, long nowMillis) {
+    History history = histories.get(nodeId);
+    return history != null && history.isLate(nowMillis) && history.isResuming(nowMillis);
+  }
+
+  boolean areAllWorkersLate(long nowMillis) {
+    return streamWorkers().allMatch(history -> history.isLate(nowMillis));
+  }
+
+  /**
+   * Called while all workers are late, to give each the time to follow the first that resumes.
+   * Repeated outages do not extend the timeout of a worker that stays silent.
+   */
+  void recordOutage(long nowMillis) {
+    long maxSilenceMillis = CoordinatorTiming.MAX_SILENCE.getMillis();
+    long outageMillis =
+        streamWorkers().mapToLong(history -> nowMillis - history.lastContactMillis).min().orElse(0);
+    long endMillis = nowMillis + Math.min(RESUME_TIMEOUT_FACTOR * outageMillis, maxSilenceMillis);
+    streamWorkers()
+        .filter(history -> nowMillis - history.lastContactMillis <= maxSilenceMillis)
+        .forEach(history -> history.resumeEndMillis = Math.max(history.resumeEndMillis, endMillis));
+  }
+
+  private Stream<History> streamWorkers() {
+    return histories.values().stream().filter(history -> history.node.role() == Role.WORKER);
   }
 
   /** Returns whether the process was found busy since the last contact. */
@@ -212,10 +255,13 @@ final class FailureDetector {
       widespreadEndMillis = nowMillis + CoordinatorTiming.RESUME_GRACE.getMillis();
     }
     boolean isWidespread = nowMillis < widespreadEndMillis;
+    // During an outage, a worker that times out is passed to the grace period and keeps its tasks.
+    boolean isOutage = areAllWorkersLate(nowMillis);
     for (History history : lateNodes) {
       long silenceMillis = nowMillis - history.lastContactMillis;
       if (history.node.role() == Role.WORKER
-          && silenceMillis <= CoordinatorTiming.MIN_WORKER_SILENCE.getMillis()) {
+          && (silenceMillis <= CoordinatorTiming.MIN_WORKER_SILENCE.getMillis()
+              || (!isOutage && history.isResuming(nowMillis)))) {
         continue;
       }
       if (silenceMillis

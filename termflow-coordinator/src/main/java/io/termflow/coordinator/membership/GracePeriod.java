@@ -86,19 +86,28 @@ final class GracePeriod {
     hasSurvivingWorker |= !isNewProcess;
     lastRegistrationMillis = nowMillis;
     if (isOutage) {
-      isOutage = false;
-      outageEndMillis = nowMillis;
       // After a partition, each worker reconnects when its own timers expire.
-      endMillis =
-          nowMillis
-              + (isNewProcess ? CoordinatorTiming.LEADER_GRACE : CoordinatorTiming.MAX_SILENCE)
-                  .getMillis();
+      endOutage(
+          isNewProcess ? CoordinatorTiming.LEADER_GRACE : CoordinatorTiming.MAX_SILENCE, nowMillis);
     } else if (!hasSurvivingWorker || !isNewIncarnation) {
       endMillis =
           Math.min(
               outageEndMillis + CoordinatorTiming.MAX_GRACE.getMillis(),
               Math.max(endMillis, nowMillis + CoordinatorTiming.LEADER_GRACE.getMillis()));
     }
+  }
+
+  /** A worker that has kept its session ends an outage without a registration. */
+  void recordResponsiveWorker(long nowMillis) {
+    if (isOutage) {
+      endOutage(CoordinatorTiming.MAX_SILENCE, nowMillis);
+    }
+  }
+
+  private void endOutage(CoordinatorTiming registrationTimeout, long nowMillis) {
+    isOutage = false;
+    outageEndMillis = nowMillis;
+    endMillis = nowMillis + registrationTimeout.getMillis();
   }
 
   /**

@@ -108,7 +108,7 @@ public final class Membership {
         : connection.call(new Message.Ping(), CoordinatorTiming.PING_TIMEOUT.getMillis());
   }
 
-  /** Returns whether the node is starting, or is known to collect garbage. */
+  /** Returns whether the node is starting, resumes after an outage, or collects garbage. */
   boolean isDelayExplained(String nodeId) {
     return hasSession(nodeId)
         ? detector.isDelayExplained(nodeId, clock.getMillis())
@@ -161,6 +161,11 @@ public final class Membership {
   /** Returns whether the worker keeps its incarnation only because all workers fell silent. */
   public boolean isUnreachable(String nodeId) {
     return gracePeriod.isUnreachable(nodeId);
+  }
+
+  /** Returns whether the worker has yet to return from an outage of all workers. */
+  public boolean isAwaitedAfterOutage(String nodeId) {
+    return isUnreachable(nodeId) || detector.isAwaited(nodeId, clock.getMillis());
   }
 
   public boolean isRecovering(String nodeId) {
@@ -389,6 +394,11 @@ public final class Membership {
   public void checkDeadlines() {
     detector.listNodeIdsToPing(clock.getMillis()).forEach(this::pingNode);
     detector.planInspections(clock.getMillis()).forEach(this::startInspection);
+    if (detector.areAllWorkersLate(clock.getMillis())) {
+      detector.recordOutage(clock.getMillis());
+    } else {
+      gracePeriod.recordResponsiveWorker(clock.getMillis());
+    }
     boolean isGraceOver = gracePeriod.hasExpired(sessions.keySet(), clock.getMillis());
     if (isConfirmingFailures
         || areFailuresDeferred()
@@ -447,8 +457,7 @@ public final class Membership {
 
   private void declareFailures() {
     isConfirmingFailures = false;
-    boolean areAllWorkersLate =
-        state.getNodes().listWorkers().stream().map(NodeRecord::getNodeId).allMatch(this::isLate);
+    boolean areAllWorkersLate = detector.areAllWorkersLate(clock.getMillis());
     detector
         .findFailedNodes(degradedWorkers::isDegraded, clock.getMillis())
         .forEach(

@@ -95,8 +95,8 @@ final class ProgressMonitor {
 
   private void checkStalledTerm(TermDriver driver) {
     List<String> memberIds = listMemberIds(driver);
-    if (memberIds.stream().anyMatch(context.membership()::isUnreachable)) {
-      // The grace period bounds this wait, and not the progress timeout.
+    if (memberIds.stream().anyMatch(context.membership()::isAwaitedAfterOutage)) {
+      // The membership bounds this wait, and not the progress timeout.
       driver.handleEvent(new TermEvent.TaskAdvanced(driver.getTaskId(0)));
     } else if (driver.getBarrierAgeMillis() >= CoordinatorTiming.STALLED_BARRIER.getMillis()) {
       logLinks.checkWorkers(memberIds);

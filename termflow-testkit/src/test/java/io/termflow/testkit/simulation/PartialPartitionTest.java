@@ -124,6 +124,45 @@ final class PartialPartitionTest {
     cluster.checkViewsAreCurrent();
   }
 
+  /** With TCP's backoff, a connection can resume after twice the outage's duration. */
+  @ParameterizedTest
+  @CsvSource({"1500, 1", "3200, 1", "3200, 3", "5000, 1", "5000, 3", "7000, 0"})
+  void staggeredReturnAfterAShortOutageResetsNothing(long outageMillis, int delayedWorkerCount) {
+    startCluster(outageMillis, 2);
+    List<Long> terms = listTerms();
+    List<String> coordinatorIds = listNodeIds(Role.COORDINATOR);
+    blockLinks(coordinatorIds, listNodeIds(Role.WORKER));
+    blockLinks(coordinatorIds, listNodeIds(Role.LOG));
+    blockLinks(coordinatorIds, List.of("writer"));
+    cluster.world.runFor(outageMillis);
+    cluster.world.getNetwork().healPartitions();
+    blockLinks(coordinatorIds, listNodeIds(Role.WORKER).subList(0, delayedWorkerCount));
+    cluster.world.runFor(outageMillis);
+    cluster.world.getNetwork().healPartitions();
+    cluster.world.runFor(15_000);
+    assertEquals(terms, listTerms());
+    cluster.checkViewsAreCurrent();
+  }
+
+  /** The other workers keep their sessions, so no registration marks the end of the outage. */
+  @ParameterizedTest
+  @CsvSource({"0, 2500", "1000, 7400"})
+  void viewsLeaveAWorkerThatFailsBeforeAShortOutage(long outageDelayMillis, long outageMillis) {
+    startCluster(1, 2);
+    String workerId = cluster.listViews().getFirst().taskNodeIds().getFirst();
+    cluster.world.getMachine(workerId).losePower();
+    cluster.world.runFor(outageDelayMillis);
+    List<SimulatedMachine> survivors =
+        cluster.workers.stream().filter(worker -> !worker.getName().equals(workerId)).toList();
+    survivors.forEach(worker -> worker.getProcess().setPausedState(ProcessState.BUSY));
+    survivors.forEach(worker -> worker.setPaused(true));
+    cluster.world.runFor(outageMillis);
+    survivors.forEach(worker -> worker.setPaused(false));
+    cluster.world.runFor(12_000);
+    cluster.listViews().forEach(view -> assertFalse(view.taskNodeIds().contains(workerId)));
+    cluster.checkViewsAreCurrent();
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1, 2})
   void viewsLeaveAWorkerThatDoesNotReturnWithTheOthers(long seed) {
