@@ -64,24 +64,30 @@ final class FetchPermit implements AutoCloseable {
     }
   }
 
-  /** Follows each poll. Returns false if {@code consumer} must be replaced to free its memory. */
-  boolean checkConsumer(
-      Consumer<?, ?> consumer,
-      int maxFetchBytes,
-      boolean hasPolledRecords,
-      BooleanSupplier isCaughtUp) {
+  /**
+   * Follows a poll with records. Their decoding can block, so a permit that the response does not
+   * need is released before.
+   */
+  void recordResponse(Consumer<?, ?> consumer, int maxFetchBytes) {
     if (maxFetchBytes >= MAX_BATCH_BYTES) {
-      return true;
+      return;
     }
-    if (hasPolledRecords) {
-      hasRecords = true;
-      long responseBytes = countReceivedBytes(consumer) - receivedBytes;
-      receivedBytes += responseBytes;
-      if (responseBytes > connection.computeResponseBytes(maxFetchBytes) + OVERHEAD_BYTES) {
-        oversizedBytes = Math.max(oversizedBytes, responseBytes);
-      }
+    hasRecords = true;
+    long responseBytes = countReceivedBytes(consumer) - receivedBytes;
+    receivedBytes += responseBytes;
+    if (responseBytes > connection.computeResponseBytes(maxFetchBytes) + OVERHEAD_BYTES) {
+      oversizedBytes = Math.max(oversizedBytes, responseBytes);
+    } else if (oversizedBytes == 0) {
+      releasePermit();
     }
-    if (oversizedBytes == 0 && (hasRecords || heldKibibytes == 0 || isCaughtUp.getAsBoolean())) {
+  }
+
+  /**
+   * Follows each poll's decoding. Returns false if the consumer must be replaced to free its
+   * memory.
+   */
+  boolean checkConsumer(BooleanSupplier isCaughtUp) {
+    if (oversizedBytes == 0 && (heldKibibytes == 0 || isCaughtUp.getAsBoolean())) {
       releasePermit();
       return true;
     }

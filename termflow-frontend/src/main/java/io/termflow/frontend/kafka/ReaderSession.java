@@ -177,7 +177,7 @@ final class ReaderSession implements AutoCloseable {
       if (fetchBytes != maxFetchBytes) {
         replaceConsumer(fetchBytes);
       }
-      boolean hasRecords = pollRecords();
+      pollRecords();
       if (isTableTruncated || !latestTable.equals(table)) {
         reader.setTable(latestTable);
         writers.values().forEach(PartitionWriter::storeRecords);
@@ -197,8 +197,7 @@ final class ReaderSession implements AutoCloseable {
         reader.reportProgress(describePartitions());
       }
       // A new consumer would restart the timeout of a waiting key change.
-      if (!fetchPermit.checkConsumer(consumer, maxFetchBytes, hasRecords, this::isCaughtUp)
-          && keyChanges.getQueuedBytes() == 0) {
+      if (!fetchPermit.checkConsumer(this::isCaughtUp) && keyChanges.getQueuedBytes() == 0) {
         writers.values().forEach(PartitionWriter::storeRecords);
         reader.reportProgress(describePartitions());
         replaceConsumer(maxFetchBytes);
@@ -343,11 +342,10 @@ final class ReaderSession implements AutoCloseable {
     }
   }
 
-  /** Returns whether the poll has advanced a partition. */
-  private boolean pollRecords() {
+  private void pollRecords() {
     if (writers.isEmpty()) {
       LockSupport.parkNanos(IDLE_POLL_TIMEOUT.toNanos());
-      return false;
+      return;
     }
     connection.beginPoll(countUnstoredBytes() + keyChanges.getQueuedBytes());
     ConsumerRecords<ByteBuffer, ByteBuffer> records;
@@ -359,11 +357,14 @@ final class ReaderSession implements AutoCloseable {
                   : IDLE_POLL_TIMEOUT);
     } catch (OffsetOutOfRangeException failure) {
       handleMissingOffsets(failure);
-      return false;
+      return;
+    }
+    if (!records.nextOffsets().isEmpty()) {
+      fetchPermit.recordResponse(consumer, maxFetchBytes);
     }
     refreshTable();
     if (!latestTable.equals(table)) {
-      return false;
+      return;
     }
     if (!records.nextOffsets().isEmpty() && connection.pollMetadataUpdate()) {
       // Records do not name their topic's id, and those of a successor would be stored twice.
@@ -382,7 +383,6 @@ final class ReaderSession implements AutoCloseable {
               (partition, next) ->
                   decodeRecords(partition, records.records(partition), next, null));
     }
-    return !records.nextOffsets().isEmpty();
   }
 
   /** Follows each poll, so that a record sent after ADD COLUMN is decoded with that column. */
