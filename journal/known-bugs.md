@@ -52,6 +52,9 @@ the [README](../README.md#known-issues) says what remains.
 | LOSS-42 | Fixed | [a Debezium update from or to a NULL key lost or kept a row](loss-42-debezium-null-key.md) |
 | LOSS-43 | Fixed | [ended Debezium sessions kept their memory, and later transactions lost rows](loss-43-shared-key-reservation.md) |
 | LOSS-44 | Fixed | [a Debezium key change lost its row if the key had a timestamp](loss-44-timestamp-in-key-change.md) |
+| LOSS-45 | Fixed | [changes after a truncate were skipped if the source restarted its GTIDs](loss-45-gtid-reset.md) |
+| LOSS-46 | Fixed | [a key change lost its row if a temporal key field filled a bigint column](loss-46-temporal-key-in-bigint.md) |
+| LOSS-47 | Fixed | [a key change lost its row if its header had a decimal in base64](loss-47-decimal-in-key-change.md) |
 
 ## Wrong answers
 
@@ -117,7 +120,10 @@ the [README](../README.md#known-issues) says what remains.
 | WRONG-60 | Fixed | [a large cursor omitted the rows that its block updated later](wrong-60-cursor-omits-updated-rows.md) |
 | WRONG-61 | Fixed | [`to_timestamp` misread some offsets, and `ANY` ignored the padding of `char`](wrong-61-offsets-in-timestamp-templates.md) |
 | WRONG-62 | Fixed | [a large Avro double changed its last digits in an integer column](wrong-62-avro-integral-doubles.md) |
+| WRONG-63 | Fixed | [the repeat of a large block read each of its keys twice](wrong-63-repeated-block-reads-keys-twice.md) |
 | WRONG-64 | Fixed | [casts from `"char"` and `oid` back to an integer failed](wrong-64-casts-back-to-integer.md) |
+| WRONG-65 | Fixed | [a portal returned a write that followed its Bind](wrong-65-replayed-portal.md) |
+| WRONG-66 | Fixed | [a block read older rows after ROLLBACK TO](wrong-66-block-reads-backwards.md) |
 
 ## Security
 
@@ -146,6 +152,8 @@ the [README](../README.md#known-issues) says what remains.
 | CRASH-14 | **Open** | [the page directory of a keyed table ends a log server](crash-14-page-directory.md) |
 | CRASH-15 | Fixed | [the replaced rows of many Debezium tables exhausted the heap](crash-15-debezium-replaced-rows.md) |
 | CRASH-16 | **Open** | [a backlog of large batches in many Kafka tables ends the frontend](crash-16-large-kafka-batches.md) |
+| CRASH-17 | Fixed | [wide rows of an input view exhausted the heaps of workers](crash-17-wide-rows-of-input-view.md) |
+| CRASH-18 | Fixed | [the segment trees of many window views exhausted a worker's heap](crash-18-segment-trees.md) |
 
 ## Hangs
 
@@ -199,6 +207,8 @@ the [README](../README.md#known-issues) says what remains.
 | HANG-46 | Fixed | [a view on a table and a view stopped committing after large input](hang-46-shared-input-account.md) |
 | HANG-47 | Fixed | [a request for the leadership did not reach a log follower](hang-47-leadership-request-is-lost.md) |
 | HANG-48 | Fixed | [a script of `UPDATE`, `FLUSH` and `INSERT ... SELECT` took quadratic time](hang-48-quadratic-speculation.md) |
+| HANG-49 | Fixed | [a backlog with unknown schema ids waited 15 s per fetch](hang-49-avro-wait-per-fetch.md) |
+| HANG-51 | Fixed | [a silent schema registry delayed unrelated Kafka tables](hang-51-fetch-permit-during-decoding.md) |
 
 ## Other promises
 
@@ -250,4 +260,6 @@ the [README](../README.md#known-issues) says what remains.
 | PROMISE-41 | Fixed | [asyncpg's first array parameter aborted a transaction block](promise-41-asyncpg-array-aborts-block.md) |
 | PROMISE-42 | Fixed | [pgJDBC could not bind an interval or a date before year 1](promise-42-interval-and-era-parameters.md) |
 | PROMISE-43 | Fixed | [a valid write was checked against the catalog from before a skipped `COMMENT`](promise-43-speculation-reads-old-comment.md) |
+| PROMISE-44 | Fixed | [a short partition between the coordinators and all workers reset views](promise-44-short-outage-of-all-workers.md) |
+| PROMISE-45 | Fixed | [a script ignored a cancel request, and committed](promise-45-speculation-ignores-cancel.md) |
 | PROMISE-46 | **Open** | [a firewall at both leaders delays views by over 2 s](promise-46-firewall-at-both-leaders.md) |
