@@ -31,6 +31,7 @@ public final class WorkerMemory {
   private final Queue<Waiter> waiters = new ArrayDeque<>();
   private final ViewInputMemory viewInputs;
   private final EvaluationInputMemory evaluationInputs;
+  private final ResponseAdmission responseAdmission;
   private long lastGrantMillis;
   private boolean isPolling;
 
@@ -42,6 +43,7 @@ public final class WorkerMemory {
     this.environment = environment;
     viewInputs = new ViewInputMemory(loop, budget, memoryBytes);
     evaluationInputs = new EvaluationInputMemory(loop, memoryBytes / 5);
+    responseAdmission = new ResponseAdmission(loop, memoryBytes / 8);
     heapPressure = new HeapPressure(memoryBytes, bufferPoolBytes);
     bufferPool =
         new BufferPool(spillFile, bufferPoolBytes, budget.createReservation("state pages"));
@@ -78,6 +80,10 @@ public final class WorkerMemory {
 
   public EvaluationInputMemory getEvaluationInputs() {
     return evaluationInputs;
+  }
+
+  public ResponseAdmission getResponseAdmission() {
+    return responseAdmission;
   }
 
   public Budget getBudget() {

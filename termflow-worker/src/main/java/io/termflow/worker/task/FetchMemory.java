@@ -1,6 +1,7 @@
 package io.termflow.worker.task;
 
 import io.termflow.core.budget.Reservation;
+import io.termflow.worker.runtime.ResponseAdmission;
 import io.termflow.worker.runtime.WorkerMemory;
 
 /** The memory of one task's fetch in flight, and of the input that it has yet to process. */
@@ -13,12 +14,14 @@ final class FetchMemory {
 
   private final WorkerMemory memory;
   private final Reservation reservation;
+  private final ResponseAdmission.Account admission;
   private long expectedResponseBytes;
   private long bufferedBytes;
 
   FetchMemory(WorkerMemory memory) {
     this.memory = memory;
     reservation = memory.getBudget().createReservation("fetches");
+    admission = memory.getResponseAdmission().openAccount();
     expectedResponseBytes =
         Math.min(FIRST_RESPONSE_BYTES, memory.getBudget().getCapacityBytes() / 32);
   }
@@ -39,19 +42,36 @@ final class FetchMemory {
     }
   }
 
-  void recordResponse(long byteCount) {
+  /**
+   * If this returns false, the caller must discard the response, and {@code repeatFetch} runs
+   * later. Only a response far above its reservation, or one of large rows, can be refused: the
+   * budget has no reserve for the copies that operators make of such rows.
+   */
+  boolean tryRetainResponse(long byteCount, long rowCount, Runnable repeatFetch) {
+    boolean isLimited =
+        byteCount > SMALL_RESPONSE_BYTES
+            && (admission.isAdmitted()
+                || byteCount > 2 * expectedResponseBytes
+                || byteCount > SMALL_RESPONSE_BYTES * rowCount);
+    boolean isRetained = !isLimited || admission.retainOrAwait(byteCount, repeatFetch);
+    if (!isLimited) {
+      admission.cancelAdmission();
+    }
     expectedResponseBytes = byteCount;
-    bufferedBytes += byteCount;
+    bufferedBytes += isRetained ? byteCount : 0;
     reservation.setReservedBytes(bufferedBytes);
+    return isRetained;
   }
 
   void releaseInput(long byteCount) {
     bufferedBytes -= byteCount;
     reservation.releaseBytes(byteCount);
+    admission.releaseBytes(byteCount);
   }
 
   void close() {
     memory.cancelRequests(reservation);
+    admission.close();
     reservation.close();
   }
 }

@@ -387,12 +387,15 @@ final class SourceReader {
       return;
     }
     InputSummary input = summarizeResponse(requested, response);
-    memory.recordResponse(input.byteCount());
+    Runnable repeatFetch = () -> sendFetch(requested, reads);
+    if (!memory.tryRetainResponse(input.byteCount(), input.rowCount(), repeatFetch)) {
+      return;
+    }
     if (evaluationMemory.tryRetainInput(input)) {
       handleResponse(requested, response);
     } else {
       memory.releaseInput(input.byteCount());
-      evaluationMemory.awaitAdmission(input, () -> sendFetch(requested, reads));
+      evaluationMemory.awaitAdmission(input, repeatFetch);
     }
   }
 
