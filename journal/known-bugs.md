@@ -154,6 +154,8 @@ the [README](../README.md#known-issues) says what remains.
 | CRASH-16 | **Open** | [a backlog of large batches in many Kafka tables ends the frontend](crash-16-large-kafka-batches.md) |
 | CRASH-17 | Fixed | [wide rows of an input view exhausted the heaps of workers](crash-17-wide-rows-of-input-view.md) |
 | CRASH-18 | Fixed | [the segment trees of many window views exhausted a worker's heap](crash-18-segment-trees.md) |
+| CRASH-19 | Fixed | [one write of large rows under many views ended a worker](crash-19-unreserved-responses.md) |
+| CRASH-20 | **Open** | [rescaling a view with very wide rows ends the workers of its dependents](crash-20-rescaled-view-of-wide-rows.md) |
 
 ## Hangs
 
@@ -208,6 +210,7 @@ the [README](../README.md#known-issues) says what remains.
 | HANG-47 | Fixed | [a request for the leadership did not reach a log follower](hang-47-leadership-request-is-lost.md) |
 | HANG-48 | Fixed | [a script of `UPDATE`, `FLUSH` and `INSERT ... SELECT` took quadratic time](hang-48-quadratic-speculation.md) |
 | HANG-49 | Fixed | [a backlog with unknown schema ids waited 15 s per fetch](hang-49-avro-wait-per-fetch.md) |
+| HANG-50 | **Open** | [a log server ignores the only coordinator after an older copy of it reached a higher term](hang-50-log-server-keeps-term-of-older-copy.md) |
 | HANG-51 | Fixed | [a silent schema registry delayed unrelated Kafka tables](hang-51-fetch-permit-during-decoding.md) |
 
 ## Other promises
