@@ -8,6 +8,6 @@ An independent tester found it in the fix of LOSS-38. No release has it.
 
 **Fix.** `SchemaTimeout` keeps that state per partition. An id that has timed out also fails at once for 2 minutes, so its new records do not delay a backlog.
 
-**Cost.** A producer that uses ever different unknown ids in one partition still leaves the reader's other partitions one fetch per timeout.
+**Cost.** Ever different unknown ids need a wait each: see [HANG-52](hang-52-varying-unknown-schema-ids.md).
 
 **Test.** `reproductions/clients/avro_backlog_waits_per_fetch.py`.

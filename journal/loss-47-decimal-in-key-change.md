@@ -6,8 +6,6 @@ An independent tester found it in a review of the fix of LOSS-44.
 
 **Cause.** The header has no scale, so its key was not decoded, and the events were not paired.
 
-**Fix.** That of [LOSS-46](loss-46-temporal-key-in-bigint.md): a header is converted with its JSON event's schema.
+**Fix.** That of [LOSS-46](loss-46-temporal-key-in-bigint.md): a header is converted with its JSON event's schema. An Avro event gives it the scale of each decimal.
 
-**Limit.** An Avro event gives its header only the temporal types, so by the code that header converter still fails there. It has no script.
-
-**Test.** `reproductions/clients/debezium_key_change_with_decimal_header.py`.
+**Test.** `reproductions/clients/debezium_key_change_with_decimal_header.py`, and `avro_key_values_match_stored_rows.py` for Avro.

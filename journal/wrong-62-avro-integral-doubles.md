@@ -6,8 +6,10 @@ An independent tester listed it as a lead.
 
 **Cause.** The conversion to JSON wrote the shortest decimal that identifies the value.
 
-**Fix.** A value in the range of `bigint` whose shortest decimal is another integer is written with all digits.
+**Fix.** A value in the range of `bigint` whose shortest decimal is another integer is written with all digits, if it fills an integer column or an array of integers.
 
-**Cost.** A `text`, `numeric` or `jsonb` column gets those digits too.
+**Failed attempt.** Every column got all digits. A review found that this changed `numeric` and `text` keys, so an update would have missed the row of an earlier release.
 
-**Test.** `AvroTranscoderTest`.
+**Cost.** A row that an earlier release stored keeps its wrong integer, also as its key.
+
+**Test.** `AvroTranscoderTest`, `reproductions/clients/avro_key_values_match_stored_rows.py`.

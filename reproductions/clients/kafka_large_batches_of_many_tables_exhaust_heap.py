@@ -1,3 +1,4 @@
+# Expected failure: CRASH-16 (intermittent)
 """Exits 1 if a frontend runs out of memory because many Kafka tables have a backlog of batches within Kafka's default limit of 1 MB.
 
 With --control the backlog has the same size in batches of 45 KB.

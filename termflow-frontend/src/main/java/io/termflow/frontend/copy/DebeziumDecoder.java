@@ -215,15 +215,22 @@ final class DebeziumDecoder {
 
   /**
    * Converts a header like the row of its event: with {@code rowSchema} unless it has its own, and
-   * after the formatting that a {@link JsonConverter} applies to {@code typeNames}.
+   * after the formatting that a {@link JsonConverter} applies to {@code fieldTypes}.
    */
-  byte[] convertKey(byte[] text, JsonNode rowSchema, Map<String, String> typeNames) {
+  byte[] convertKey(
+      byte[] text, JsonNode rowSchema, Map<String, JsonConverter.FieldType> fieldTypes) {
     JsonNode record = parseRecord(text);
     JsonNode key = getPayload(record);
     for (Map.Entry<String, JsonNode> field : key.properties()) {
-      if (field.getValue().isIntegralNumber()
-          && TemporalNumbers.formatNumber(
-                  typeNames.getOrDefault(field.getKey(), ""), field.getValue().asLong())
+      JsonConverter.FieldType type = fieldTypes.get(field.getKey());
+      if (type == null) {
+        continue;
+      }
+      if (field.getValue().isTextual() && type.scale() instanceof Integer scale) {
+        field.setValue(
+            convertDecimal(field.getValue(), JSON.createObjectNode().put("scale", scale)));
+      } else if (field.getValue().isIntegralNumber()
+          && TemporalNumbers.formatNumber(type.name(), field.getValue().asLong())
               instanceof String formatted) {
         field.setValue(TextNode.valueOf(formatted));
       }

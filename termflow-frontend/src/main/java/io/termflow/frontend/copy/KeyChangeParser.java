@@ -65,12 +65,15 @@ public final class KeyChangeParser {
     try {
       DebeziumDecoder.Event event =
           DebeziumDecoder.parseEvent(ChangeDecoder.readText(value, jsonConverter));
-      Map<String, String> typeNames =
+      Map<String, JsonConverter.FieldType> fieldTypes =
           jsonConverter == null
               ? Map.of()
-              : jsonConverter.mapTypeNames(ChangeDecoder.copyBytes(value), event.getRowMember());
-      return rows.decodeKey(debezium.convertKey(json, event.getRowSchema(), typeNames));
-    } catch (TermflowException | ArithmeticException | DateTimeException _) {
+              : jsonConverter.mapFieldTypes(ChangeDecoder.copyBytes(value), event.getRowMember());
+      return rows.decodeKey(debezium.convertKey(json, event.getRowSchema(), fieldTypes));
+    } catch (TermflowException
+        | ArithmeticException
+        | DateTimeException
+        | IllegalArgumentException _) {
       return null;
     }
   }

@@ -2,6 +2,7 @@ package io.termflow.frontend.kafka;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonStreamContext;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.frontend.copy.JsonConverter;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
@@ -36,33 +38,48 @@ final class AvroTranscoder {
 
   private final BinaryDecoder input;
   private final int recordBytes;
+  private final boolean isDebezium;
+  private final Predicate<String> isIntegerMember;
   private final ByteArrayOutputStream output = new ByteArrayOutputStream();
 
-  private AvroTranscoder(byte[] record) {
+  private AvroTranscoder(byte[] record, boolean isDebezium, Predicate<String> isIntegerMember) {
+    this.isDebezium = isDebezium;
+    this.isIntegerMember = isIntegerMember;
     recordBytes = record.length;
     input =
         DecoderFactory.get()
             .binaryDecoder(record, HEADER_BYTES, record.length - HEADER_BYTES, null);
   }
 
-  static JsonConverter createConverter(IntFunction<Schema> schemas) {
+  static JsonConverter createConverter(
+      IntFunction<Schema> schemas, boolean isDebezium, Predicate<String> isIntegerMember) {
     return new JsonConverter() {
       @Override
       public byte[] apply(byte[] record) {
-        return convertToJson(record, findSchema(record, schemas));
+        Schema schema = findSchema(record, schemas);
+        return new AvroTranscoder(record, isDebezium, isIntegerMember).convertToJson(schema);
       }
 
       @Override
-      public Map<String, String> mapTypeNames(byte[] record, String member) {
-        Map<String, String> typeNames = new HashMap<>();
+      public Map<String, FieldType> mapFieldTypes(byte[] record, String member) {
+        Map<String, FieldType> fieldTypes = new HashMap<>();
         listFields(findSchema(record, schemas)).stream()
             .filter(row -> row.name().equals(member))
             .flatMap(row -> listFields(row.schema()).stream())
             .forEach(
-                field -> typeNames.put(field.name(), getTypeName(unwrapOptional(field.schema()))));
-        return typeNames;
+                field ->
+                    fieldTypes.put(field.name(), getFieldType(unwrapOptional(field.schema()))));
+        return fieldTypes;
       }
     };
+  }
+
+  private static JsonConverter.FieldType getFieldType(Schema schema) {
+    return new JsonConverter.FieldType(
+        getTypeName(schema),
+        schema.getLogicalType() instanceof LogicalTypes.Decimal decimal
+            ? decimal.getScale()
+            : null);
   }
 
   private static List<Schema.Field> listFields(Schema schema) {
@@ -83,11 +100,10 @@ final class AvroTranscoder {
     return schemas.apply(ByteBuffer.wrap(record).getInt(1));
   }
 
-  private static byte[] convertToJson(byte[] record, Schema schema) {
-    AvroTranscoder transcoder = new AvroTranscoder(record);
-    try (JsonGenerator json = JSON.createGenerator(transcoder.output)) {
-      transcoder.writeValue(schema, json);
-      if (!transcoder.input.isEnd()) {
+  private byte[] convertToJson(Schema schema) {
+    try (JsonGenerator json = JSON.createGenerator(output)) {
+      writeValue(schema, json);
+      if (!input.isEnd()) {
         throw createError("more data follows the value");
       }
     } catch (IOException
@@ -99,7 +115,7 @@ final class AvroTranscoder {
         | DateTimeException failure) {
       throw createError(failure.toString());
     }
-    return transcoder.output.toByteArray();
+    return output.toByteArray();
   }
 
   private void writeValue(Schema schema, JsonGenerator json) throws IOException {
@@ -167,12 +183,31 @@ final class AvroTranscoder {
     }
   }
 
-  /** The shortest decimal of a large value differs from it, which an integer column would keep. */
-  private static void writeFloatingPoint(Number number, JsonGenerator json) throws IOException {
+  /** Returns whether the value that is written in {@code context} fills an integer column. */
+  private boolean isIntegerValue(JsonStreamContext context) {
+    if (context.inArray()) {
+      return isIntegerValue(context.getParent());
+    }
+    int depth = context.getNestingDepth();
+    boolean isRow =
+        depth == 1
+            || (depth == 2
+                && isDebezium
+                && context.getParent().getCurrentName() instanceof String member
+                && (member.equals("before") || member.equals("after")));
+    return isRow && isIntegerMember.test(context.getCurrentName());
+  }
+
+  /**
+   * The shortest decimal of a large value is another integer, so an integer column gets all digits.
+   * Other columns get the shortest decimal, which their stored keys have.
+   */
+  private void writeFloatingPoint(Number number, JsonGenerator json) throws IOException {
     double value = number.doubleValue();
     if (value == Math.rint(value)
         && Math.abs(value) <= 0x1p63
-        && new BigDecimal(value).compareTo(new BigDecimal(number.toString())) != 0) {
+        && new BigDecimal(value).compareTo(new BigDecimal(number.toString())) != 0
+        && isIntegerValue(json.getOutputContext())) {
       json.writeNumber(new BigDecimal(value));
     } else if (number instanceof Float single) {
       json.writeNumber(single);

@@ -5,6 +5,7 @@ import io.termflow.core.TermflowException;
 import io.termflow.core.budget.Budget;
 import io.termflow.frontend.copy.JsonConverter;
 import io.termflow.protocol.model.KafkaSource;
+import io.termflow.protocol.model.Relation;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.ByteBuffer;
@@ -45,7 +46,7 @@ final class KafkaConnection {
   private static final int MAX_FETCH_BYTES = 16 << 20;
 
   /** A consumer receives a broker's next response while the previous one is being parsed. */
-  static final int RESPONSES_PER_BROKER = 2;
+  private static final int RESPONSES_PER_BROKER = 2;
 
   private static final Pattern SECRET_KEY =
       Pattern.compile(".*(password|secret|jaas|user\\.info|keystore\\.key).*");
@@ -66,7 +67,7 @@ final class KafkaConnection {
     pollLimiter = new PollLimiter(budget.createReservation("kafka_records"));
     metadataObserver = new MetadataObserver(pollLimiter);
     this.source = source;
-    totalFetchBytes = computeTotalFetchBytes(budget);
+    totalFetchBytes = budget.getCapacityBytes() / 16 * 3;
     settings.putAll(
         Map.of(
             "client.id",
@@ -110,17 +111,8 @@ final class KafkaConnection {
     settings.remove("group.id");
   }
 
-  static long computeTotalFetchBytes(Budget budget) {
-    return budget.getCapacityBytes() / 16 * 3;
-  }
-
-  /** Returns the memory of a consumer whose responses have {@code fetchBytes} each. */
-  long computeResponseBytes(int fetchBytes) {
-    return brokerCount * RESPONSES_PER_BROKER * fetchBytes;
-  }
-
   /** Returns null for a text format. */
-  @Nullable JsonConverter createJsonConverter(SchemaTimeout timeout) {
+  @Nullable JsonConverter createJsonConverter(Relation.Table table, SchemaTimeout timeout) {
     if (source.format() != KafkaSource.Format.AVRO) {
       return null;
     }
@@ -132,7 +124,10 @@ final class KafkaConnection {
     }
     SchemaRegistry registry =
         new SchemaRegistry(url, settings.getProperty("basic.auth.user.info"), timeout);
-    return AvroTranscoder.createConverter(registry::getSchema);
+    return AvroTranscoder.createConverter(
+        registry::getSchema,
+        source.isDebezium(),
+        JsonConverter.createIntegerMemberPredicate(table));
   }
 
   Admin createAdmin() {

@@ -36,7 +36,6 @@ final class KafkaReader {
   private final int readerIndex;
   private final Path connectionDirectory;
   private final IntSupplier frontendReaderCount;
-  private final FetchPermit.Pool fetchPool;
   private final AtomicLong errorCount = new AtomicLong();
   private volatile ReaderStatus status;
   private volatile boolean isStopped;
@@ -56,9 +55,7 @@ final class KafkaReader {
       Relation.Table table,
       int readerIndex,
       Path connectionDirectory,
-      IntSupplier frontendReaderCount,
-      FetchPermit.Pool fetchPool) {
-    this.fetchPool = fetchPool;
+      IntSupplier frontendReaderCount) {
     this.frontendReaderCount = frontendReaderCount;
     this.cluster = cluster;
     this.table = table;
@@ -162,18 +159,16 @@ final class KafkaReader {
     try {
       // The fetch size depends on the number of the topic's brokers.
       connection.describeTopic(admin).join();
-      try (var fetchPermit = new FetchPermit(fetchPool, connection);
-          var session =
-              new ReaderSession(
-                  cluster,
-                  table,
-                  readerIndex,
-                  connection,
-                  admin,
-                  fetchPermit,
-                  connection.computeMaxFetchBytes(getFrontendReaderCount()),
-                  maxWriteRecordCount,
-                  errorCount)) {
+      try (var session =
+          new ReaderSession(
+              cluster,
+              table,
+              readerIndex,
+              connection,
+              admin,
+              connection.computeMaxFetchBytes(getFrontendReaderCount()),
+              maxWriteRecordCount,
+              errorCount)) {
         session.copyRecords(this, maxWriteRecordCount != null);
       }
     } finally {

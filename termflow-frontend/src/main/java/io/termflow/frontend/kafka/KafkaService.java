@@ -51,13 +51,10 @@ public final class KafkaService implements Connection.Handler {
 
   private final ClusterGateway cluster;
   private final Map<ReaderId, KafkaReader> readers = new ConcurrentHashMap<>();
-  private final FetchPermit.Pool fetchPool;
   private volatile int assignedReaderCount;
 
   public KafkaService(ClusterGateway cluster) {
     this.cluster = cluster;
-    fetchPool =
-        new FetchPermit.Pool(KafkaConnection.computeTotalFetchBytes(cluster.getMemoryBudget()));
   }
 
   public void start() {
@@ -232,8 +229,7 @@ public final class KafkaService implements Connection.Handler {
                           table,
                           id.readerIndex(),
                           getConnectionDirectory(config),
-                          () -> assignedReaderCount,
-                          fetchPool);
+                          () -> assignedReaderCount);
                   reader.start();
                   return reader;
                 }));

@@ -160,7 +160,8 @@ final class LegacyPositionCheck {
     Mutation change;
     try {
       change =
-          new ChangeDecoder(table, rows, connection.createJsonConverter(new SchemaTimeout(Map::of)))
+          new ChangeDecoder(
+                  table, rows, connection.createJsonConverter(table, new SchemaTimeout(Map::of)))
               .appendRecord(record.key(), record.value(), _ -> false, () -> null);
     } catch (TermflowException _) {
       return writer.getErrorEndOffset() == record.offset() + 1;

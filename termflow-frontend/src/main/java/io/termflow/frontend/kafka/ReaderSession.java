@@ -85,7 +85,6 @@ final class ReaderSession implements AutoCloseable {
   private final int readerIndex;
   private final KafkaConnection connection;
   private final Admin admin;
-  private final FetchPermit fetchPermit;
   private final @Nullable Integer maxPollRecordCount;
   private final RecordDecoder decoder;
   private final ChangeDecoder changeDecoder;
@@ -118,7 +117,6 @@ final class ReaderSession implements AutoCloseable {
       int readerIndex,
       KafkaConnection connection,
       Admin admin,
-      FetchPermit fetchPermit,
       int maxFetchBytes,
       @Nullable Integer maxPollRecordCount,
       AtomicLong errorCount) {
@@ -128,7 +126,6 @@ final class ReaderSession implements AutoCloseable {
     this.readerIndex = readerIndex;
     this.connection = connection;
     this.admin = admin;
-    this.fetchPermit = fetchPermit;
     this.maxFetchBytes = maxFetchBytes;
     this.maxPollRecordCount = maxPollRecordCount;
     this.errorCount = errorCount;
@@ -136,7 +133,7 @@ final class ReaderSession implements AutoCloseable {
     compactionCheck = new CompactionCheck(admin, table);
     decoder = new RecordDecoder(table, source);
     schemaTimeout = new SchemaTimeout(() -> StartOffsets.findEnds(admin, writers.keySet()));
-    JsonConverter jsonConverter = connection.createJsonConverter(schemaTimeout);
+    JsonConverter jsonConverter = connection.createJsonConverter(table, schemaTimeout);
     changeDecoder = new ChangeDecoder(table, decoder, jsonConverter);
     storedRows = new StoredRows(cluster, table);
     var keyParser = new KeyChangeParser(table, jsonConverter);
@@ -173,10 +170,7 @@ final class ReaderSession implements AutoCloseable {
     while (!reader.isStopped()
         && !(storesEachPoll && System.nanoTime() - startNanos > SMALL_WRITES_NANOS)) {
       refreshMetadata();
-      int fetchBytes = connection.computeMaxFetchBytes(reader.getFrontendReaderCount());
-      if (fetchBytes != maxFetchBytes) {
-        replaceConsumer(fetchBytes);
-      }
+      applyFetchSize(connection.computeMaxFetchBytes(reader.getFrontendReaderCount()));
       pollRecords();
       if (isTableTruncated || !latestTable.equals(table)) {
         reader.setTable(latestTable);
@@ -196,31 +190,22 @@ final class ReaderSession implements AutoCloseable {
         statusNanos = System.nanoTime();
         reader.reportProgress(describePartitions());
       }
-      // A new consumer would restart the timeout of a waiting key change.
-      if (!fetchPermit.checkConsumer(this::isCaughtUp) && keyChanges.getQueuedBytes() == 0) {
-        writers.values().forEach(PartitionWriter::storeRecords);
-        reader.reportProgress(describePartitions());
-        replaceConsumer(maxFetchBytes);
-      }
     }
   }
 
   /** Replaces only the consumer, because a new session would lack the unstored Debezium history. */
-  private void replaceConsumer(int fetchBytes) {
+  private void applyFetchSize(int fetchBytes) {
+    if (fetchBytes == maxFetchBytes) {
+      return;
+    }
     consumer.close(CloseOptions.timeout(Duration.ZERO));
     consumer = connection.createConsumer(maxPollRecordCount, fetchBytes);
-    fetchPermit.close();
     maxFetchBytes = fetchBytes;
     if (!writers.isEmpty()) {
       writers.keySet().forEach(keyChanges::discardRecords);
       consumer.assign(writers.keySet());
       seekPartitions(writers.keySet());
     }
-  }
-
-  private boolean isCaughtUp() {
-    return writers.keySet().stream()
-        .allMatch(partition -> consumer.currentLag(partition).orElse(1) <= 0);
   }
 
   /** The consumer hides outages, so the metadata requests are what detects one. */
@@ -317,9 +302,6 @@ final class ReaderSession implements AutoCloseable {
           partition,
           new OffsetAndMetadata(
               position.offset, Optional.of(position.leaderEpoch).filter(epoch -> epoch >= 0), ""));
-      if (end != null && position.offset < end.offset()) {
-        fetchPermit.acquireForBacklog(maxFetchBytes);
-      }
     }
   }
 
@@ -347,6 +329,12 @@ final class ReaderSession implements AutoCloseable {
       LockSupport.parkNanos(IDLE_POLL_TIMEOUT.toNanos());
       return;
     }
+    // A waiting key change needs the other partitions, and its sequencer decides which are paused.
+    if (keyChanges.getQueuedBytes() == 0) {
+      consumer.resume(consumer.paused());
+      consumer.pause(
+          schemaTimeout.listPausedPartitions(partition -> getWriter(partition).getReadOffset()));
+    }
     connection.beginPoll(countUnstoredBytes() + keyChanges.getQueuedBytes());
     ConsumerRecords<ByteBuffer, ByteBuffer> records;
     try {
@@ -358,9 +346,6 @@ final class ReaderSession implements AutoCloseable {
     } catch (OffsetOutOfRangeException failure) {
       handleMissingOffsets(failure);
       return;
-    }
-    if (!records.nextOffsets().isEmpty()) {
-      fetchPermit.recordResponse(consumer, maxFetchBytes);
     }
     refreshTable();
     if (!latestTable.equals(table)) {

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -38,10 +39,31 @@ final class SchemaTimeout {
    */
   private final Map<String, Long> expiryNanosByPath = new HashMap<>();
 
+  /** The partitions whose timeouts have delayed the others. See {@link #listPausedPartitions}. */
+  private final Set<TopicPartition> pausedPartitions = new HashSet<>();
+
+  private long latestExpiryNanos;
   private @Nullable TopicPartition currentPartition;
 
   SchemaTimeout(Supplier<Map<TopicPartition, ListOffsetsResultInfo>> partitionEnds) {
     this.partitionEnds = partitionEnds;
+  }
+
+  /**
+   * Returns the partitions that the next poll must omit. After a timeout its partition is paused
+   * until the others have reached {@code expiredEnds}, and at most for {@code TIMEOUT}.
+   */
+  Set<TopicPartition> listPausedPartitions(ToLongFunction<TopicPartition> readOffsets) {
+    if (!pausedPartitions.isEmpty()
+        && (System.nanoTime() - latestExpiryNanos > TIMEOUT.toNanos()
+            || expiredEnds.entrySet().stream()
+                .allMatch(
+                    end ->
+                        pausedPartitions.contains(end.getKey())
+                            || readOffsets.applyAsLong(end.getKey()) >= end.getValue().offset()))) {
+      pausedPartitions.clear();
+    }
+    return Set.copyOf(pausedPartitions);
   }
 
   /** Precedes the decoding of a poll's records. */
@@ -91,7 +113,11 @@ final class SchemaTimeout {
           expiredEnds = ends;
           expiredPartitions.clear();
           expiredPartitions.addAll(ends.keySet());
-          expiryNanosByPath.put(path, System.nanoTime());
+          latestExpiryNanos = System.nanoTime();
+          expiryNanosByPath.put(path, latestExpiryNanos);
+          if (currentPartition != null) {
+            pausedPartitions.add(currentPartition);
+          }
           throw notFound;
         }
       }
