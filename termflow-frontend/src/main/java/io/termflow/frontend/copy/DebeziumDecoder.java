@@ -236,7 +236,12 @@ final class DebeziumDecoder {
       }
     }
     return convertRow(
-        key, record.has("schema") ? record.path("schema") : rowSchema, true, new ArrayList<>());
+        key,
+        record.path("payload").isObject() && record.has("schema")
+            ? record.path("schema")
+            : rowSchema,
+        true,
+        new ArrayList<>());
   }
 
   /**

@@ -78,6 +78,7 @@ public record KafkaPosition(
     public static final ChangePosition UNKNOWN = new ChangePosition(NO_OFFSET, 0, 0, 0);
 
     private static final long MAX_CLOCK_ERROR_MILLIS = 60_000;
+    private static final long BINLOG_TIME_PRECISION_MILLIS = 1000;
     private static final long SEVERAL_SERVERS = -1;
 
     /** Creates a position without a GTID. */
@@ -114,26 +115,37 @@ public record KafkaPosition(
      * reset restarts the numbers, so they must not contradict the server's clock.
      */
     private boolean hasComparableGtid(ChangePosition other) {
-      return gtidSequence != 0
-          && other.gtidSequence != 0
-          && gtidSourceHash == other.gtidSourceHash
-          && serverId == other.serverId
+      return hasSameGtidSource(other)
           && (timeMillis == other.timeMillis
               || Long.signum(gtidSequence - other.gtidSequence)
                   == Long.signum(timeMillis - other.timeMillis));
     }
 
+    private boolean hasSameGtidSource(ChangePosition other) {
+      return gtidSequence != 0
+          && other.gtidSequence != 0
+          && gtidSourceHash == other.gtidSourceHash
+          && serverId == other.serverId;
+    }
+
     /**
      * Returns whether the connector read two binlog events against the order of their offsets, and
-     * no server's clock confirms the offsets. Either one is a repeat, or they are from two binlogs:
-     * an event does not identify its binlog, and keeps its {@code serverId} in a replica's.
+     * no server's clock confirms the offsets, or whether their GTIDs contradict the offsets. Either
+     * one is a repeat, or they are from two binlogs: an event does not identify its binlog, and
+     * keeps its {@code serverId} in a replica's.
      */
     private boolean hasOrderConflict(ChangePosition other) {
       int offsetOrder = Long.signum(logOffset - other.logOffset);
-      return isBinlogChange()
-          && other.isBinlogChange()
-          && !isDistantFrom(other)
-          && offsetOrder * Long.signum(latestTimeMillis - other.latestTimeMillis) < 0
+      if (!areBinlogPositions(other) || isDistantFrom(other)) {
+        return false;
+      }
+      // Within one file, Group Replication can assign GTIDs out of order.
+      if (isInOtherFile(other)
+          && hasSameGtidSource(other)
+          && offsetOrder * Long.signum(gtidSequence - other.gtidSequence) < 0) {
+        return true;
+      }
+      return offsetOrder * Long.signum(latestTimeMillis - other.latestTimeMillis) < 0
           && (serverId != other.serverId
               || offsetOrder * Long.signum(timeMillis - other.timeMillis) <= 0);
     }
@@ -142,13 +154,24 @@ public record KafkaPosition(
       return hasOrderConflict(other)
           && Long.signum(logOffset - other.logOffset) * Long.signum(timeMillis - other.timeMillis)
               < 0
-          && (serverId != other.serverId
-              || ((logOffset >> BINLOG_OFFSET_BITS) != (other.logOffset >> BINLOG_OFFSET_BITS)
-                  && computeGapMillis(other) > 0));
+          && (serverId != other.serverId || (isInOtherFile(other) && computeGapMillis(other) > 0));
     }
 
-    private boolean isBinlogChange() {
-      return serverId != 0 && logOffset != NO_OFFSET && timeMillis != 0;
+    /** A snapshot's event has no {@code serverId}, and a more precise time than a change. */
+    private boolean areBinlogPositions(ChangePosition other) {
+      return hasOffsetAndTime()
+          && other.hasOffsetAndTime()
+          && (serverId != 0 || other.serverId != 0)
+          && ((serverId != 0 && other.serverId != 0)
+              || computeGapMillis(other) > BINLOG_TIME_PRECISION_MILLIS);
+    }
+
+    private boolean isInOtherFile(ChangePosition other) {
+      return (logOffset >> BINLOG_OFFSET_BITS) != (other.logOffset >> BINLOG_OFFSET_BITS);
+    }
+
+    private boolean hasOffsetAndTime() {
+      return logOffset != NO_OFFSET && timeMillis != 0;
     }
 
     private boolean isDistantFrom(ChangePosition other) {

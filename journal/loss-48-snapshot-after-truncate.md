@@ -1,0 +1,15 @@
+# LOSS-48: a new snapshot within a minute of a truncate is skipped (open)
+
+An independent tester of Kafka input found it.
+
+**Symptom.** After a failover or `RESET MASTER`, Debezium took a snapshot at a lower log position than a recent `TRUNCATE`. A table with several partitions skipped its rows without a report.
+
+**Cause.** Only events with a `server_id` could conflict with a truncate. MySQL's snapshot events have 0, and PostgreSQL's events have none.
+
+**Fix.** A MySQL snapshot event that is over a second away from the truncate follows the rule for two servers: the times decide, and it is `UNVERIFIED`.
+
+**Cost.** Each such row is reported.
+
+**Open.** For PostgreSQL no fix was tried. A stored position lacks the time at which the connector read the event, and the sources' times can be from different clocks.
+
+**Tests.** In `reproductions/clients`: `debezium_failover_keeps_truncated_row.py`. `debezium_postgres_snapshot_after_truncate_is_skipped.py` is the expected failure.
