@@ -80,7 +80,8 @@ final class DebeziumTruncate {
       ChangePosition event,
       @Nullable ChangePosition truncate) {
     if (truncate != null && event.isOrderUncertain(truncate)) {
-      writer.addError(
+      writer.reportOrderError(
+          truncate,
           writer.createError(
               KafkaError.Kind.UNVERIFIED,
               record,

@@ -19,6 +19,7 @@ import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.message.LogMessage.WriteResult;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.model.KafkaPosition;
+import io.termflow.protocol.model.KafkaPosition.ChangePosition;
 import io.termflow.protocol.model.KafkaSource;
 import io.termflow.protocol.model.Relation;
 import java.nio.ByteBuffer;
@@ -29,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -92,6 +94,7 @@ final class PartitionWriter {
   private @Nullable KafkaPosition submittedPosition;
   private long submittedErrorOffset;
   private long reportedGapOffset;
+  private @Nullable ChangePosition reportedTruncate;
 
   /**
    * {@code producers} are those of {@link #listProducers}. A topic that is created again has a new
@@ -193,6 +196,27 @@ final class PartitionWriter {
   void addError(KafkaError error) {
     errors.add(error);
     bufferedBytes += estimateBytes(error);
+  }
+
+  /**
+   * Reports a record's order with {@code truncate}. A record that is read again can be below {@code
+   * submittedErrorOffset}, so the first of those is stored by a producer for that truncate.
+   */
+  void reportOrderError(ChangePosition truncate, KafkaError error) {
+    if (Objects.requireNonNull(error.endOffset()) > submittedErrorOffset) {
+      addError(error);
+    } else if (!truncate.equals(reportedTruncate)) {
+      String producer =
+          formatProducer("kafka-order/") + "/" + truncate.logOffset() + "/" + truncate.timeMillis();
+      try {
+        writeErrors(List.of(error), producer, 0, 1).join();
+      } catch (TermflowException failure) {
+        // A failure of the log must end the session, and not mark the record as malformed.
+        throw new CompletionException(failure);
+      }
+      errorCount.incrementAndGet();
+      reportedTruncate = truncate;
+    }
   }
 
   /**
