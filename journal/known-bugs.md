@@ -55,6 +55,9 @@ the [README](../README.md#known-issues) says what remains.
 | LOSS-45 | Fixed | [changes after a truncate were skipped if the source restarted its GTIDs](loss-45-gtid-reset.md) |
 | LOSS-46 | Fixed | [a key change lost its row if a temporal key field filled a bigint column](loss-46-temporal-key-in-bigint.md) |
 | LOSS-47 | Fixed | [a key change lost its row if its header had a decimal in base64](loss-47-decimal-in-key-change.md) |
+| LOSS-48 | **Open** | [a new snapshot within a minute of a truncate is skipped](loss-48-snapshot-after-truncate.md) |
+| LOSS-49 | Fixed | [a key change lost its row if a key column was named schema](loss-49-key-column-named-schema.md) |
+| LOSS-50 | Fixed | [a change that was skipped when read again after a truncate had no report](loss-50-order-report-after-rewind.md) |
 
 ## Wrong answers
 
@@ -124,6 +127,7 @@ the [README](../README.md#known-issues) says what remains.
 | WRONG-64 | Fixed | [casts from `"char"` and `oid` back to an integer failed](wrong-64-casts-back-to-integer.md) |
 | WRONG-65 | Fixed | [a portal returned a write that followed its Bind](wrong-65-replayed-portal.md) |
 | WRONG-66 | Fixed | [a block read older rows after ROLLBACK TO](wrong-66-block-reads-backwards.md) |
+| WRONG-67 | **Open** | [a MySQL failover kept a truncated row without a report](wrong-67-failover-keeps-truncated-row.md) |
 
 ## Security
 
@@ -212,6 +216,7 @@ the [README](../README.md#known-issues) says what remains.
 | HANG-49 | Fixed | [a backlog with unknown schema ids waited 15 s per fetch](hang-49-avro-wait-per-fetch.md) |
 | HANG-50 | **Open** | [a log server ignores the only coordinator after an older copy of it reached a higher term](hang-50-log-server-keeps-term-of-older-copy.md) |
 | HANG-51 | Fixed | [a silent schema registry delayed unrelated Kafka tables](hang-51-fetch-permit-during-decoding.md) |
+| HANG-52 | Fixed | [varying unknown schema ids left other partitions one fetch per 15 s](hang-52-varying-unknown-schema-ids.md) |
 
 ## Other promises
 
