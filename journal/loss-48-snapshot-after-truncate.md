@@ -10,6 +10,6 @@ An independent tester of Kafka input found it.
 
 **Cost.** Each such row is reported.
 
-**Open.** For PostgreSQL no fix was tried. A stored position lacks the time at which the connector read the event, and the sources' times can be from different clocks.
+**Open.** PostgreSQL's rows are still skipped, but reported as `UNVERIFIED`. A snapshot just before the truncate, by a connector whose clock is ahead, has the same positions and times, so letting the times decide would keep truncated rows.
 
 **Tests.** In `reproductions/clients`: `debezium_failover_keeps_truncated_row.py`. `debezium_postgres_snapshot_after_truncate_is_skipped.py` is the expected failure.

@@ -85,7 +85,7 @@ final class DebeziumTruncate {
           writer.createError(
               KafkaError.Kind.UNVERIFIED,
               record,
-              "the binlog positions and the times of this event and the latest truncate disagree on their order, as after a failover or a repeat; the event is treated as "
+              "the log positions and the times of this event and the latest truncate disagree on their order, as after a failover or a repeat; the event is treated as "
                   + (event.isAfter(truncate) ? "later" : "earlier, and skipped")));
     }
   }

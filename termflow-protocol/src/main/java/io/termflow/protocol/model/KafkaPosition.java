@@ -102,12 +102,23 @@ public record KafkaPosition(
     }
 
     public boolean canBeAfter(ChangePosition other) {
-      return isAfter(other) || hasOrderConflict(other);
+      return isAfter(other) || hasOrderConflict(other) || isLaterAtLowerLsn(other);
     }
 
     /** Returns whether {@link #isAfter} depends on an assumption. */
     public boolean isOrderUncertain(ChangePosition other) {
-      return hasOrderConflict(other) && !hasComparableGtid(other);
+      return (hasOrderConflict(other) && !hasComparableGtid(other)) || isLaterAtLowerLsn(other);
+    }
+
+    /** The source was replaced, or a snapshot has its time from a clock that is ahead. */
+    private boolean isLaterAtLowerLsn(ChangePosition other) {
+      return serverId == 0
+          && other.serverId == 0
+          && hasOffsetAndTime()
+          && other.hasOffsetAndTime()
+          && logOffset < other.logOffset
+          && timeMillis > other.latestTimeMillis + BINLOG_TIME_PRECISION_MILLIS
+          && !isDistantFrom(other);
     }
 
     /**

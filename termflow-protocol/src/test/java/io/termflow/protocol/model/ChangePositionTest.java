@@ -35,4 +35,12 @@ final class ChangePositionTest {
     // Expected failure: WRONG-67.
     assertThrows(AssertionError.class, () -> assertFalse(change.isAfter(truncate)));
   }
+
+  @Test
+  void laterEventAtALowerLsnHasAnUncertainOrder() {
+    var postgresTruncate = new ChangePosition(5000, 100_000, 100_000, 0);
+    assertTrue(new ChangePosition(4000, 130_000, 130_000, 0).isOrderUncertain(postgresTruncate));
+    assertFalse(new ChangePosition(4000, 100_500, 100_500, 0).isOrderUncertain(postgresTruncate));
+    assertFalse(new ChangePosition(6000, 130_000, 130_000, 0).isOrderUncertain(postgresTruncate));
+  }
 }
