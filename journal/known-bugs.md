@@ -160,6 +160,7 @@ the [README](../README.md#known-issues) says what remains.
 | CRASH-18 | Fixed | [the segment trees of many window views exhausted a worker's heap](crash-18-segment-trees.md) |
 | CRASH-19 | Fixed | [one write of large rows under many views ended a worker](crash-19-unreserved-responses.md) |
 | CRASH-20 | **Open** | [rescaling a view with very wide rows ends the workers of its dependents](crash-20-rescaled-view-of-wide-rows.md) |
+| CRASH-21 | **Open** | [restarts under 60 views of large rows end another worker](crash-21-restarts-under-large-rows.md) |
 
 ## Hangs
 
@@ -271,3 +272,4 @@ the [README](../README.md#known-issues) says what remains.
 | PROMISE-44 | Fixed | [a short partition between the coordinators and all workers reset views](promise-44-short-outage-of-all-workers.md) |
 | PROMISE-45 | Fixed | [a script ignored a cancel request, and committed](promise-45-speculation-ignores-cancel.md) |
 | PROMISE-46 | **Open** | [a firewall at both leaders delays views by over 2 s](promise-46-firewall-at-both-leaders.md) |
+| PROMISE-47 | **Open** | [a large write waits behind the slow views of another table](promise-47-large-responses-share-a-queue.md) |
