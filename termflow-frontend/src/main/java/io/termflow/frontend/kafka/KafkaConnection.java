@@ -116,18 +116,20 @@ final class KafkaConnection {
     if (source.format() != KafkaSource.Format.AVRO) {
       return null;
     }
+    return AvroTranscoder.createConverter(
+        createSchemaRegistry(timeout)::getSchema,
+        source.isDebezium(),
+        JsonConverter.createIntegerMemberPredicate(table));
+  }
+
+  SchemaRegistry createSchemaRegistry(SchemaTimeout timeout) {
     String url = settings.getProperty("schema.registry.url", source.schemaRegistryUrl());
     if (url == null) {
       throw new TermflowException(
           SqlState.CONFIG_FILE_ERROR,
           "Kafka connection \"" + source.connection() + "\" has no schema.registry.url");
     }
-    SchemaRegistry registry =
-        new SchemaRegistry(url, settings.getProperty("basic.auth.user.info"), timeout);
-    return AvroTranscoder.createConverter(
-        registry::getSchema,
-        source.isDebezium(),
-        JsonConverter.createIntegerMemberPredicate(table));
+    return new SchemaRegistry(url, settings.getProperty("basic.auth.user.info"), timeout);
   }
 
   Admin createAdmin() {

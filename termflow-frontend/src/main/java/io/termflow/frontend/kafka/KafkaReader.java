@@ -50,6 +50,12 @@ final class KafkaReader {
    */
   private @Nullable Integer maxWriteRecordCount;
 
+  /**
+   * The schema registry's path whose request timed out in the last attempt, or null. No session
+   * starts while it still does, because a blocked session holds its records and their reservation.
+   */
+  private @Nullable String timedOutSchemaPath;
+
   KafkaReader(
       ClusterGateway cluster,
       Relation.Table table,
@@ -131,6 +137,12 @@ final class KafkaReader {
                 Objects.requireNonNull(table.kafka()),
                 connectionDirectory,
                 cluster.getMemoryBudget());
+        if (timedOutSchemaPath != null) {
+          connection
+              .createSchemaRegistry(new SchemaTimeout(Map::of))
+              .checkResponseTime(timedOutSchemaPath);
+          timedOutSchemaPath = null;
+        }
         runSession(connection);
         maxWriteRecordCount =
             maxWriteRecordCount == null || maxWriteRecordCount >= KafkaConnection.POLL_RECORD_COUNT
@@ -143,6 +155,9 @@ final class KafkaReader {
               maxWriteRecordCount == null
                   ? KafkaConnection.POLL_RECORD_COUNT
                   : Math.max(1, maxWriteRecordCount / WRITE_SIZE_FACTOR);
+        }
+        if (failure instanceof SchemaRegistry.RequestTimeoutException timeout) {
+          timedOutSchemaPath = timeout.path;
         }
         isRecovering = true;
         updateStatus(

@@ -8,6 +8,7 @@ import io.termflow.dataflow.value.Utf8;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
@@ -30,6 +31,18 @@ final class SchemaRegistry {
   private static final int SCHEMA_NOT_FOUND = 40403;
   private static final ObjectMapper JSON = new ObjectMapper();
 
+  /** The registry did not respond to the request of {@code path} in time. */
+  static final class RequestTimeoutException extends KafkaException {
+    private static final long serialVersionUID = 1;
+
+    final String path;
+
+    RequestTimeoutException(String path, SocketTimeoutException cause) {
+      super(formatFailure(path), cause);
+      this.path = path;
+    }
+  }
+
   private final String url;
   private final @Nullable String userInfo;
   private final LinkedHashMap<Integer, Schema> schemas = new LinkedHashMap<>();
@@ -50,6 +63,17 @@ final class SchemaRegistry {
       schemas.pollFirstEntry();
     }
     return schemas.computeIfAbsent(schemaId, this::fetchSchema);
+  }
+
+  /** Throws only if the request of {@code path} times out. */
+  void checkResponseTime(String path) {
+    try {
+      fetchResponse(path);
+    } catch (RequestTimeoutException failure) {
+      throw failure;
+    } catch (KafkaException | TermflowException _) {
+      // getSchema reports this failure, if a record still needs the schema.
+    }
   }
 
   private Schema fetchSchema(int schemaId) {
@@ -116,8 +140,14 @@ final class SchemaRegistry {
         }
         throw new IOException("HTTP status " + status);
       }
+    } catch (SocketTimeoutException failure) {
+      throw new RequestTimeoutException(path, failure);
     } catch (IOException failure) {
-      throw new KafkaException("cannot read " + path + " from the schema registry", failure);
+      throw new KafkaException(formatFailure(path), failure);
     }
+  }
+
+  private static String formatFailure(String path) {
+    return "cannot read " + path + " from the schema registry";
   }
 }
