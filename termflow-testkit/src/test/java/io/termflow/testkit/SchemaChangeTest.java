@@ -455,6 +455,27 @@ final class SchemaChangeTest {
   }
 
   @Test
+  void replacementSkipsExistingFailingRowsIfItKeepsTheErrorPolicy() throws SQLException {
+    execute(
+        """
+        CREATE TABLE events (id int, amount int);
+        INSERT INTO events VALUES (1, 10), (2, 0);
+        CREATE MATERIALIZED VIEW shares WITH (on_error = 'skip') AS SELECT 100 / amount FROM events""");
+    String replace =
+        "CREATE OR REPLACE MATERIALIZED VIEW shares %s AS SELECT id, 50 / amount FROM events";
+    execute(replace.formatted(""));
+    assertRows("TABLE shares", "1|5");
+    try (Connection connection = openConnection();
+        Statement statement = connection.createStatement()) {
+      String suspending = replace.formatted("WITH (on_error = 'suspend')");
+      assertEquals(
+          "22012",
+          assertThrows(SQLException.class, () -> statement.execute(suspending)).getSQLState());
+    }
+    assertRows("SELECT state FROM termflow.views", "RUNNING");
+  }
+
+  @Test
   void replacementKeepsChangesSinceItsBinding() throws SQLException {
     execute(
         """

@@ -101,7 +101,11 @@ final class ViewReplacement {
     if (definition.stateLimitBytes() == 0) {
       keptProperties.add(ViewProperty.STATE_LIMIT);
     }
-    replaceWithDependents(replaced, definition, parallelism, keptProperties);
+    replaceWithDependents(
+        replaced,
+        keepsErrorPolicy ? definition.withErrorPolicy(replaced.skipsFailingRows()) : definition,
+        parallelism,
+        keptProperties);
     return readRanges.getOrDefault(replaced.id(), List.of());
   }
 
