@@ -11,7 +11,7 @@ with Cluster("restore_after_power_loss", 17700, workers=1, log_servers=3) as clu
         for _ in range(16):
             connection.execute("INSERT INTO t VALUES (0)")
         time.sleep(3)
-        subprocess.run('cp -a "$NODE" "$COPY"', shell=True, env=paths, check=True)
+        copy_node_directory(cluster, restored_node, paths["COPY"])
         cluster.kill_nodes(lagging_node)
         connection.execute("INSERT INTO t VALUES (1)")
         cluster.kill_nodes(*cluster.list_nodes())

@@ -25,7 +25,7 @@ with Cluster("restored_coordinator", 17710, workers=1, coordinators=3) as cluste
     restored_node, lagging_node = [node for node in cluster.list_nodes("coordinator") if node != leader]
     paths = dict(os.environ, NODE=cluster.get_node_directory(restored_node), COPY=cluster.directory + "/copy")
     time.sleep(2)
-    subprocess.run('cp -a "$NODE" "$COPY"', shell=True, env=paths, check=True)
+    copy_node_directory(cluster, restored_node, paths["COPY"])
     cluster.kill_nodes(lagging_node)
     cluster.run_sql("CREATE TABLE later (id int)")
     cluster.kill_nodes(*cluster.list_nodes())

@@ -1,19 +1,9 @@
 """Exits 1 if retention frees no space after another program has filled the disks of all log servers, so that writes never resume.
 With --control, 200 MiB stay free, which is also less than the reserve."""
-import contextlib
 from harness import *
 from log_support import *
 
 LIMIT_BYTES = 4 << 30
-
-
-def get_used_bytes(node_id):
-    used_bytes = 0
-    for path in filter(os.path.isfile, list_files(cluster, node_id, "**")):
-        with contextlib.suppress(FileNotFoundError):
-            used_bytes += os.path.getsize(path)
-    return used_bytes
-
 
 with Cluster("retention_full_disk", 17700, workers=1, log_servers=3, arguments=["--disk", "log=4GB"]) as cluster:
     cluster.run_sql("CREATE TABLE other (id int)")
@@ -21,7 +11,7 @@ with Cluster("retention_full_disk", 17700, workers=1, log_servers=3, arguments=[
     for _ in range(80):
         cluster.run_sql("INSERT INTO events SELECT repeat(md5(i::text), 300) FROM generate_series(1, 1000) i")
     for node in cluster.list_nodes("log"):
-        used_bytes = require_result(wait_until(lambda: (size := get_used_bytes(node)) > 700 << 20 and size, 30), f"{node} lacks the rows")
+        used_bytes = require_result(wait_until(lambda: (size := get_used_bytes(cluster, node)) > 700 << 20 and size, 30), f"{node} lacks the rows")
         # A sparse file counts towards --disk, in place of the files of another program. The excess covers what the log frees by itself.
         with open(cluster.get_node_directory(node) + "/other-data", "wb") as file:
             file.truncate(LIMIT_BYTES - used_bytes - ((200 if IS_CONTROL else -64) << 20))

@@ -1,12 +1,13 @@
 """Exits 1 if a partition move that does not fit its target leaves a copy that blocks the target's writes after the cancellation."""
 from operator_support import *
+from log_support import get_used_bytes
 
 STATEMENT_COUNT_PER_PARTITION = 15
 ROW_COUNT_PER_STATEMENT = 2000  # Of 10 kB each.
 
 
 def get_directory_mebibytes(cluster, node_id):
-    return int(subprocess.check_output(["du", "-sm", cluster.get_node_directory(node_id)]).split()[0])
+    return get_used_bytes(cluster, node_id) >> 20
 
 
 def has_bug():
