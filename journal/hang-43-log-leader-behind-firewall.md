@@ -15,5 +15,10 @@ from the second round on one that has resigned for being slow is accepted.
 
 **Cost.** A leader that the coordinator has declared dead is replaced even if its group still works. The probe between Raft members has a new field.
 
+**Limit.** If one of the two followers is down and the rule also drops the other follower's connections, writes fail with `40003`: that follower
+cannot request the leader's vote, and the frontends cannot reach the leader. Two of three members have then failed (NODE-3). In one run of each case,
+views stayed readable, and writes resumed at once without the rule, or 7.5 s after the start of the missing follower. If the rule lets the follower's
+connections pass, the gap was 1.3 s.
+
 **Tests.** `PartialPartitionTest.logLeaderWithoutCoordinatorsTransfersItsLeadership`, and `firewall_blocks_all_connections_to_log_leader.py`
 and `log_leader_reaches_only_followers.py` in `reproductions/history/`.

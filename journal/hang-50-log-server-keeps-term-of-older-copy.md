@@ -1,13 +1,19 @@
-# HANG-50: a log server ignores the only coordinator after an older copy of it reached a higher term (open)
+# HANG-50: running nodes ignored the only coordinator after an older copy of it reached a higher term
 
 An independent tester of the network found it.
 
 **Symptom.** An older copy of the only coordinator's directory is started twice while the log server runs, and the workers and frontends are down.
-After the current directory is restored, the log server stays `DEAD` and writes fail with `40003` (P7, NODE-17). Restarting the log server ends it. No data is lost.
+After the current directory is restored, the log server stays `DEAD` and writes fail with `40003` (P7, NODE-17) until it is restarted. No data is lost.
+In the simulator, the same happens if all nodes keep running and refuse each start of the copy.
 
-**Cause.** `LeaderFinder` keeps the copy's term in `highestTerm`, and ignores the current directory's leader, whose term is lower.
+**Cause.** `LeaderFinder` and `CoordinatorList` kept the copy's term, and ignored the current directory's leader, whose term is lower.
 
-**Why it is open.** No fix was attempted. A search could accept a lower term from a leader that is its group's only member. But a copy from before the group
-gained members makes the same claim, and it has not been shown that the position check at registration replaces the comparison of terms in every case.
+**Fix.** If a process knows one coordinator, and that address reports a lower term as its group's only member, its directory was replaced.
+`CoordinatorList` then lowers the term for all of the process's `LeaderFinder`s, but never below the term of a position that the process
+has witnessed. A copy that has given a node no position therefore leaves no term behind, and registration checks the position as before.
 
-**Test.** `reproductions/log/log_server_keeps_term_of_older_copy.py`, an expected failure.
+Accepting any lower term of a single member was rejected: requests outside the session have no position check, and a copy from before
+the group gained members makes the same claim.
+
+**Tests.** `OlderDiskTest.runningNodesFollowTheCurrentDirectoryAfterRestartsOfAnOlderCopy`, `CoordinatorListTest`, and
+`reproductions/log/log_server_keeps_term_of_older_copy.py`.

@@ -1,4 +1,3 @@
-# Expected failure: HANG-50
 """Exits 1 if the log server does not register with the only coordinator's current directory after an older copy has run (NODE-17, P7).
 
 The copy is started twice, so the log server remembers a higher term than the current directory gets.

@@ -184,9 +184,17 @@ public final class SimulatedCluster {
    * disks.
    */
   public Runnable copyCoordinatorLog() {
-    return groups
-        .computeIfAbsent(getCoordinators(), members -> new SimulatedConsensus(this, members))
-        .copyLog();
+    return getCoordinatorGroup().copyLog();
+  }
+
+  /** Returns an action that restores the coordinators' present term. */
+  public Runnable copyCoordinatorTerm() {
+    return getCoordinatorGroup().copyTerm();
+  }
+
+  private SimulatedConsensus getCoordinatorGroup() {
+    return groups.computeIfAbsent(
+        getCoordinators(), members -> new SimulatedConsensus(this, members));
   }
 
   /** Makes every consensus group sync its entries one at a time, each for {@code syncMicros}. */

@@ -67,6 +67,12 @@ final class SimulatedConsensus {
     };
   }
 
+  /** Returns an action that sets the group's term back to its present value. */
+  Runnable copyTerm() {
+    long copiedTerm = term;
+    return () -> term = copiedTerm;
+  }
+
   boolean hasMember(SimulatedProcess process) {
     return addresses.contains(process.getConfig().listenAddress());
   }

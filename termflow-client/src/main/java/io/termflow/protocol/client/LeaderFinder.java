@@ -77,6 +77,7 @@ final class LeaderFinder {
 
   private void handleStatus(Address address, Connection connection, LeaderStatus status) {
     coordinators.addReport(status.leaderTerm(), status.coordinators());
+    highestTerm = Math.min(highestTerm, coordinators.getLeaderTerm());
     for (Address added : coordinators.getAddresses()) {
       if (!links.containsKey(added)) {
         links.computeIfAbsent(added, Link::new).sendProbe();

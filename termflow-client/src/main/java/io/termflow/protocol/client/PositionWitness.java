@@ -5,6 +5,7 @@ import io.termflow.protocol.message.MembershipMessage.CoordinatorPosition;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Message.Done;
 import io.termflow.protocol.model.Role;
+import io.termflow.protocol.runtime.CoordinatorList;
 import io.termflow.protocol.runtime.Disk;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeConfig;
@@ -25,6 +26,7 @@ final class PositionWitness {
 
   private final EventLoop loop;
   private final Disk disk;
+  private final CoordinatorList coordinators;
   private final boolean isDurable;
   private final AtomicReference<CoordinatorPosition> position =
       new AtomicReference<>(CoordinatorPosition.NONE);
@@ -38,6 +40,7 @@ final class PositionWitness {
     NodeConfig config = environment.getConfig();
     this.loop = loop;
     disk = environment.getDisk();
+    coordinators = environment.getCoordinators();
     isDurable = config.role() == Role.LOG || config.role() == Role.WORKER;
     if (disk.exists(PATH)) {
       savedPosition =
@@ -46,6 +49,7 @@ final class PositionWitness {
               disk.readFile(PATH),
               config.dataDirectory().resolve(PATH).toString());
       position.set(savedPosition);
+      coordinators.recordWitnessedTerm(savedPosition.term());
     }
     if (config.role() == Role.LOG) {
       loop.execute(() -> loop.scheduleRepeating(SAVE_INTERVAL_MILLIS, this::savePosition));
@@ -59,6 +63,7 @@ final class PositionWitness {
 
   /** May be called from any thread. */
   void recordPosition(CoordinatorPosition observed) {
+    coordinators.recordWitnessedTerm(observed.term());
     CoordinatorPosition latest =
         position.updateAndGet(known -> observed.index() > known.index() ? observed : known);
     if (isDurable

@@ -84,6 +84,35 @@ final class OlderDiskTest {
     assertTrue(machines.stream().allMatch(SimulatedMachine::isRunning));
   }
 
+  /** Each start of the copy raises its term above that of the current directory. */
+  @Test
+  void runningNodesFollowTheCurrentDirectoryAfterRestartsOfAnOlderCopy() {
+    startCluster(1);
+    Runnable olderLog = cluster.copyCoordinatorLog();
+    writeAndCreateView();
+    SimulatedMachine coordinator = cluster.getMachine("coordinator-0");
+    coordinator.killProcess();
+    SimulatedDisk currentDisk = coordinator.getDisk().copyDisk();
+    Runnable currentLog = cluster.copyCoordinatorLog();
+    Runnable currentTerm = cluster.copyCoordinatorTerm();
+    coordinator.replaceDisk(new SimulatedDisk());
+    olderLog.run();
+    for (int attempt = 0; attempt < 5; attempt++) {
+      assertNodeIsRefused(coordinator, "has lost committed changes");
+    }
+
+    coordinator.replaceDisk(currentDisk);
+    currentLog.run();
+    currentTerm.run();
+    startStoppedNodes();
+    cluster.runFor(2000);
+    writeAndCreateView();
+    assertEquals(
+        List.of(ViewState.RUNNING, ViewState.RUNNING),
+        getStatus().views().stream().map(view -> view.state()).toList());
+    assertTrue(machines.stream().allMatch(SimulatedMachine::isRunning));
+  }
+
   /** The node fails as soon as one change that the copy lacks is acknowledged. */
   @ParameterizedTest
   @CsvSource({"log-0, has lost acknowledged writes", "coordinator-0, has lost committed changes"})
