@@ -26,6 +26,12 @@ The file costs 192 MiB of each log disk that stores 384 MiB or more. A program t
 before the commit; then only `DROP TABLE` frees space
 (`other_program_takes_released_reserve.py`, an intermittent expected failure).
 
+Two further fixes were examined in the code, and not built:
+
+- Deleting only expired segments without a commit. `RetentionPlanner` first commits a partition's start, so that no new view begins below it, and
+  removes rows in a later round. Without that commit, a view that is created meanwhile would need rows that no member has.
+- Releasing the reserve in steps. A program that goes on writing takes each step too.
+
 ## Tests
 
 `retention_cannot_free_full_disk.py`, `updates_fill_log_disks_permanently.py`, `full_follower_never_rejoins.py`; in `KeyedRecoveryTest`, `concurrentUpdatesLeaveTheReserve`,
