@@ -210,7 +210,7 @@ final class TermController {
       OpenEpoch known = openEpochs.get(barrier.epoch());
       if (known != null) {
         if (known.plan().timeMicros() != barrier.timeMicros()
-            || !known.plan().input().equals(barrier.input())) {
+            || !known.plan().input().hasSamePlan(barrier.input())) {
           return false;
         }
       } else if (barrier.epoch() > committedEpoch) {

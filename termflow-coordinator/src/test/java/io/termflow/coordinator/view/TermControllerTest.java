@@ -19,6 +19,7 @@ import io.termflow.protocol.model.EpochInput;
 import io.termflow.protocol.model.ViewState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class TermControllerTest {
@@ -113,6 +114,22 @@ class TermControllerTest {
             .map(action -> ((TermAction.SendBarrier) action).barrier().timeMicros())
             .toList());
     assertEquals(List.of(), sendEvent(controller, new TermEvent.EpochDue()));
+  }
+
+  @Test
+  void barriersThatDifferOnlyInPartitionCountsAreAdopted() {
+    for (TermController.Phase phase :
+        List.of(TermController.Phase.ADOPTING, TermController.Phase.RUNNING)) {
+      TermController controller = createController(phase);
+      RunningTask task = createRunningTask(1, TIME_MICROS);
+      Barrier barrier = task.openBarriers().getFirst().withPartitionCounts(Map.of(3L, 6));
+
+      sendEvent(
+          controller,
+          new TermEvent.MemberReported(1, new RunningTask(task.task(), List.of(barrier))));
+
+      assertEquals(TermController.Phase.RUNNING, controller.getPhase());
+    }
   }
 
   @Test

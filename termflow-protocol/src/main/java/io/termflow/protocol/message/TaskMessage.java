@@ -148,12 +148,7 @@ public sealed interface TaskMessage extends Message {
               epoch,
               timeMicros,
               committedEpoch,
-              new EpochInput(
-                  input.maxOffsets(),
-                  input.requiredOffsets(),
-                  input.views(),
-                  input.workers(),
-                  counts),
+              input.withPartitionCounts(counts),
               minRowLimit);
     }
   }

@@ -29,4 +29,13 @@ public record EpochInput(
   public static EpochInput createBounded(List<PartitionRange> maxOffsets) {
     return new EpochInput(maxOffsets, List.of(), List.of(), List.of(), Map.of());
   }
+
+  public EpochInput withPartitionCounts(Map<Long, Integer> counts) {
+    return new EpochInput(maxOffsets, requiredOffsets, views, workers, counts);
+  }
+
+  /** Ignores {@code partitionCounts}, which each sent barrier takes from the current catalog. */
+  public boolean hasSamePlan(EpochInput other) {
+    return equals(other.withPartitionCounts(partitionCounts));
+  }
 }
