@@ -100,6 +100,10 @@ final class DebeziumDecoder {
       JsonNode source = payload.path("source");
       long logOffset = source.path(source.hasNonNull("lsn") ? "lsn" : "scn").asLong(-1);
       long timeMillis = source.path("ts_ms").asLong();
+      if (timeMillis == 0 && operation.equals("r")) {
+        // Some MySQL snapshots have only the time at which the connector read the row.
+        timeMillis = payload.path("ts_ms").asLong();
+      }
       long latestTimeMillis = timeMillis;
       Matcher binlog = BINLOG_NUMBER.matcher(source.path("file").asText());
       if (binlog.find() && source.hasNonNull("pos")) {

@@ -94,9 +94,11 @@ public record KafkaPosition(
       if (hasOrderConflict(other) && hasComparableGtid(other)) {
         return gtidSequence > other.gtidSequence;
       }
-      return isDistantFrom(other)
-              || (logOffset == NO_OFFSET && timeMillis != 0 && other.timeMillis != 0)
-              || isLikelyInOtherBinlog(other)
+      if (logOffset == NO_OFFSET && timeMillis != 0 && other.timeMillis != 0) {
+        // A snapshot's time is that of the connector, which can lag behind the binlog.
+        return timeMillis > other.latestTimeMillis;
+      }
+      return isDistantFrom(other) || isLikelyInOtherBinlog(other)
           ? timeMillis > other.timeMillis
           : logOffset > other.logOffset;
     }
