@@ -100,14 +100,14 @@ final class SelectBinder {
     }
     bindGroupBy(targets);
     outputClause.allowAggregates(grouping);
-    outputClause.allowSelectListFunctions(new WindowBinder(outputBinder, select.windows()));
+    outputClause.allowSelectListFunctions(
+        new WindowBinder(outputBinder, grouping, select.windows()));
     for (Target target : targets) {
       ExpressionNode node = target.node();
       Expression value =
           node == null ? requireNonNull(target.value()) : outputBinder.bindExpression(node);
       outputs.add(
-          value instanceof Expression.Literal
-                  && grouping.isKeyOfSomeSets(context.resolveUnknown(value))
+          Grouping.isConstant(value) && grouping.isKeyOfSomeSets(context.resolveUnknown(value))
               ? distinguishConstant(context.resolveUnknown(value), outputs.size())
               : value);
       names.add(
@@ -270,7 +270,7 @@ final class SelectBinder {
    * target.
    */
   private Expression distinguishConstant(Expression value, int targetIndex) {
-    if (!(value instanceof Expression.Literal)
+    if (!Grouping.isConstant(value)
         || requireNonNull(select.groupBy()).sets().size() < 2
         || targetIndexByConstantKey.computeIfAbsent(value, _ -> targetIndex) == targetIndex) {
       return value;

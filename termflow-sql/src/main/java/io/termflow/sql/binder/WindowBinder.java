@@ -60,12 +60,15 @@ final class WindowBinder {
       WindowFunction.Frame frame) {}
 
   private final ExpressionBinder binder;
+  private final Grouping grouping;
   private final BindContext context;
   private final Map<String, WindowNode> namedWindows = new HashMap<>();
   private final Map<WindowCall, Column> calls = new HashMap<>();
   private boolean isInCall;
 
-  WindowBinder(ExpressionBinder binder, List<QueryNode.NamedWindow> definitions) {
+  WindowBinder(
+      ExpressionBinder binder, Grouping grouping, List<QueryNode.NamedWindow> definitions) {
+    this.grouping = grouping;
     this.binder = binder;
     this.context = binder.getContext();
     for (QueryNode.NamedWindow definition : definitions) {
@@ -106,13 +109,19 @@ final class WindowBinder {
               FunctionDefects.classifyDefault(
                   arguments.getLast(), arguments.getFirst().type(), context.getZone()));
     }
-    List<OrderKey> order = binder.bindOrder(window.order());
+    List<OrderKey> order =
+        binder.bindOrder(window.order()).stream()
+            .map(key -> key.withExpression(grouping.rewriteWindowKey(key.expression())))
+            .toList();
     WindowCall bound =
         new WindowCall(
             name,
             CallBinder.coerceArguments(context, arguments, signature),
             modifiers.filter() == null ? null : binder.bindCondition(modifiers.filter(), "FILTER"),
-            window.partition().stream().map(binder::bindKey).toList(),
+            window.partition().stream()
+                .map(binder::bindKey)
+                .map(grouping::rewriteWindowKey)
+                .toList(),
             order,
             bindFrame(window.frame(), order));
     isInCall = false;
