@@ -101,6 +101,25 @@ public final class CatalogVersion {
     return relationsById.get(relationId);
   }
 
+  /**
+   * Returns {@code dropped}, followed by the dependents that are unfinished replacements of views
+   * that do not remain. Nothing can finish those, so they must not prevent the drop.
+   */
+  public List<Relation> listWithOrphanedReplacements(List<Relation> dropped) {
+    Map<Long, Relation> droppedById = new LinkedHashMap<>();
+    dropped.forEach(relation -> droppedById.put(relation.id(), relation));
+    for (Relation relation : relations) {
+      if (relation.isReplacement()
+          && relation.listDependencyIds().stream().anyMatch(droppedById::containsKey)) {
+        Relation replaced = findRelation(relation.name().replace(Relation.REPLACEMENT_SUFFIX, ""));
+        if (replaced == null || droppedById.containsKey(replaced.id())) {
+          droppedById.putIfAbsent(relation.id(), relation);
+        }
+      }
+    }
+    return List.copyOf(droppedById.values());
+  }
+
   public boolean hasViewOrSuccessor(Relation.View view) {
     return relations.stream()
         .anyMatch(

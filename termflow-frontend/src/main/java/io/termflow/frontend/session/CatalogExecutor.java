@@ -76,7 +76,10 @@ final class CatalogExecutor {
                   catalog.listDependencies(create.view()).stream(),
                   Stream.ofNullable(create.replaced()))
               .toList();
-      case BoundStatement.DropRelations drop -> drop.relations();
+      case BoundStatement.DropRelations drop ->
+          drop.isCascade()
+              ? drop.relations()
+              : catalog.listWithOrphanedReplacements(drop.relations());
       case BoundStatement.AlterSchema alter -> List.of(catalog.getRelation(alter.relation().id()));
       case BoundStatement.SetComment set ->
           List.of(catalog.getRelation(set.comment().relationId()));
@@ -280,7 +283,7 @@ final class CatalogExecutor {
         : applyChange(
             command,
             new DropRelations(
-                drop.relations().stream().map(Relation::id).toList(), drop.isCascade()));
+                listBoundRelations().stream().map(Relation::id).toList(), drop.isCascade()));
   }
 
   Result callProcedure(BoundStatement.CallProcedure call) {

@@ -70,7 +70,9 @@ record PendingTables(
 
   PendingTables dropRelations(BoundStatement.DropRelations drop, CatalogVersion catalog) {
     Set<Long> ids = new TreeSet<>(droppedIds);
-    drop.relations().forEach(relation -> ids.add(relation.id()));
+    catalog
+        .listWithOrphanedReplacements(drop.relations())
+        .forEach(relation -> ids.add(relation.id()));
     for (Relation relation : catalog.getRelations()) {
       if (drop.isCascade() && relation.listDependencyIds().stream().anyMatch(ids::contains)) {
         ids.add(relation.id());

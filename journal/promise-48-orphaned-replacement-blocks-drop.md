@@ -1,0 +1,14 @@
+# PROMISE-48: the abandoned replacement of a dropped view prevented the drop of its input
+
+An independent tester of transactions found it.
+
+**Symptom.** A frontend died during `CREATE OR REPLACE` of `m`. After `DROP MATERIALIZED VIEW m`, `DROP TABLE t` failed with `2BP01`, in a block at its `COMMIT`.
+
+**Cause.** `m (replacement)` remained, and counted as a dependent of `t`.
+
+**Fix.** A `DROP` includes the dependents that are replacements of views that do not remain. The replacement of an existing view still protects its inputs.
+Dropping the replacement together with `m` was rejected, because a concurrent `CREATE OR REPLACE` could then fail instead of starting again.
+
+**Cost.** None.
+
+**Test.** `reproductions/operations/abandoned_replacement_blocks_drop.py`.
