@@ -7,7 +7,8 @@ An independent tester of transactions found it, as a regression of the check tha
 **Cause.** The start of each statement discards earlier cancel requests. The dry run that checks all writes does not notice one, and the first replayed statement discarded it.
 
 **Fix.** A pending request fails the batch before each replayed statement, and before each statement of a simple query other than the first.
+It also ends the wait for the dry run, which took 4 s after the cancellation of 150 such pairs on 30,000 rows.
 
-**What remains.** The dry run itself runs to its end, and delays the other writers of its table meanwhile.
+**Cost.** The log still runs the dry run to its end, and the other writers of its table wait, as they do for the same updates without `FLUSH`.
 
-**Test.** `reproductions/clients/speculation_ignores_cancel.py`.
+**Tests.** In `reproductions/clients`: `speculation_ignores_cancel.py` and `speculation_delays_cancel.py`.
