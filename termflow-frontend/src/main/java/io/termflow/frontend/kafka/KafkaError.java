@@ -7,16 +7,19 @@ import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.dataflow.value.Utf8;
 import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.cluster.ClusterGateway;
+import io.termflow.frontend.memory.MemoryPool;
+import io.termflow.frontend.query.BatchSource;
+import io.termflow.frontend.query.TableSource;
 import io.termflow.protocol.message.LogMessage.PartitionData;
 import io.termflow.protocol.message.LogMessage.PartitionRead;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +44,7 @@ public record KafkaError(
 
   private static final int MAX_VALUE_BYTES = 4096;
   private static final int MAX_LISTED_COUNT = 10_000;
+  private static final int TIME_COLUMN_INDEX = 6;
   private static final List<DataType> TYPES =
       List.of(
           DataType.TEXT,
@@ -109,57 +113,73 @@ public record KafkaError(
             .toList());
   }
 
-  /** Returns the latest 10,000 errors of {@code table}, oldest first. */
-  public static List<KafkaError> readLatest(
-      ClusterGateway cluster, Relation.Table table, Cancellation cancellation) {
-    List<KafkaError> errors =
-        cluster
-            .getOffsets(
-                List.of(createLogTable(table, cluster.getLogGroupCount(table))), cancellation)
-            .stream()
+  /**
+   * Streams the latest 10,000 errors of {@code table}, one log partition after another. The columns
+   * are in the order of this record's components.
+   */
+  public static BatchSource openLatest(
+      ClusterGateway cluster,
+      Cancellation cancellation,
+      MemoryPool.Reservation memory,
+      Relation.Table table) {
+    Relation.Table logTable = createLogTable(table, cluster.getLogGroupCount(table));
+    List<PartitionRange> ranges =
+        cluster.getOffsets(List.of(logTable), cancellation).stream()
             .skip(table.partitionCount())
-            .flatMap(range -> readPartition(cluster, table, range, cancellation).stream())
-            .sorted(Comparator.comparingLong(KafkaError::timeMicros))
+            .map(range -> selectSuffix(range, MAX_LISTED_COUNT))
+            .filter(range -> range.startOffset() < range.endOffset())
             .toList();
-    return errors.subList(Math.max(0, errors.size() - MAX_LISTED_COUNT), errors.size());
+    return BatchSource.concatenateAll(
+        (ranges.size() > 1 ? selectLatest(cluster, cancellation, ranges) : ranges)
+            .stream()
+                .map(range -> TableSource.openLog(cluster, cancellation, memory, logTable, range))
+                .toList());
   }
 
-  private static List<KafkaError> readPartition(
-      ClusterGateway cluster,
-      Relation.Table table,
-      PartitionRange range,
-      Cancellation cancellation) {
-    ScanSpec scan =
-        new ScanSpec(IntStream.range(0, TYPES.size()).boxed().toList(), null, List.of(), -1, "UTC");
-    List<KafkaError> errors = new ArrayList<>();
-    for (long offset = Math.max(range.startOffset(), range.endOffset() - MAX_LISTED_COUNT);
-        offset < range.endOffset(); ) {
+  /** Shortens each of {@code ranges} to its share of the 10,000 latest detection times. */
+  private static List<PartitionRange> selectLatest(
+      ClusterGateway cluster, Cancellation cancellation, List<PartitionRange> ranges) {
+    record Detection(PartitionRange range, long timeMicros) {}
+    Map<PartitionRange, Long> rowCounts =
+        ranges.stream()
+            .flatMap(
+                range ->
+                    readTimes(cluster, cancellation, range)
+                        .mapToObj(time -> new Detection(range, time)))
+            .sorted(Comparator.comparingLong(Detection::timeMicros).reversed())
+            .limit(MAX_LISTED_COUNT)
+            .collect(Collectors.groupingBy(Detection::range, Collectors.counting()));
+    return ranges.stream()
+        .map(range -> selectSuffix(range, rowCounts.getOrDefault(range, 0L)))
+        .toList();
+  }
+
+  private static PartitionRange selectSuffix(PartitionRange range, long maxRowCount) {
+    return new PartitionRange(
+        range.relationId(),
+        range.partition(),
+        Math.max(range.startOffset(), range.endOffset() - maxRowCount),
+        range.endOffset());
+  }
+
+  private static LongStream readTimes(
+      ClusterGateway cluster, Cancellation cancellation, PartitionRange range) {
+    ScanSpec scan = new ScanSpec(List.of(TIME_COLUMN_INDEX), null, List.of(), -1, "UTC");
+    LongStream.Builder times = LongStream.builder();
+    for (long offset = range.startOffset(); offset < range.endOffset(); ) {
       PartitionData data =
           cluster.fetch(
               new PartitionRead(
-                  table.id(), range.partition(), offset, range.endOffset(), List.of(scan)),
+                  range.relationId(), range.partition(), offset, range.endOffset(), List.of(scan)),
               cancellation);
       for (Batch batch : data.batches().getFirst()) {
-        IntStream.range(0, batch.rowCount())
-            .mapToObj(batch::getRow)
-            .map(KafkaError::decodeRow)
-            .forEach(errors::add);
+        for (int row = 0; row < batch.rowCount(); row++) {
+          times.add(batch.getColumn(0).getValue(row).getLong());
+        }
       }
       offset = data.nextOffset();
     }
-    return errors;
-  }
-
-  private static KafkaError decodeRow(List<Value> row) {
-    boolean hasOffsets = !row.get(1).isNull();
-    return new KafkaError(
-        Kind.valueOf(decodeText(row.get(0))),
-        hasOffsets ? (int) row.get(1).getLong() : null,
-        hasOffsets ? row.get(2).getLong() : null,
-        hasOffsets ? row.get(3).getLong() : null,
-        decodeText(row.get(4)),
-        row.get(5).isNull() ? null : decodeText(row.get(5)),
-        row.get(6).getLong());
+    return times.build();
   }
 
   private static Value encodeNumber(@Nullable Number number) {
@@ -168,9 +188,5 @@ public record KafkaError(
 
   private static Value encodeText(@Nullable String text) {
     return text == null ? Value.NULL : Value.of(text.replace('\0', '\uFFFD'));
-  }
-
-  private static String decodeText(Value value) {
-    return new String(value.getBytes(), StandardCharsets.UTF_8);
   }
 }

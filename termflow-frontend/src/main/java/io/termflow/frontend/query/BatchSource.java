@@ -5,6 +5,8 @@ import io.termflow.dataflow.expression.CompiledPredicate;
 import io.termflow.dataflow.expression.ExpressionCompiler;
 import io.termflow.dataflow.plan.ScanSpec;
 import java.time.ZoneId;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +19,21 @@ public interface BatchSource {
   static BatchSource fromBatches(List<Batch> batches) {
     Iterator<Batch> iterator = batches.iterator();
     return () -> iterator.hasNext() ? iterator.next() : null;
+  }
+
+  /** Returns the rows of {@code sources} in order, and keeps no reference to an exhausted one. */
+  static BatchSource concatenateAll(List<BatchSource> sources) {
+    Deque<BatchSource> remaining = new ArrayDeque<>(sources);
+    return () -> {
+      while (!remaining.isEmpty()) {
+        Batch batch = remaining.getFirst().readBatch();
+        if (batch != null) {
+          return batch;
+        }
+        remaining.removeFirst();
+      }
+      return null;
+    };
   }
 
   /** Returns the rows of this source followed by those of {@code next}. */

@@ -340,11 +340,11 @@ final class QueryExecutor {
       } else if (view != null && view.id() == id) {
         opened.add(readView(view, source.scan()));
       } else {
-        Batch rows =
+        BatchSource rows =
             view == null
-                ? SystemTables.computeRows(id, getSystemSnapshot())
-                : computeEpochRows(id, view);
-        opened.add(BatchSource.fromBatches(List.of(rows)).applyScan(source.scan()));
+                ? SystemTables.openRows(id, getSystemSnapshot())
+                : BatchSource.fromBatches(List.of(computeEpochRows(id, view)));
+        opened.add(rows.applyScan(source.scan()));
       }
     }
     return opened;
@@ -467,6 +467,7 @@ final class QueryExecutor {
           new SystemSnapshot(
               cluster,
               execution.cancellation,
+              execution.memory,
               execution.plan.catalog(),
               session.getSettings().getAllValues(),
               execution::findPlanWarning);

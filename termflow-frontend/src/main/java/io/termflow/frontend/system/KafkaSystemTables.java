@@ -3,9 +3,14 @@ package io.termflow.frontend.system;
 import static io.termflow.frontend.system.SystemTable.createRow;
 import static io.termflow.frontend.system.SystemTable.define;
 
+import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.Value;
+import io.termflow.core.type.DataType;
 import io.termflow.frontend.kafka.KafkaService;
+import io.termflow.frontend.query.BatchSource;
 import io.termflow.protocol.message.KafkaMessage.ReaderStatus;
 import io.termflow.protocol.model.Relation;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -35,13 +40,21 @@ final class KafkaSystemTables {
                   snapshot.getKafkaReaders().stream()
                       .map(KafkaService.PlacedReader::status)
                       .flatMap(KafkaSystemTables::listPartitions)),
-          define(
+          new SystemTable(
               ClusterTables.SCHEMA,
               "kafka_errors",
-              "table_name, kind, kafka_partition integer, first_offset bigint, end_offset bigint, message, record_value, detected_at timestamptz",
+              SystemTable.parseColumns(
+                  "table_name, kind, kafka_partition integer, first_offset bigint, end_offset bigint, message, record_value, detected_at timestamptz"),
               snapshot ->
-                  snapshot.getRelations().stream()
-                      .flatMap(relation -> listErrors(snapshot, relation))));
+                  BatchSource.concatenateAll(
+                      snapshot.getRelations().stream()
+                          .flatMap(
+                              relation ->
+                                  relation instanceof Relation.Table table && table.kafka() != null
+                                      ? Stream.of(
+                                          prependTableName(table, snapshot.openKafkaErrors(table)))
+                                      : Stream.of())
+                          .toList())));
 
   private KafkaSystemTables() {}
 
@@ -57,20 +70,19 @@ final class KafkaSystemTables {
                     partition.endOffset()));
   }
 
-  private static Stream<List<?>> listErrors(SystemSnapshot snapshot, Relation relation) {
-    return relation instanceof Relation.Table table && table.kafka() != null
-        ? snapshot.getKafkaErrors(table).stream()
-            .map(
-                error ->
-                    createRow(
-                        table.name(),
-                        error.kind(),
-                        error.partition(),
-                        error.firstOffset(),
-                        error.endOffset(),
-                        error.message(),
-                        error.value(),
-                        error.timeMicros()))
-        : Stream.of();
+  private static BatchSource prependTableName(Relation.Table table, BatchSource errors) {
+    List<Value> name = List.of(Value.of(table.name()));
+    return () -> {
+      Batch batch = errors.readBatch();
+      if (batch == null) {
+        return null;
+      }
+      Batch names =
+          Batch.fromRows(List.of(DataType.TEXT), Collections.nCopies(batch.rowCount(), name));
+      return new Batch(
+          batch.rowCount(),
+          Stream.concat(names.columns().stream(), batch.columns().stream()).toList(),
+          batch.weights());
+    };
   }
 }

@@ -5,6 +5,8 @@ import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.cluster.ClusterGateway;
 import io.termflow.frontend.kafka.KafkaError;
 import io.termflow.frontend.kafka.KafkaService;
+import io.termflow.frontend.memory.MemoryPool;
+import io.termflow.frontend.query.BatchSource;
 import io.termflow.protocol.message.MembershipMessage.ClusterStatus;
 import io.termflow.protocol.message.MembershipMessage.GetClusterStatus;
 import io.termflow.protocol.message.MembershipMessage.NodeInfo;
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class SystemSnapshot {
   private final ClusterGateway cluster;
   private final Cancellation cancellation;
+  private final MemoryPool.Reservation memory;
   private final CatalogVersion catalog;
   private final Map<String, String> settings;
   private final LongFunction<@Nullable String> planWarnings;
@@ -34,14 +37,20 @@ public final class SystemSnapshot {
   public SystemSnapshot(
       ClusterGateway cluster,
       Cancellation cancellation,
+      MemoryPool.Reservation memory,
       CatalogVersion catalog,
       Map<String, String> settings,
       LongFunction<@Nullable String> planWarnings) {
     this.planWarnings = planWarnings;
     this.cluster = cluster;
     this.cancellation = cancellation;
+    this.memory = memory;
     this.catalog = catalog;
     this.settings = settings;
+  }
+
+  MemoryPool.Reservation getMemory() {
+    return memory;
   }
 
   List<Relation> getRelations() {
@@ -85,7 +94,7 @@ public final class SystemSnapshot {
     return KafkaService.listReaders(cluster, cancellation);
   }
 
-  List<KafkaError> getKafkaErrors(Relation.Table table) {
-    return KafkaError.readLatest(cluster, table, cancellation);
+  BatchSource openKafkaErrors(Relation.Table table) {
+    return KafkaError.openLatest(cluster, cancellation, memory, table);
   }
 }

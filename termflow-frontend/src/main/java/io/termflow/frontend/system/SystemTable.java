@@ -4,6 +4,7 @@ import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
+import io.termflow.frontend.query.BatchSource;
 import io.termflow.protocol.model.Relation;
 import java.util.Arrays;
 import java.util.List;
@@ -12,21 +13,27 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A read-only table whose rows are computed for each statement.
- *
- * @param rows returns rows of strings, integers, booleans, enums and nulls; a timestamp is given in
- *     microseconds
- */
+/** A read-only table whose rows are computed for each statement. */
 record SystemTable(
     String schema,
     String name,
     List<Relation.ColumnDefinition> columns,
-    Function<SystemSnapshot, Stream<List<?>>> rows) {
-  /** {@code columns} is a list such as {@code "name, pid bigint"}; the default type is text. */
+    Function<SystemSnapshot, BatchSource> sourceFactory) {
+  /**
+   * {@code columns} is a list such as {@code "name, pid bigint"}; the default type is text. {@code
+   * rows} returns rows of strings, integers, booleans, enums and nulls; a timestamp is given in
+   * microseconds.
+   */
   static SystemTable define(
       String schema, String name, String columns, Function<SystemSnapshot, Stream<List<?>>> rows) {
-    return new SystemTable(schema, name, parseColumns(columns), rows);
+    List<Relation.ColumnDefinition> definitions = parseColumns(columns);
+    return new SystemTable(
+        schema,
+        name,
+        definitions,
+        snapshot ->
+            new SystemRowSource(
+                definitions, rows.apply(snapshot).iterator(), snapshot.getMemory()));
   }
 
   static List<Relation.ColumnDefinition> parseColumns(String columns) {
@@ -54,7 +61,7 @@ record SystemTable(
         rows.map(row -> row.stream().map(SystemTable::toValue).toList()).toList());
   }
 
-  private static Value toValue(@Nullable Object value) {
+  static Value toValue(@Nullable Object value) {
     return switch (value) {
       case null -> Value.NULL;
       case Value physical -> physical;

@@ -1,6 +1,6 @@
 package io.termflow.frontend.system;
 
-import io.termflow.core.batch.Batch;
+import io.termflow.frontend.query.BatchSource;
 import io.termflow.protocol.model.Relation;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -47,9 +47,8 @@ public final class SystemTables {
     return RELATION_OID_OFFSET + relationId;
   }
 
-  public static Batch computeRows(long relationId, SystemSnapshot snapshot) {
-    SystemTable table = getTable(relationId);
-    return SystemTable.createBatch(table.columns(), table.rows().apply(snapshot));
+  public static BatchSource openRows(long relationId, SystemSnapshot snapshot) {
+    return getTable(relationId).sourceFactory().apply(snapshot);
   }
 
   static List<Relation> getRelations() {
