@@ -262,6 +262,33 @@ final class MissingRecordsTest {
   }
 
   @Test
+  void keyChangeKeepsOmittedValueIfColumnsChangeBeforeItsCreation() throws Exception {
+    broker.createTopic("widened", 3);
+    createTable(
+        "widened", "id integer PRIMARY KEY, note text, lsn integer", ", envelope = 'debezium'");
+    sql.execute("ALTER TABLE widened ADD height integer");
+    try (var producer = broker.createProducer(Map.of())) {
+      var change = createKeyChange("widened", 1, 2, UNAVAILABLE, 2);
+      for (var record :
+          List.of(
+              createEvent("widened", "c", 1, "moved", 1),
+              change.get(0),
+              change.get(1),
+              createEvent("widened", "c", 1, "reused", 3))) {
+        producer.send(record).get();
+      }
+      sql.waitForResult("SELECT id, note FROM widened", "1|reused");
+      sql.execute("ALTER TABLE widened ADD weight integer, ADD label text, DROP lsn");
+      producer.send(change.get(2)).get();
+    }
+    sql.waitForResult(
+        "SELECT sum(next_offset) FROM termflow.kafka_partitions WHERE table_name = 'widened'", "5");
+    assertEquals("", sql.execute(selectErrors("widened")));
+    sql.waitForResult("SELECT id, note FROM widened ORDER BY id", "1|reused\n2|moved");
+    sql.execute("DROP TABLE widened");
+  }
+
+  @Test
   void keyChangeWithoutHeadersSpansTwoPolls() throws Exception {
     broker.createTopic("split", 1);
     try (var producer = broker.createProducer(Map.of())) {

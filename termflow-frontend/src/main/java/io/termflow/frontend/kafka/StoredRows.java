@@ -113,7 +113,19 @@ final class StoredRows {
   /** Returns null if the log no longer has {@code deleted}, as after a compaction or a restore. */
   @Nullable List<Value> findDeletedRow(List<Value> key, DeletedRow deleted) {
     List<Value> row = findRemovedRow(key, deleted.tableOffset());
-    return row != null && KeyChangeHistory.hashValues(row) == deleted.rowHash() ? row : null;
+    return row != null && matchesHash(row, deleted.rowHash()) ? row : null;
+  }
+
+  /** {@code rowHash} does not cover the columns that were added after it was computed. */
+  private boolean matchesHash(List<Value> row, long rowHash) {
+    int columnCount = row.size();
+    while (KeyChangeHistory.hashValues(row.subList(0, columnCount)) != rowHash) {
+      columnCount--;
+      if (columnCount == 0 || table.columns().get(columnCount).missingValue() == null) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /**
