@@ -8,14 +8,17 @@ import io.termflow.dataflow.value.Utf8;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
+import java.net.MalformedURLException;
 import java.net.SocketTimeoutException;
 import java.net.URI;
+import java.net.URISyntaxException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.NameValidator;
 import org.apache.avro.Schema;
@@ -30,6 +33,9 @@ final class SchemaRegistry {
   private static final int MAX_REFERENCE_COUNT = 256;
   private static final int SCHEMA_NOT_FOUND = 40403;
   private static final ObjectMapper JSON = new ObjectMapper();
+
+  /** With an "@" after the authority, a part of a password would be parsed as the host or port. */
+  private static final Pattern URL_PATTERN = Pattern.compile("(?i)https?://([^/?#@]*@)?[^@]*");
 
   /** The registry did not respond to the request of {@code path} in time. */
   static final class RequestTimeoutException extends KafkaException {
@@ -49,9 +55,25 @@ final class SchemaRegistry {
   private final SchemaTimeout timeout;
 
   SchemaRegistry(String url, @Nullable String userInfo, SchemaTimeout timeout) {
+    checkUrl(url);
     this.timeout = timeout;
     this.url = url.replaceFirst("/$", "");
     this.userInfo = userInfo;
+  }
+
+  /** The error omits {@code url} and the parser's message, because they can contain a password. */
+  private static void checkUrl(String url) {
+    try {
+      var _ = new URI(url).toURL();
+      if (URL_PATTERN.matcher(url).matches()) {
+        return;
+      }
+    } catch (URISyntaxException | MalformedURLException | IllegalArgumentException _) {
+      // Reported below.
+    }
+    throw new TermflowException(
+        SqlState.CONFIG_FILE_ERROR,
+        "the schema registry's URL is not a valid HTTP URL; credentials belong in basic.auth.user.info");
   }
 
   /**

@@ -1,9 +1,13 @@
 package io.termflow.frontend.kafka;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.sun.net.httpserver.HttpServer;
+import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.dataflow.value.Utf8;
 import java.io.IOException;
@@ -12,6 +16,8 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class SchemaRegistryTest {
   private static final Map<String, String> RESPONSES =
@@ -25,6 +31,38 @@ final class SchemaRegistryTest {
           "/schemas/ids/2",
               """
       {"schemaType":"JSON","schema":"{\\"type\\":\\"string\\"}"}""");
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "http://user:s3cret/a+b@127.0.0.1:1",
+        "http://user:s3cret%zz@127.0.0.1:1",
+        "http://user:s3cret^@127.0.0.1:1",
+        "http://user:s3cret#@127.0.0.1:1",
+        "http://user:a@s3cret/b@127.0.0.1:1",
+        "http://user:s3cret@127.0.0.1:1/a b",
+        "user:s3cret@127.0.0.1:1"
+      })
+  void invalidUrlIsRefusedWithoutItsText(String url) {
+    TermflowException failure =
+        assertThrows(
+            TermflowException.class,
+            () -> new SchemaRegistry(url, null, new SchemaTimeout(Map::of)));
+    assertEquals(SqlState.CONFIG_FILE_ERROR, failure.getSqlState());
+    assertFalse(String.valueOf(failure.getMessage()).contains("s3cret"));
+    assertNull(failure.getCause());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "http://schema_registry:8081/",
+        "HTTPS://[::1]/contexts/.a",
+        "http://user:a%2Fb@127.0.0.1"
+      })
+  void validUrlIsAccepted(String url) {
+    assertDoesNotThrow(() -> new SchemaRegistry(url, null, new SchemaTimeout(Map::of)));
+  }
 
   @Test
   void referencesAreResolvedAndOtherSchemaTypesAreRefused() throws IOException {
