@@ -101,14 +101,18 @@ public final class KafkaService implements Connection.Handler {
   }
 
   /**
-   * Returns a log partition in the group that keeps the sequence of a reader's producer. Its name
-   * is KIND/TOPIC_ID, followed by /PARTITION unless it concerns the whole topic.
+   * Returns the log partition in which a reader continues {@code producer}. Its name is
+   * KIND/TOPIC_ID, followed by /PARTITION unless it concerns the whole topic.
    */
-  public static int getProducerPartition(Relation.Table table, String producer) {
+  public static int getProducerPartition(Relation.Table table, int groupCount, String producer) {
     String[] parts = producer.split("/", -1);
-    return parts.length > 2
-        ? Integer.parseInt(parts[2]) % table.partitionCount()
-        : table.partitionCount();
+    if (parts.length <= 2) {
+      return table.partitionCount();
+    }
+    int rowPartition = Integer.parseInt(parts[2]) % table.partitionCount();
+    return producer.startsWith(PartitionWriter.ROW_PRODUCER_PREFIX)
+        ? rowPartition
+        : KafkaError.getErrorPartition(table, rowPartition, groupCount);
   }
 
   /** Asks the frontends for the status of every reader in the cluster. */

@@ -207,18 +207,20 @@ final class RestoreExecutor {
   private CompletableFuture<WriteResult> writeProducer(ProducerPosition saved) {
     Relation.Table table = getTable(saved.tableId());
     var mutation = new RecordWriteId(saved.rowCount(), saved.outcomes());
-    return table.kafka() == null
-        ? cluster.startWrite(table, mutation, new WriteId(saved.producer(), saved.sequence()))
-        : cluster.startWrite(
-            KafkaError.createLogTable(table, 1),
-            mutation,
-            new WriteId(
-                saved.producer(),
-                saved.sequence(),
-                new Continuation(
-                    0,
-                    KafkaService.getProducerPartition(table, saved.producer()),
-                    saved.kafkaPosition())));
+    if (table.kafka() == null) {
+      return cluster.startWrite(table, mutation, new WriteId(saved.producer(), saved.sequence()));
+    }
+    int groupCount = cluster.getLogGroupCount(table);
+    return cluster.startWrite(
+        KafkaError.createLogTable(table, groupCount),
+        mutation,
+        new WriteId(
+            saved.producer(),
+            saved.sequence(),
+            new Continuation(
+                0,
+                KafkaService.getProducerPartition(table, groupCount, saved.producer()),
+                saved.kafkaPosition())));
   }
 
   private void addRows(long tableId, Batch batch, boolean areDeleted) {

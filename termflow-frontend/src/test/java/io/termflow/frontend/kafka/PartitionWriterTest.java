@@ -3,6 +3,7 @@ package io.termflow.frontend.kafka;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Value;
@@ -63,23 +64,9 @@ final class PartitionWriterTest {
   @Test
   void gapIsReportedOnceIfRowsAndErrorsAreInDifferentLogGroups(@TempDir Path directory) {
     var log = new SeparateGroupsLog();
-    var address = new Address("127.0.0.1", 0);
     var gap = new KafkaError(KafkaError.Kind.GAP, 0, 1L, 5L, "deleted", null, 0);
     Batch row = Batch.fromRows(TABLE.getColumnTypes(), List.of(List.of(Value.of(1))));
-    try (var environment =
-        SystemEnvironment.open(
-            new NodeConfig(
-                "test",
-                "frontend",
-                Role.FRONTEND,
-                "host",
-                directory,
-                address,
-                "127.0.0.1",
-                null,
-                List.of(address),
-                List.of(),
-                false))) {
+    try (var environment = openEnvironment(directory)) {
       var cluster = new ClusterGateway(environment, (_, _) -> log);
       var first = new PartitionWriter(cluster, TABLE, "topic", 0, Map.of(), 0, new AtomicLong());
       first.addRows(row, 1);
@@ -104,6 +91,42 @@ final class PartitionWriterTest {
       assertEquals(6, second.getStoredOffset());
       assertEquals(Map.of(0, 2, 1, 1), log.rowCountsByPartition);
     }
+  }
+
+  @Test
+  void producersAreRestoredInThePartitionsThatTheWriterUses(@TempDir Path directory) {
+    var log = new SeparateGroupsLog();
+    try (var environment = openEnvironment(directory)) {
+      var cluster = new ClusterGateway(environment, (_, _) -> log);
+      var writer = new PartitionWriter(cluster, TABLE, "topic", 3, Map.of(), 0, new AtomicLong());
+      writer.addError(new KafkaError(KafkaError.Kind.MALFORMED, 3, 0L, 1L, "invalid", "x", 0));
+      writer.addRows(Batch.fromRows(TABLE.getColumnTypes(), List.of()), 1);
+      writer.storeGap(new KafkaError(KafkaError.Kind.GAP, 3, 1L, 5L, "deleted", null, 0));
+      writer.storeTruncation(new KafkaError(KafkaError.Kind.TRUNCATED, 3, 2L, 5L, "lost", null, 0));
+      PartitionWriter.storeTopicErrors(cluster, TABLE, List.of(), "kafka-topic/topic");
+    }
+    assertEquals(5, log.producers.size());
+    for (String producer : log.producers.keySet()) {
+      int partition = KafkaService.getProducerPartition(TABLE, 1, producer);
+      assertTrue(log.sequencesByPartition.get(partition).containsKey(producer), producer);
+    }
+  }
+
+  private static SystemEnvironment openEnvironment(Path directory) {
+    var address = new Address("127.0.0.1", 0);
+    return SystemEnvironment.open(
+        new NodeConfig(
+            "test",
+            "frontend",
+            Role.FRONTEND,
+            "host",
+            directory,
+            address,
+            "127.0.0.1",
+            null,
+            List.of(address),
+            List.of(),
+            false));
   }
 
   /** Each partition has its own producers, as after a move to another group. */
