@@ -165,11 +165,13 @@ final class BindContext {
     FunctionResolver outerResolver = resolver;
     resolver = new FunctionResolver(ZoneId.of(view.timeZone()), zone);
     StoredNames outerNames = storedNames;
-    storedNames = new StoredNames(view.name(), view.inputBindings(), view.inputIds());
-    LogicalPlan plan = QueryBinder.bindQuery(query, Environment.createRoot(this)).plan();
+    LogicalPlan plan = bindViewQuery(view, query, /* hasTextShifts= */ false);
+    if (plan == null) {
+      plan = bindViewQuery(view, query, /* hasTextShifts= */ true);
+    }
     storedNames = outerNames;
     resolver = outerResolver;
-    if (!view.hasColumnKinds(plan.getColumns().stream().map(Column::type).toList())) {
+    if (plan == null) {
       throw createError(
           SqlState.DATATYPE_MISMATCH,
           "the query of view "
@@ -177,6 +179,20 @@ final class BindContext {
               + " no longer yields its column types; create it again");
     }
     return plan;
+  }
+
+  /** Returns null if {@code query} does not yield the column types of {@code view}. */
+  private @Nullable LogicalPlan bindViewQuery(
+      Relation.PlainView view, QueryNode query, boolean hasTextShifts) {
+    storedNames =
+        new StoredNames(view.name(), view.inputBindings(), view.inputIds(), hasTextShifts);
+    LogicalPlan plan = QueryBinder.bindQuery(query, Environment.createRoot(this)).plan();
+    return view.hasColumnKinds(plan.getColumns().stream().map(Column::type).toList()) ? plan : null;
+  }
+
+  /** Returns null unless the text of a stored view is being bound. */
+  @Nullable StoredNames getStoredNames() {
+    return storedNames;
   }
 
   long getExpandedLength() {

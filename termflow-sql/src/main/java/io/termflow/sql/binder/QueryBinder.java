@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Binds queries: WITH, set operations and VALUES. */
 final class QueryBinder {
@@ -176,7 +177,9 @@ final class QueryBinder {
       // PostgreSQL resolves the types pair by pair, so the earlier inputs keep their own.
       List<DataType> earlierTypes = types;
       types = mergeTypes(construct, earlierTypes, next);
-      if (inputs.size() > 1 && convertsInexactly(earlierTypes, types)) {
+      if (inputs.size() > 1
+          && convertsInexactly(earlierTypes, types)
+          && combineEarlierInputs(operation, inputs, context) instanceof BoundRelation combined) {
         if (dependsOnPairing(construct, inputs, types)) {
           context
               .getAvoidedDefects()
@@ -185,11 +188,27 @@ final class QueryBinder {
                       ? PlanDefect.UNPAIRED_REALS
                       : PlanDefect.UNPAIRED_SET_TYPES);
         }
-        inputs = new ArrayList<>(List.of(combineRelations(operation, inputs, context)));
+        inputs = new ArrayList<>(List.of(combined));
       }
       inputs.add(next);
     }
     return combineRelations(operation, inputs, context);
+  }
+
+  /**
+   * Returns null for a stored view with a literal that is invalid in the type of {@code inputs}.
+   * Release 6d0b823e read it in the common type of all inputs, so they must be combined at once.
+   */
+  private static @Nullable BoundRelation combineEarlierInputs(
+      SetOperation operation, List<BoundRelation> inputs, BindContext context) {
+    try {
+      return combineRelations(operation, inputs, context);
+    } catch (TermflowException failure) {
+      if (context.getStoredNames() != null && failure.getSqlState().getCode().startsWith("22")) {
+        return null;
+      }
+      throw failure;
+    }
   }
 
   /**

@@ -7,5 +7,11 @@ import java.util.List;
  * What the names of relations in the text of a stored view mean.
  *
  * @param dependencyIds the user relations that a name without a binding can mean
+ * @param hasTextShifts whether lag and lead of an untyped literal are text, as in release 6d0b823e,
+ *     if their default is a varchar or char. Only the view's column types reveal that
  */
-record StoredNames(String viewName, List<InputBinding> bindings, List<Long> dependencyIds) {}
+record StoredNames(
+    String viewName,
+    List<InputBinding> bindings,
+    List<Long> dependencyIds,
+    boolean hasTextShifts) {}

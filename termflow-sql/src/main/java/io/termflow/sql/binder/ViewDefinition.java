@@ -1,6 +1,7 @@
 package io.termflow.sql.binder;
 
 import io.termflow.core.TermflowException;
+import io.termflow.core.type.DataType;
 import io.termflow.protocol.model.InputBinding;
 import io.termflow.protocol.model.Relation;
 import io.termflow.sql.ast.QualifiedName;
@@ -59,17 +60,32 @@ public record ViewDefinition(
 
   /** Returns the view with id 0, the stored column names, and the types that its query has now. */
   public Relation createRelation(Catalog catalog) {
+    List<DataType> types = columns.stream().map(Relation.ColumnDefinition::type).toList();
+    Relation relation = bindRelation(catalog, /* hasTextShifts= */ false);
+    if (relation.hasColumnKinds(types)) {
+      return relation;
+    }
+    Relation legacyRelation = bindRelation(catalog, /* hasTextShifts= */ true);
+    return legacyRelation.hasColumnKinds(types) ? legacyRelation : relation;
+  }
 
+  private Relation bindRelation(Catalog catalog, boolean hasTextShifts) {
     if (!isMaterialized) {
       BoundStatement bound =
-          bindStatement(
-              new StatementNode.CreatePlainView(
-                  QualifiedName.of(name), false, listColumnNames(), parseQuery().query(), query),
-              catalog);
+          createBinding(
+                  new StatementNode.CreatePlainView(
+                      QualifiedName.of(name),
+                      false,
+                      listColumnNames(),
+                      parseQuery().query(),
+                      query),
+                  catalog,
+                  hasTextShifts)
+              .statement();
       return ((BoundStatement.CreatePlainView) bound).view().withInputBindings(inputBindings);
     }
     BoundStatement.CreateView create =
-        (BoundStatement.CreateView) bindMaterializedView(catalog).statement();
+        (BoundStatement.CreateView) bindMaterializedView(catalog, hasTextShifts).statement();
     return create
         .createRelation(Planner.planView(create.query().plan(), timeZone))
         .withInputBindings(inputBindings);
@@ -123,7 +139,7 @@ public record ViewDefinition(
 
   /** Returns the defects of an older planner that can affect the rows of {@code view}. */
   public static List<PlanDefect> findPlanDefects(Relation.View view, Catalog catalog) {
-    Binding binding = fromView(view).bindMaterializedView(catalog);
+    Binding binding = fromView(view).bindMaterializedView(catalog, /* hasTextShifts= */ false);
     return Planner.findDefects(
         ((BoundStatement.CreateView) binding.statement()).query().plan(),
         binding.avoidedDefects(),
@@ -156,7 +172,7 @@ public record ViewDefinition(
     }
   }
 
-  private Binding bindMaterializedView(Catalog catalog) {
+  private Binding bindMaterializedView(Catalog catalog, boolean hasTextShifts) {
     return createBinding(
         new StatementNode.CreateView(
             QualifiedName.of(name),
@@ -166,7 +182,8 @@ public record ViewDefinition(
             List.of(),
             parseQuery().query(),
             query),
-        catalog);
+        catalog,
+        hasTextShifts);
   }
 
   private List<String> listColumnNames() {
@@ -178,15 +195,15 @@ public record ViewDefinition(
   }
 
   private BoundStatement bindStatement(StatementNode node, Catalog catalog) {
-    return createBinding(node, catalog).statement();
+    return createBinding(node, catalog, /* hasTextShifts= */ false).statement();
   }
 
-  private Binding createBinding(StatementNode node, Catalog catalog) {
+  private Binding createBinding(StatementNode node, Catalog catalog, boolean hasTextShifts) {
     return Binder.bindStatement(
         node,
         List.of(),
         Map.of(),
-        new StoredNames(name, inputBindings, dependencyIds),
+        new StoredNames(name, inputBindings, dependencyIds, hasTextShifts),
         catalog,
         ZoneId.of(timeZone));
   }

@@ -96,7 +96,7 @@ final class WindowBinder {
     }
     WindowNode window = resolveWindow(over);
     isInCall = true;
-    List<Expression> arguments = binder.bindAll(call.arguments());
+    List<Expression> arguments = castStoredShiftArguments(name, binder.bindAll(call.arguments()));
     AggregateSignatures.Signature signature =
         AggregateSignatures.resolveWindowFunction(
             name, arguments.stream().map(Expression::type).toList());
@@ -136,6 +136,25 @@ final class WindowBinder {
                       column, name, bound.arguments(), bound.filter(), bound.frame()));
           return column;
         });
+  }
+
+  /** In a stored view, gives lag and lead the argument types that release 6d0b823e resolved. */
+  private List<Expression> castStoredShiftArguments(String name, List<Expression> arguments) {
+    StoredNames stored = context.getStoredNames();
+    if (stored == null || arguments.size() != 3 || !(name.equals("lag") || name.equals("lead"))) {
+      return arguments;
+    }
+    Expression value = arguments.getFirst();
+    Expression fallback = arguments.getLast();
+    TypeKind fallbackKind = fallback.type().kind();
+    if (value.type().kind() == TypeKind.INTERVAL && fallbackKind == TypeKind.TIME) {
+      fallback = context.resolveCast(fallback, DataType.INTERVAL);
+    } else if (stored.hasTextShifts()
+        && BindContext.isUntyped(value)
+        && (fallbackKind == TypeKind.VARCHAR || fallbackKind == TypeKind.CHAR)) {
+      value = context.resolveCast(value, DataType.TEXT);
+    }
+    return List.of(value, arguments.get(1), fallback);
   }
 
   boolean isInCall() {
