@@ -3,6 +3,7 @@ package io.termflow.coordinator.cut;
 import io.termflow.coordinator.state.ClusterState;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.PartitionRange;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,32 @@ record Cut(long timeMicros, long freshMicros, Map<Cut.Partition, PartitionRange>
         epoch.timeMicros(),
         freshMicros,
         epoch.offsets().stream().filter(range -> state.findView(range.relationId()) == null));
+  }
+
+  /** Returns a cut that another one exceeds exactly if it exceeds one of {@code cuts}. */
+  static Cut createLowerBound(List<Cut> cuts) {
+    Map<Partition, PartitionRange> ranges = new LinkedHashMap<>();
+    Map<Partition, Integer> cutCounts = new HashMap<>();
+    for (Cut cut : cuts) {
+      cut.ranges.forEach(
+          (partition, range) -> {
+            if (cut.hasTable(partition.tableId())) {
+              ranges.merge(
+                  partition,
+                  range,
+                  (first, second) -> second.endOffset() < first.endOffset() ? second : first);
+              cutCounts.merge(partition, 1, Integer::sum);
+            }
+          });
+    }
+    cutCounts.forEach(
+        (partition, cutCount) -> {
+          if (!cutCount.equals(cutCounts.get(new Partition(partition.tableId(), 0)))) {
+            ranges.remove(partition);
+          }
+        });
+    return new Cut(
+        cuts.stream().mapToLong(Cut::timeMicros).min().orElseThrow(), EpochPlan.UNCHANGED, ranges);
   }
 
   List<PartitionRange> listOffsets() {

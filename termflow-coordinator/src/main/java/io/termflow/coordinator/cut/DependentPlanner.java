@@ -53,8 +53,7 @@ final class DependentPlanner {
 
   /** Returns whether the next epoch would contain a newer epoch of an input. */
   boolean hasNewInput(@Nullable Cut targetCut) {
-    List<Candidate> epochs = findInputEpochs(targetCut);
-    return epochs != null && !epochs.equals(chosenEpochs);
+    return findInputEpochs(targetCut, chosenEpochs) != null;
   }
 
   /**
@@ -70,7 +69,7 @@ final class DependentPlanner {
       @Nullable Cut nextCut) {
     Position previous = findPosition(request.openEpoch());
     boolean isEmpty = previous == null || request.isRebuilding();
-    List<Candidate> epochs = findInputEpochs(targetCut);
+    List<Candidate> epochs = findInputEpochs(targetCut, List.of());
     Position next = epochs == null ? null : combineEpochs(epochs);
     if (epochs != null && next != null && (previous == null || isSuccessor(previous, next))) {
       chosenEpochs = epochs;
@@ -104,11 +103,13 @@ final class DependentPlanner {
             sources, next, Math.min(freshMicros, nextCut.freshMicros()), nextCut.listOffsets());
   }
 
-  private @Nullable List<Candidate> findInputEpochs(@Nullable Cut targetCut) {
+  private @Nullable List<Candidate> findInputEpochs(
+      @Nullable Cut targetCut, List<Candidate> oldestEpochs) {
     return candidates.findMatchingEpochs(
         candidate ->
             (targetCut == null || !candidate.cut().exceedsCut(targetCut))
-                && Candidate.isReadable(state, candidate.pin()));
+                && Candidate.isReadable(state, candidate.pin()),
+        oldestEpochs);
   }
 
   private static Position combineEpochs(List<Candidate> epochs) {

@@ -53,25 +53,43 @@ final class InputCandidates {
    * Returns the newest epochs, one of each input, that satisfy {@code isEligible} and whose cuts
    * all match; null if there are none. The cuts of a view only grow, so an epoch that exceeds the
    * newest remaining epoch of another input can match none of them, and no backtracking is needed.
+   *
+   * @param oldestEpochs the search returns null when it reaches these, without comparing offsets
    */
-  @Nullable List<Candidate> findMatchingEpochs(Predicate<Candidate> isEligible) {
+  @Nullable List<Candidate> findMatchingEpochs(
+      Predicate<Candidate> isEligible, List<Candidate> oldestEpochs) {
     List<Deque<Candidate>> remaining = new ArrayList<>();
     candidates.values().forEach(epochs -> remaining.add(new ArrayDeque<>(epochs.values())));
     while (remaining.stream().noneMatch(Deque::isEmpty)) {
       List<Candidate> newest = remaining.stream().map(Deque::getLast).toList();
-      boolean isMatch = true;
-      for (Deque<Candidate> epochs : remaining) {
-        Candidate candidate = epochs.getLast();
-        if (newest.stream().anyMatch(other -> candidate.cut().exceedsCut(other.cut()))
-            || !isEligible.test(candidate)) {
-          epochs.removeLast();
-          isMatch = false;
-        }
+      List<Cut> cuts = newest.stream().map(Candidate::cut).toList();
+      long minTimeMicros = cuts.stream().mapToLong(Cut::timeMicros).min().orElseThrow();
+      if (removeNewest(remaining, candidate -> candidate.cut().timeMicros() > minTimeMicros)) {
+        continue;
       }
-      if (isMatch) {
+      if (newest.equals(oldestEpochs)) {
+        return null;
+      }
+      Cut lowerBound = Cut.createLowerBound(cuts);
+      if (!removeNewest(
+          remaining,
+          candidate -> candidate.cut().exceedsCut(lowerBound) || !isEligible.test(candidate))) {
         return newest;
       }
     }
     return null;
+  }
+
+  /** Returns whether the newest epoch of any input satisfied {@code isRemoved}. */
+  private static boolean removeNewest(
+      List<Deque<Candidate>> remaining, Predicate<Candidate> isRemoved) {
+    boolean hasRemoved = false;
+    for (Deque<Candidate> epochs : remaining) {
+      if (isRemoved.test(epochs.getLast())) {
+        epochs.removeLast();
+        hasRemoved = true;
+      }
+    }
+    return hasRemoved;
   }
 }
