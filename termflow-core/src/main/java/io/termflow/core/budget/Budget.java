@@ -61,6 +61,10 @@ public final class Budget {
     return usedBytes;
   }
 
+  public synchronized long getUsedBytes(String consumer) {
+    return usedBytesByConsumer.getOrDefault(consumer, 0L);
+  }
+
   /** Negative if {@link Reservation#setReservedBytes} has exceeded the capacity. */
   public synchronized long getAvailableBytes() {
     return capacityBytes - usedBytes;

@@ -18,6 +18,8 @@ public final class WorkerMemory {
   /** The work arrays and buffers of a typical task's operators, measured in heap dumps. */
   private static final long TASK_SCRATCH_BYTES = 512 << 10;
 
+  private static final String FETCH_CONSUMER = "fetches";
+
   private record Waiter(Reservation reservation, long byteCount, Runnable onReserved) {}
 
   private final EventLoop loop;
@@ -26,6 +28,10 @@ public final class WorkerMemory {
   private final HeapPressure heapPressure;
   private long lastHeapCheckMillis;
   private final long memoryBytes;
+
+  /** The budget alone is too large a limit: tasks that process input also use unreserved memory. */
+  private final long maxFetchBytes;
+
   private final BufferPool bufferPool;
   private final long bufferPoolBytes;
   private final Queue<Waiter> waiters = new ArrayDeque<>();
@@ -39,6 +45,7 @@ public final class WorkerMemory {
     this.loop = loop;
     budget = environment.getMemoryBudget();
     memoryBytes = environment.getMemoryBytes();
+    maxFetchBytes = memoryBytes / 4;
     bufferPoolBytes = environment.getBufferPoolBytes();
     this.environment = environment;
     viewInputs = new ViewInputMemory(loop, budget, memoryBytes);
@@ -103,9 +110,20 @@ public final class WorkerMemory {
     return MemoryShares.getAdmissionLimitBytes(memoryBytes);
   }
 
+  public Reservation createFetchReservation() {
+    return budget.createReservation(FETCH_CONSUMER);
+  }
+
+  /** Returns whether {@code byteCount} fits in both the limit for fetches and the budget. */
+  public boolean hasFetchMemory(long byteCount) {
+    return budget.getUsedBytes(FETCH_CONSUMER) + byteCount <= maxFetchBytes
+        && budget.ensureAvailableBytes(byteCount);
+  }
+
   /**
-   * Grows {@code reservation} and runs {@code onReserved}: at once if {@code byteCount} fits, and
-   * otherwise after the earlier requests.
+   * Grows the fetch {@code reservation} and runs {@code onReserved}, after the earlier requests. It
+   * waits until fetches are below their limit and {@code byteCount} fits in the budget, but at most
+   * for {@code MAX_MEMORY_GRANT_INTERVAL} after the previous grant.
    */
   public void awaitBytes(Reservation reservation, long byteCount, Runnable onReserved) {
     waiters.add(new Waiter(reservation, byteCount, onReserved));
@@ -131,7 +149,8 @@ public final class WorkerMemory {
   }
 
   private boolean tryGrant(Waiter waiter) {
-    if (waiter.reservation.tryReserveBytes(waiter.byteCount)) {
+    if (budget.getUsedBytes(FETCH_CONSUMER) < maxFetchBytes
+        && waiter.reservation.tryReserveBytes(waiter.byteCount)) {
       return true;
     }
     if (loop.getMonotonicMillis() - lastGrantMillis

@@ -20,7 +20,7 @@ final class FetchMemory {
 
   FetchMemory(WorkerMemory memory) {
     this.memory = memory;
-    reservation = memory.getBudget().createReservation("fetches");
+    reservation = memory.createFetchReservation();
     admission = memory.getResponseAdmission().openAccount();
     expectedResponseBytes =
         Math.min(FIRST_RESPONSE_BYTES, memory.getBudget().getCapacityBytes() / 32);
@@ -28,7 +28,7 @@ final class FetchMemory {
 
   /** Returns whether a fetch that is not needed yet leaves memory for those that are. */
   boolean canFetchAhead() {
-    return memory.getBudget().ensureAvailableBytes(4 * expectedResponseBytes);
+    return memory.hasFetchMemory(4 * expectedResponseBytes);
   }
 
   /** Runs {@code fetch} when memory for a response as large as the previous one is reserved. */
