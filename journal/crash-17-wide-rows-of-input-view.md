@@ -14,7 +14,7 @@ exhausted the heap of one worker.
 **Fix.** `ResultCursor` ends a batch at the `GatherLimit`. An indivisible part that exceeds the size limit is discarded, and read
 again with an admission of half the memory for active parts, so a worker reads at most two of them at once.
 
-**Limits.** A part still holds 16 adjacent rows of both epochs at once ([CRASH-20](crash-20-rescaled-view-of-wide-rows.md)).
+**Limits.** A part still held 16 adjacent rows of both epochs at once ([CRASH-20](crash-20-rescaled-view-of-wide-rows.md)).
 
 **Cost.** The start of such a part is read once more, and its readers take turns.
 

@@ -33,8 +33,8 @@ import org.jspecify.annotations.Nullable;
  * that has both epochs. Otherwise the slice of each epoch is read from any worker, and the older
  * one is retracted.
  *
- * <p>A part that is larger than its {@link PartMemory} allows yields no rows, and is divided. If it
- * is indivisible, the next call reads it again with the largest admission.
+ * <p>A part that is larger than its {@link PartMemory} allows yields no rows, and is divided. The
+ * last division separates adjacent rows, and its parts are accepted at any size.
  *
  * <p>The parts add up to the exact difference, but a row may be both retracted and inserted. No row
  * is retracted more often than the older epoch contains it.
@@ -43,8 +43,8 @@ public final class ChangeReader {
   private static final long SLICE_STATE_BYTES = 16 << 20;
 
   /**
-   * Computed columns can make rows larger than their state. A part is not divided for that once its
-   * state is this many times smaller than the limit, because its few rows may be indivisible.
+   * Computed columns can make rows larger than their state. Once the state of an oversized part is
+   * this many times smaller than the limit, its few rows are probably adjacent.
    */
   private static final int MAX_EXPANSION_FACTOR = 64;
 
@@ -71,8 +71,11 @@ public final class ChangeReader {
   /** Whether a slice of the current task had more than one page of changes. */
   private boolean hasLargeChanges;
 
-  /** Whether the first of {@code slices} exceeds the size limit and cannot be divided. */
-  private boolean isSliceOversized;
+  /**
+   * Whether a slice of the current task exceeded the size limit. The size of the state then does
+   * not predict that of a part, so each takes the largest admission.
+   */
+  private boolean hasOversizedSlices;
 
   private boolean hasUnchangedRows;
 
@@ -205,7 +208,7 @@ public final class ChangeReader {
                     owner.nodeId(),
                     views.connector.apply(owner),
                     new ReadChanges(createRequest(from), createRequest(step.to())));
-        if (hasLargeChanges || isSliceOversized) {
+        if (hasLargeChanges || hasOversizedSlices) {
           runAfter(requestAdmission(), readChanges);
         } else {
           readChanges.run();
@@ -219,7 +222,8 @@ public final class ChangeReader {
 
     private CompletableFuture<?> requestAdmission() {
       long maxBytes = memory.getMaxPartBytes();
-      return memory.awaitBytes(isSliceOversized ? 2 * maxBytes : Math.min(expectedBytes, maxBytes));
+      return memory.awaitBytes(
+          hasOversizedSlices ? 2 * maxBytes : Math.min(expectedBytes, maxBytes));
     }
 
     private void runAfter(CompletableFuture<?> admission, Runnable action) {
@@ -248,8 +252,9 @@ public final class ChangeReader {
       }
       if (byteCount > 0
           && receivedBytes + byteCount > 2 * memory.getMaxPartBytes()
-          && !isSliceOversized) {
+          && slice.hasWholeRuns()) {
         isTooLarge = true;
+        hasOversizedSlices = true;
         throw new TermflowException(SqlState.OUT_OF_MEMORY, "the part exceeds its size limit");
       }
       memory.reserveBytes(byteCount);
@@ -262,7 +267,10 @@ public final class ChangeReader {
       } else if (expectedBytes > memory.getMaxPartBytes() / MAX_EXPANSION_FACTOR) {
         divideSlice();
       } else if (!result.isDone()) {
-        isSliceOversized = true;
+        slices.remove();
+        for (int runOffset = RowSlice.RUN_ROW_COUNT - 1; runOffset >= 0; runOffset--) {
+          slices.addFirst(new RowSlice(slice.index(), slice.count(), runOffset));
+        }
         batches.clear();
         result.complete(batches);
       }
@@ -363,10 +371,10 @@ public final class ChangeReader {
         return;
       }
       slices.remove();
-      isSliceOversized = false;
       if (slices.isEmpty()) {
         taskIndexes.remove();
         hasLargeChanges = false;
+        hasOversizedSlices = false;
         hasOwnerFailed = false;
       }
       result.complete(batches);

@@ -167,6 +167,10 @@ final class CheckpointChain {
         tables
             .get(readTableIndex(openChunk, tables.size()))
             .applySection(openChunk, rows, words, isIndexed);
+    if (!hasOpenChunk()) {
+      // The last chunk can have a very wide row, and no budget counts it.
+      openChunk = new ByteReader(new byte[0]);
+    }
   }
 
   static int readTableIndex(ByteReader section, int tableCount) {
