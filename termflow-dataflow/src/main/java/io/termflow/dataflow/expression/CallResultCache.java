@@ -8,6 +8,7 @@ import io.termflow.core.batch.Vector;
 import io.termflow.core.batch.VectorBuilder;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.value.Limits;
+import java.lang.ref.SoftReference;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +27,10 @@ final class CallResultCache {
   }
 
   private final DataType type;
-  private final Map<Value, Value> results = new HashMap<>();
+
+  /** No budget counts the results, so the collector may discard them when the heap is full. */
+  private SoftReference<Map<Value, Value>> resultsReference = new SoftReference<>(new HashMap<>());
+
   private long byteCount;
   private long lookupCount;
   private long remainingBypassRowCount;
@@ -39,6 +43,12 @@ final class CallResultCache {
     if (remainingBypassRowCount > 0) {
       remainingBypassRowCount -= rowCount;
       return computation.computeRows(arguments, rowCount);
+    }
+    Map<Value, Value> results = resultsReference.get();
+    if (results == null) {
+      results = new HashMap<>();
+      resultsReference = new SoftReference<>(results);
+      byteCount = lookupCount = 0;
     }
     @Nullable Value[] values = new @Nullable Value[rowCount];
     int[] missedRows = new int[rowCount];
