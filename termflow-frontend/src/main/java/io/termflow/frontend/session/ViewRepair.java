@@ -2,6 +2,7 @@ package io.termflow.frontend.session;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.protocol.message.MembershipMessage;
@@ -182,8 +183,9 @@ public final class ViewRepair {
       return;
     }
     if (catalog.findRelation(name + Relation.REPLACEMENT_SUFFIX) instanceof Relation.View pending
+        && pending.plan().plannerVersion() == DataflowPlan.PLANNER_VERSION
         && !pending.query().equals(view.query())) {
-      // A client is replacing the view.
+      // A client is replacing the view. The statements of an earlier release ended at the upgrade.
       return;
     }
     try {

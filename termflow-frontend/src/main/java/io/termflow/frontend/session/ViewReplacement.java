@@ -236,6 +236,7 @@ final class ViewReplacement {
   }
 
   private boolean trySwitch(CatalogMessage.ReplaceViews change, Relation.View replaced) {
+    dropBlockingReplacements();
     try {
       cluster.changeCatalog(change, List.of(replaced));
       return true;
@@ -244,6 +245,28 @@ final class ViewReplacement {
         return false;
       }
       throw failure;
+    }
+  }
+
+  /**
+   * Drops the replacements of other views that read an old view, and so would fail the switch. An
+   * abandoned one cannot be told from a running one, whose statement then fails with 40001.
+   */
+  private void dropBlockingReplacements() {
+    CatalogVersion catalog = getCatalog();
+    if (replacements.values().stream().anyMatch(own -> catalog.findRelation(own.id()) == null)) {
+      // The switch fails anyway, and must not also fail the statement that has superseded this one.
+      return;
+    }
+    List<Relation> blocking =
+        catalog.getRelations().stream()
+            .filter(Relation::isReplacement)
+            .filter(other -> other.listDependencyIds().stream().anyMatch(replacements::containsKey))
+            .toList();
+    if (!blocking.isEmpty()) {
+      cluster.changeCatalog(
+          new CatalogMessage.DropRelations(blocking.stream().map(Relation::id).toList(), true),
+          blocking);
     }
   }
 
