@@ -3,6 +3,7 @@ package io.termflow.frontend.copy;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.BytesVectorBuilder;
 import io.termflow.core.batch.Value;
 import io.termflow.core.batch.VectorBuilder;
 import io.termflow.core.type.DataType;
@@ -44,6 +45,9 @@ public final class RecordDecoder {
 
   private boolean hasAmbiguousUnit;
 
+  /** The part of {@link #estimateDecodedBytes} that is not in the current batch. */
+  private long finishedBytes;
+
   public RecordDecoder(Relation.Table table, KafkaSource source) {
     this.table = table;
     this.source = source;
@@ -81,6 +85,26 @@ public final class RecordDecoder {
    */
   public void appendRecord(byte[] data, int start, int end) {
     appendFields(data, start, end, List.of(), null);
+  }
+
+  /**
+   * Returns the size of the current batch, and of the batches and error messages since {@link
+   * #resetDecodedBytes}. It includes rejected rows, whose values stay in their batch's
+   * dictionaries.
+   */
+  public long estimateDecodedBytes() {
+    long byteCount =
+        finishedBytes + (long) Long.BYTES * builders.length * builders[0].getRowCount();
+    for (VectorBuilder builder : builders) {
+      if (builder instanceof BytesVectorBuilder bytes) {
+        byteCount += bytes.getDataLength();
+      }
+    }
+    return byteCount;
+  }
+
+  public void resetDecodedBytes() {
+    finishedBytes = 0;
   }
 
   /** Returns the text of {@code column} in the latest record, or null. */
@@ -163,9 +187,10 @@ public final class RecordDecoder {
       rejectedRows.set(builders[column].getRowCount());
       Arrays.stream(builders, column, builders.length).forEach(VectorBuilder::appendNull);
       TermflowException failure = TermflowException.from(thrown);
-      throw new TermflowException(
-          failure.getSqlState(),
-          "column \"" + table.columns().get(column).name() + "\": " + failure.getMessage());
+      String message =
+          "column \"" + table.columns().get(column).name() + "\": " + failure.getMessage();
+      finishedBytes += message.length();
+      throw new TermflowException(failure.getSqlState(), message);
     }
   }
 
@@ -215,6 +240,7 @@ public final class RecordDecoder {
   public Batch finishBatch() {
     // The latest record's array can be a whole fetch response.
     splitter.fieldData = new byte[0];
+    finishedBytes = estimateDecodedBytes();
     int rowCount = builders[0].getRowCount();
     Batch batch =
         new Batch(rowCount, Arrays.stream(builders).map(VectorBuilder::build).toList(), null);

@@ -176,6 +176,11 @@ final class KafkaConnection {
     pollLimiter.beginPoll(unstoredBytes);
   }
 
+  /** See {@link PollLimiter#tryReserveRows}. */
+  boolean tryReserveRows(long decodedBytes) {
+    return pollLimiter.tryReserveRows(decodedBytes);
+  }
+
   /** Returns whether the consumer has updated its metadata since the previous call. */
   boolean pollMetadataUpdate() {
     return metadataObserver.pollUpdate();

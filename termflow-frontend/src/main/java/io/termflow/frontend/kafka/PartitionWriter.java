@@ -455,6 +455,7 @@ final class PartitionWriter {
                   errors, formatProducer(ERROR_PRODUCER_PREFIX), submittedErrorOffset, errorOffset)
               .thenAccept(result -> errorCount.addAndGet(result.rowCount()));
       submittedErrorOffset = errorOffset;
+      errors = new ArrayList<>();
     }
     WriteId writeId = createRowWriteId();
     long offset = position.offset;
@@ -474,7 +475,6 @@ final class PartitionWriter {
     missingRowErrors.clear();
     changeCount = 0;
     batches = new ArrayList<>();
-    errors = new ArrayList<>();
   }
 
   /** Reports {@code record}, whose row's stored values are reused, if they can be outdated. */

@@ -36,6 +36,23 @@ final class PollLimiter extends ByteBufferDeserializer {
     pendingKeyBytes = 0;
   }
 
+  /**
+   * Extends the poll's reservation to {@code decodedBytes} of unstored rows, which can be far more
+   * than its records' bytes. Returns false if they exceed {@code MAX_POLL_BYTES} or the budget.
+   */
+  boolean tryReserveRows(long decodedBytes) {
+    if (decodedBytes <= coveredBytes) {
+      return true;
+    }
+    long missingBytes = decodedBytes - coveredBytes + RESERVATION_UNIT_BYTES;
+    if (decodedBytes > MAX_POLL_BYTES
+        || !memory.tryReserveBytes(MemoryPool.WRITTEN_ROW_COPY_COUNT * missingBytes)) {
+      return false;
+    }
+    coveredBytes += missingBytes;
+    return true;
+  }
+
   void countKey(Headers headers, ByteBuffer key) {
     addBytes(0);
     checkLimit();

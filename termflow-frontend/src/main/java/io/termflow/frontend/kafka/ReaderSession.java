@@ -336,6 +336,7 @@ final class ReaderSession implements AutoCloseable {
           schemaTimeout.listPausedPartitions(partition -> getWriter(partition).getReadOffset()));
     }
     connection.beginPoll(countUnstoredBytes() + keyChanges.getQueuedBytes());
+    decoder.resetDecodedBytes();
     ConsumerRecords<ByteBuffer, ByteBuffer> records;
     try {
       records =
@@ -392,9 +393,10 @@ final class ReaderSession implements AutoCloseable {
     schemaTimeout.selectPartition(partition);
     PartitionWriter writer = getWriter(partition);
     ReadPosition position = writer.position;
-    if (source.isDebezium()) {
-      sharedKeys.beginBatch(writer, records);
-    }
+    // One write must store both events of a key change.
+    boolean canSplit = previousRow == null;
+    int batchEndIndex =
+        source.isDebezium() ? sharedKeys.beginBatch(writer, records, canSplit) : records.size();
     long nowMicros = cluster.getWallMicros();
     if (compactionCheck.checkRecords(writer, records, next.offset(), nowMicros)
         && source.isDebezium()) {
@@ -410,7 +412,20 @@ final class ReaderSession implements AutoCloseable {
     }
     changeDecoder.setTextKeys(position.hasTextKeys);
     long expectedOffset = position.offset;
-    for (ConsumerRecord<ByteBuffer, ByteBuffer> record : records) {
+    for (int index = 0; index < records.size(); index++) {
+      ConsumerRecord<ByteBuffer, ByteBuffer> record = records.get(index);
+      if (index == batchEndIndex) {
+        splitBatch(writer, expectedOffset, records.size() - index);
+        batchEndIndex +=
+            sharedKeys.beginBatch(writer, records.subList(index, records.size()), canSplit);
+      }
+      if (!connection.tryReserveRows(decoder.estimateDecodedBytes())
+          && (canSplit || index == 0)
+          && !followsDeletion(partition, expectedOffset)) {
+        splitBatch(writer, expectedOffset, records.size() - index);
+        writers.values().forEach(PartitionWriter::storeRecords);
+        decoder.resetDecodedBytes();
+      }
       position.recordEpoch(record.leaderEpoch().orElse(ReadPosition.NO_EPOCH), record.offset());
       boolean followsGap = record.offset() > expectedOffset;
       expectedOffset = record.offset() + 1;
@@ -420,13 +435,11 @@ final class ReaderSession implements AutoCloseable {
         continue;
       }
       if (source.isDebezium()
-          && record.offset() >= records.getLast().offset() - 1
+          && record.offset() >= records.get(batchEndIndex - 1).offset() - 1
           && writer.getChangeCount() > 0
           && keyChanges.isDeletionWithoutHeader(record)) {
         // Its creation can be in the next poll, which needs the deleted row in the table's log.
-        writer.addRows(decoder.finishBatch(), record.offset());
-        decoder.beginBatch(1);
-        sharedKeys.updatePosition(position);
+        splitBatch(writer, record.offset(), 1);
         writer.storeRecords();
       }
       Mutation change;
@@ -491,8 +504,9 @@ final class ReaderSession implements AutoCloseable {
         return false;
       }
     }
-    writer.addRows(decoder.finishBatch(), next.offset());
-    sharedKeys.updatePosition(position);
+    // The empty batch replaces the builders, which would retain these rows while the reader is
+    // idle.
+    splitBatch(writer, next.offset(), 0);
     position.recordEpoch(
         next.leaderEpoch().orElse(ReadPosition.NO_EPOCH),
         records.isEmpty() ? next.offset() : records.getLast().offset() + 1);
@@ -501,6 +515,24 @@ final class ReaderSession implements AutoCloseable {
       position.caughtUpMillis = nowMicros / 1000;
     }
     return true;
+  }
+
+  /**
+   * Adds the rows below {@code nextOffset} to {@code writer}, and begins the decoder's next batch.
+   */
+  private void splitBatch(PartitionWriter writer, long nextOffset, int expectedRowCount) {
+    writer.addRows(decoder.finishBatch(), nextOffset);
+    decoder.beginBatch(expectedRowCount);
+    sharedKeys.updatePosition(writer.position);
+  }
+
+  /**
+   * Returns whether at most a tombstone is between a deletion and {@code nextOffset}. A creation
+   * can follow, and {@link #findDeletedRow} then needs that deletion to be unstored.
+   */
+  private boolean followsDeletion(TopicPartition partition, long nextOffset) {
+    Deletion deletion = latestDeletions.get(partition);
+    return deletion != null && deletion.event().offset() >= nextOffset - 2;
   }
 
   /** Returns whether to skip {@code record}, and reports it if that depends on an assumption. */

@@ -186,10 +186,16 @@ final class SharedKeyHistory {
     }
     long bytes = ENTRY_BYTES;
     for (SourceRow row : entry.replacedRows()) {
-      for (Value value : row.values()) {
-        bytes +=
-            VALUE_BYTES + (value instanceof Value.BytesValue(byte[] content) ? content.length : 0);
-      }
+      bytes += estimateValueBytes(row.values());
+    }
+    return bytes;
+  }
+
+  static long estimateValueBytes(List<Value> values) {
+    long bytes = 0;
+    for (Value value : values) {
+      bytes +=
+          VALUE_BYTES + (value instanceof Value.BytesValue(byte[] content) ? content.length : 0);
     }
     return bytes;
   }

@@ -1,6 +1,7 @@
 package io.termflow.frontend.kafka;
 
 import static io.termflow.frontend.kafka.KeyChangeHistory.hashValues;
+import static io.termflow.frontend.kafka.SharedKeyHistory.estimateValueBytes;
 import static io.termflow.protocol.model.SharedKeys.UNKNOWN;
 
 import io.termflow.core.batch.Value;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * replaced, and restores the remaining row after an event has deleted the key.
  */
 final class SharedKeyTracker {
+  private static final long MAX_BATCH_BYTES = 4 << 20;
   private static final String UNVERIFIED_MESSAGE =
       "several source rows may have shared this event's key, and the events do not show which of them remain, so the table can lack that key's row or have a deleted one; use the source's primary key as the table's";
   private static final String EVICTION_MESSAGE =
@@ -67,24 +69,35 @@ final class SharedKeyTracker {
     history.releaseMemory();
   }
 
-  /** Precedes the decoding of {@code records}, and reads the rows that they can replace. */
-  void beginBatch(PartitionWriter writer, List<ConsumerRecord<ByteBuffer, ByteBuffer>> records) {
+  /**
+   * Precedes the decoding of {@code records}, and reads the rows that they can replace. Returns how
+   * many of them the batch has: if it {@code canSplit}, it ends after {@code MAX_BATCH_BYTES} of
+   * rows.
+   */
+  int beginBatch(
+      PartitionWriter writer,
+      List<ConsumerRecord<ByteBuffer, ByteBuffer>> records,
+      boolean canSplit) {
     changes.clear();
     currentRows.clear();
     areEarlierBatchesStored = false;
     if (records.stream().allMatch(record -> parser.isTableKey(record.key()))) {
-      return;
+      return records.size();
     }
-    for (ConsumerRecord<ByteBuffer, ByteBuffer> record : records) {
+    int recordCount = 0;
+    long byteCount = 0;
+    while (recordCount < records.size() && !(canSplit && byteCount >= MAX_BATCH_BYTES)) {
+      ConsumerRecord<ByteBuffer, ByteBuffer> record = records.get(recordCount++);
       if (record.value() != null
           && parser.parseChange(record.key(), record.value()) instanceof RowChange change) {
         changes.put(record.offset(), change);
+        byteCount += estimateBytes(change.before()) + estimateBytes(change.after());
         writer.position.hasOtherScalarKeys |= change.hasOtherScalarKey();
       }
     }
     if (!hasOtherScalarKeys() && changes.values().stream().noneMatch(RowChange::canShareKey)) {
       changes.clear();
-      return;
+      return recordCount;
     }
     history.updateLimits();
     writers.forEach(other -> history.loadSnapshot(other.position.sharedKeys));
@@ -103,6 +116,14 @@ final class SharedKeyTracker {
       writers.forEach(other -> history.clearSupersededSnapshot(other.position));
       currentRows.putAll(storedRows.findCurrentRows(List.copyOf(keys)));
     }
+    return recordCount;
+  }
+
+  private static long estimateBytes(@Nullable RowImage row) {
+    return row == null
+        ? 0
+        : estimateValueBytes(List.of(row.identity()))
+            + estimateValueBytes(Objects.requireNonNullElse(row.values(), row.key()));
   }
 
   /** Precedes a write of the current batch. A snapshot must not cover unstored events. */
