@@ -12,7 +12,7 @@ the 10 s of each request. 39 readers filled the frontend's budget, so the JSON r
 
 **Partial fix.** The permits are removed. After a request has timed out, a reader repeats it without a consumer, and starts a session only when it no longer times out.
 
-**Cost.** [CRASH-16](crash-16-large-kafka-batches.md) is open for a backlog again. A reader makes one more request after a timeout.
+**Cost.** [CRASH-16](crash-16-large-kafka-batches.md) is open for a backlog again.
 
 **What remains.** Each reader holds its reservation during its first request of an outage, for up to 10 s. Raise the frontend's `--memory`.
 

@@ -1,5 +1,6 @@
 package io.termflow.frontend.kafka;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.budget.Budget;
@@ -62,6 +63,8 @@ final class KafkaConnection {
   /** How many brokers can lead partitions at a time, as of the latest {@link #describeTopic}. */
   private volatile long brokerCount = 1;
 
+  private Map<String, JsonNode> prefetchedResponses = Map.of();
+
   /** Reads the connection file, if {@code source} names one, from {@code directory}. */
   KafkaConnection(KafkaSource source, Path directory, Budget budget) {
     pollLimiter = new PollLimiter(budget.createReservation("kafka_records"));
@@ -122,14 +125,22 @@ final class KafkaConnection {
         JsonConverter.createIntegerMemberPredicate(table));
   }
 
-  SchemaRegistry createSchemaRegistry(SchemaTimeout timeout) {
+  /** Requests {@code path} for the next converter. Throws only if the registry times out. */
+  void prefetchSchema(String path) {
+    prefetchedResponses = createSchemaRegistry(new SchemaTimeout(Map::of)).prefetchResponse(path);
+  }
+
+  private SchemaRegistry createSchemaRegistry(SchemaTimeout timeout) {
     String url = settings.getProperty("schema.registry.url", source.schemaRegistryUrl());
     if (url == null) {
       throw new TermflowException(
           SqlState.CONFIG_FILE_ERROR,
           "Kafka connection \"" + source.connection() + "\" has no schema.registry.url");
     }
-    return new SchemaRegistry(url, settings.getProperty("basic.auth.user.info"), timeout);
+    SchemaRegistry registry =
+        new SchemaRegistry(url, settings.getProperty("basic.auth.user.info"), timeout);
+    registry.setPrefetchedResponses(prefetchedResponses);
+    return registry;
   }
 
   Admin createAdmin() {

@@ -138,9 +138,7 @@ final class KafkaReader {
                 connectionDirectory,
                 cluster.getMemoryBudget());
         if (timedOutSchemaPath != null) {
-          connection
-              .createSchemaRegistry(new SchemaTimeout(Map::of))
-              .checkResponseTime(timedOutSchemaPath);
+          connection.prefetchSchema(timedOutSchemaPath);
           timedOutSchemaPath = null;
         }
         runSession(connection);

@@ -17,6 +17,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.apache.avro.AvroRuntimeException;
@@ -53,6 +55,7 @@ final class SchemaRegistry {
   private final @Nullable String userInfo;
   private final LinkedHashMap<Integer, Schema> schemas = new LinkedHashMap<>();
   private final SchemaTimeout timeout;
+  private Map<String, JsonNode> prefetchedResponses = Map.of();
 
   SchemaRegistry(String url, @Nullable String userInfo, SchemaTimeout timeout) {
     checkUrl(url);
@@ -87,15 +90,21 @@ final class SchemaRegistry {
     return schemas.computeIfAbsent(schemaId, this::fetchSchema);
   }
 
-  /** Throws only if the request of {@code path} times out. */
-  void checkResponseTime(String path) {
+  /** Returns the response by its {@code path}, if there is one. Throws only on a timeout. */
+  Map<String, JsonNode> prefetchResponse(String path) {
     try {
-      fetchResponse(path);
+      return Map.of(path, fetchResponse(path));
     } catch (RequestTimeoutException failure) {
       throw failure;
     } catch (KafkaException | TermflowException _) {
       // getSchema reports this failure, if a record still needs the schema.
+      return Map.of();
     }
+  }
+
+  /** Uses {@code responses} instead of requests of their paths. */
+  void setPrefetchedResponses(Map<String, JsonNode> responses) {
+    prefetchedResponses = responses;
   }
 
   private Schema fetchSchema(int schemaId) {
@@ -112,7 +121,10 @@ final class SchemaRegistry {
 
   /** Parses the schemas that the one at {@code path} refers to, and then that one. */
   private Schema parseSchema(String path, Schema.Parser parser, Set<String> visitedPaths) {
-    JsonNode response = timeout.waitForResult(path, () -> fetchResponse(path));
+    JsonNode response =
+        Objects.requireNonNullElseGet(
+            prefetchedResponses.get(path),
+            () -> timeout.waitForResult(path, () -> fetchResponse(path)));
     if (visitedPaths.size() > MAX_REFERENCE_COUNT) {
       throw new AvroRuntimeException("it has more than " + MAX_REFERENCE_COUNT + " references");
     }
