@@ -131,30 +131,6 @@ final class Grouping {
     return sets.size() > 1 && keys.containsKey(expression);
   }
 
-  /** Returns whether {@code expression} consists only of literals and calls. */
-  static boolean isConstant(Expression expression) {
-    return !Expressions.containsNode(
-        expression,
-        node -> !(node instanceof Expression.Literal || node instanceof Expression.Call));
-  }
-
-  /** Maps a partition or order key of a window, which denotes an equal constant group key. */
-  Expression rewriteWindowKey(Expression expression) {
-    return checkConstantKey(expression) ? addKey(expression) : expression;
-  }
-
-  /**
-   * Returns whether {@code expression} is a constant key of several sets, and records that earlier
-   * plans mapped it differently.
-   */
-  private boolean checkConstantKey(Expression expression) {
-    boolean isConstantKey = isKeyOfSomeSets(expression) && isConstant(expression);
-    if (isConstantKey) {
-      context.getAvoidedDefects().add(PlanDefect.SHARED_CONSTANT_KEY);
-    }
-    return isConstantKey;
-  }
-
   /** Maps an output or sort expression, which can be a constant that is a key of only some sets. */
   Expression rewriteOutput(Expression expression) {
     return isKeyOfSomeSets(expression) ? addKey(expression) : rewriteExpression(expression);
@@ -165,9 +141,7 @@ final class Grouping {
    * error.
    */
   Expression rewriteExpression(Expression expression) {
-    if (!isAggregated()
-        || expression instanceof Expression.Literal
-        || checkConstantKey(expression)) {
+    if (!isAggregated() || expression instanceof Expression.Literal) {
       return expression;
     }
     Column key = keys.get(expression);
@@ -285,9 +259,7 @@ final class Grouping {
 
   /** Replaces the keys that {@code set} lacks by NULL. */
   private Expression maskKeys(Expression expression, Set<Expression> set) {
-    if (set.contains(expression)
-        || expression instanceof Expression.Literal
-        || checkConstantKey(expression)) {
+    if (set.contains(expression) || expression instanceof Expression.Literal) {
       return expression;
     }
     if (keys.containsKey(expression)) {

@@ -100,14 +100,14 @@ final class SelectBinder {
     }
     bindGroupBy(targets);
     outputClause.allowAggregates(grouping);
-    outputClause.allowSelectListFunctions(
-        new WindowBinder(outputBinder, grouping, select.windows()));
+    outputClause.allowSelectListFunctions(new WindowBinder(outputBinder, select.windows()));
     for (Target target : targets) {
       ExpressionNode node = target.node();
       Expression value =
           node == null ? requireNonNull(target.value()) : outputBinder.bindExpression(node);
       outputs.add(
-          Grouping.isConstant(value) && grouping.isKeyOfSomeSets(context.resolveUnknown(value))
+          value instanceof Expression.Literal
+                  && grouping.isKeyOfSomeSets(context.resolveUnknown(value))
               ? distinguishConstant(context.resolveUnknown(value), outputs.size())
               : value);
       names.add(
@@ -270,7 +270,7 @@ final class SelectBinder {
    * target.
    */
   private Expression distinguishConstant(Expression value, int targetIndex) {
-    if (!Grouping.isConstant(value)
+    if (!(value instanceof Expression.Literal)
         || requireNonNull(select.groupBy()).sets().size() < 2
         || targetIndexByConstantKey.computeIfAbsent(value, _ -> targetIndex) == targetIndex) {
       return value;

@@ -60,15 +60,12 @@ final class WindowBinder {
       WindowFunction.Frame frame) {}
 
   private final ExpressionBinder binder;
-  private final Grouping grouping;
   private final BindContext context;
   private final Map<String, WindowNode> namedWindows = new HashMap<>();
   private final Map<WindowCall, Column> calls = new HashMap<>();
   private boolean isInCall;
 
-  WindowBinder(
-      ExpressionBinder binder, Grouping grouping, List<QueryNode.NamedWindow> definitions) {
-    this.grouping = grouping;
+  WindowBinder(ExpressionBinder binder, List<QueryNode.NamedWindow> definitions) {
     this.binder = binder;
     this.context = binder.getContext();
     for (QueryNode.NamedWindow definition : definitions) {
@@ -109,19 +106,13 @@ final class WindowBinder {
               FunctionDefects.classifyDefault(
                   arguments.getLast(), arguments.getFirst().type(), context.getZone()));
     }
-    List<OrderKey> order =
-        binder.bindOrder(window.order()).stream()
-            .map(key -> key.withExpression(grouping.rewriteWindowKey(key.expression())))
-            .toList();
+    List<OrderKey> order = binder.bindOrder(window.order());
     WindowCall bound =
         new WindowCall(
             name,
             CallBinder.coerceArguments(context, arguments, signature),
             modifiers.filter() == null ? null : binder.bindCondition(modifiers.filter(), "FILTER"),
-            window.partition().stream()
-                .map(binder::bindKey)
-                .map(grouping::rewriteWindowKey)
-                .toList(),
+            window.partition().stream().map(binder::bindKey).toList(),
             order,
             bindFrame(window.frame(), order));
     isInCall = false;

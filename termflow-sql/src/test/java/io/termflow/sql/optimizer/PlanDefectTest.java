@@ -46,9 +46,6 @@ REPLACED | SELECT s::varchar = ANY (ARRAY['a'::char(3), 'b'::char(3)]) FROM e
 REPLACED | SELECT s::name FROM e
 KEPT | SELECT to_char(l, 'DD.MM'), to_char(n, '0.99'), s::json #>> '{a}', s = 'a'::name FROM e
 REPLACED | SELECT 'all' AS x, 'all' AS y, k FROM e GROUP BY ROLLUP (x, k)
-REPLACED | SELECT 1 + 1 AS x, (1 + 1) * k FROM e GROUP BY k, ROLLUP (x)
-REPLACED | SELECT 1 AS x, count(*) OVER (PARTITION BY 1) FROM e GROUP BY ROLLUP (x)
-KEPT | SELECT 1 + 1 AS x, k FROM e GROUP BY ROLLUP (x, k)
 REPLACED | SELECT 10 ^ k FROM e
 REPLACED | SELECT atan2(f, 2) FROM e
 REPLACED | SELECT t AT TIME ZONE 'Europe/Oslo' FROM e
