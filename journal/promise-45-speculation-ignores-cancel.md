@@ -1,4 +1,4 @@
-# PROMISE-45: a script ignored a cancel request, and committed
+# PROMISE-45: a script with FLUSH ignores a cancel request during its check (open)
 
 An independent tester of transactions found it, as a regression of the check that precedes `FLUSH` (WRONG-6).
 
@@ -6,9 +6,10 @@ An independent tester of transactions found it, as a regression of the check tha
 
 **Cause.** The start of each statement discards earlier cancel requests. The dry run that checks all writes does not notice one, and the first replayed statement discarded it.
 
-**Fix.** A pending request fails the batch before each replayed statement, and before each statement of a simple query other than the first.
-It also ends the wait for the dry run, which took 4 s after the cancellation of 150 such pairs on 30,000 rows.
+**Partial fix.** A pending request fails the batch before each replayed statement, and before each statement of a simple query other than the first.
 
-**Cost.** The log still runs the dry run to its end, and the other writers of its table wait, as they do for the same updates without `FLUSH`.
+**What remains.** The dry run itself runs to its end, and delays the other writers of its table meanwhile. The cancellation of 150 such pairs on 30,000 rows took 4 s.
 
-**Tests.** In `reproductions/clients`: `speculation_ignores_cancel.py` and `speculation_delays_cancel.py`.
+**Failed attempt.** Ending the wait for the dry run caused [CRASH-25](crash-25-canceled-dry-runs.md), and was undone.
+
+**Tests.** In `reproductions/clients`: `speculation_ignores_cancel.py`, and the expected failure `speculation_delays_cancel.py`.

@@ -101,22 +101,6 @@ public final class Cancellation {
     }
   }
 
-  /**
-   * Blocks until {@code future} completes or a cancel request arrives. Ignores the timeout, for
-   * work that belongs to several statements.
-   */
-  public <T> T awaitWithoutTimeout(CompletableFuture<T> future) {
-    awaitedFuture = future;
-    try {
-      throwIfRequested();
-      return future.get();
-    } catch (ExecutionException | InterruptedException failure) {
-      throw TermflowException.from(failure);
-    } finally {
-      awaitedFuture = null;
-    }
-  }
-
   /** Blocks until it holds {@code lock} or the statement is canceled. */
   public void acquireLock(Lock lock) {
     try {

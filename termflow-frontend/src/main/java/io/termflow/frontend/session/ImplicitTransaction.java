@@ -127,19 +127,8 @@ public final class ImplicitTransaction {
     }
   }
 
-  void checkOutcomes() {
+  public void checkOutcomes() {
     writesByTable.values().forEach(PendingWrites::checkOutcomes);
-  }
-
-  /**
-   * Checks the writes of a speculation. They never commit, so a cancel request can end the wait for
-   * their dry run.
-   */
-  public void checkSpeculativeOutcomes() {
-    writesByTable
-        .values()
-        .forEach(writes -> writes.setDryRunCancellation(session.getCancellation()));
-    checkOutcomes();
   }
 
   PendingWrites beginWrite(Relation.Table table, @Nullable WriteId writeId) {

@@ -85,7 +85,6 @@ final class PendingWrites {
   private long byteCount;
   private long stepBytes;
   private long dryRunStepCount;
-  private Cancellation dryRunCancellation = new Cancellation();
 
   PendingWrites(Services services, MemoryPool.Reservation memory, boolean isImplicit) {
     this.services = services;
@@ -228,11 +227,6 @@ final class PendingWrites {
   /** Throws the error of the first statement that fails. */
   void checkOutcomes() {
     outcomes.checkOutcomes();
-  }
-
-  /** A cancel request to {@code cancellation} then fails the statements of a dry run. */
-  void setDryRunCancellation(Cancellation cancellation) {
-    dryRunCancellation = cancellation;
   }
 
   /**
@@ -651,13 +645,12 @@ final class PendingWrites {
     Mutation sequence =
         new MutationSequence(selection.rows(), selection.requests(), List.of(), report);
     WriteResult result =
-        dryRunCancellation.awaitWithoutTimeout(
-            services
-                .cluster()
-                .startWrite(
-                    requireNonNull(table),
-                    new CheckedMutation(sequence, CheckedMutation.DRY_RUN),
-                    null));
+        services
+            .cluster()
+            .write(
+                requireNonNull(table),
+                new CheckedMutation(sequence, CheckedMutation.DRY_RUN),
+                null);
     return new DryRun(selection, requireNonNull(result.returned()).rows());
   }
 

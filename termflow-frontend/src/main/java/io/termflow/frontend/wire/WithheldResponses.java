@@ -152,7 +152,7 @@ final class WithheldResponses implements StatementBatch, AutoCloseable {
   private void replayStatements(Session session) {
     isSpeculating = false;
     try {
-      session.getImplicitTransaction().checkSpeculativeOutcomes();
+      session.getImplicitTransaction().checkOutcomes();
     } catch (TermflowException failure) {
       if (failure.getSqlState().isDataError()) {
         throw failure;
