@@ -1,4 +1,4 @@
-"""Exits 1 if a Debezium truncate is misordered with snapshot events whose source.ts_ms is 0. With --control the topics have one partition."""
+"""Exits 1 if a Debezium truncate is misordered with snapshot events without a position or source.ts_ms. With --control the topics have one partition."""
 import json, sys, time
 from harness import *
 from clients_support import *
@@ -6,8 +6,8 @@ from clients_support import *
 START_MILLIS = (int(time.time()) - 3600) * 1000
 
 
-def create_snapshot_event(key, read_second, file_name="", position=0):
-    source = {"server_id": 0, "file": file_name, "pos": position, "ts_ms": 0}
+def create_snapshot_event(key, read_second, file_name="", position=0, source_millis=0):
+    source = {"server_id": 0, "file": file_name, "pos": position, "ts_ms": source_millis}
     return {"op": "r", "after": {"id": key}, "source": source, "ts_ms": START_MILLIS + 1000 * read_second}
 
 
@@ -33,6 +33,9 @@ with exit_on_setup_failure(), KafkaBroker(17728) as broker, Cluster("debezium_un
         # The connector emits row 2 after the truncate has started, but before it reads that event.
         check_table("no_position", [create_snapshot_event(1, 0), create_snapshot_event(2, 12), create_truncate_event(10, 15),
                                     create_snapshot_event(3, 20)], [(3,)]),
+        # The connector reads the truncate late, and emits row 2 in the same millisecond.
+        check_table("lagging", [create_truncate_event(0, 200), create_snapshot_event(1, 201, source_millis=START_MILLIS + 90_000),
+                                create_snapshot_event(2, 200)], [(1,), (2,)]),
         # Each snapshot is from another server than the truncate.
         check_table("failover", [create_snapshot_event(1, 0, "binlog.000009", 154), create_truncate_event(600, 600),
                                  create_snapshot_event(2, 1200, "binlog.000002", 154)], [(2,)])]

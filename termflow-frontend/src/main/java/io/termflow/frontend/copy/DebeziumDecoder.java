@@ -100,13 +100,15 @@ final class DebeziumDecoder {
       JsonNode source = payload.path("source");
       long logOffset = source.path(source.hasNonNull("lsn") ? "lsn" : "scn").asLong(-1);
       long timeMillis = source.path("ts_ms").asLong();
-      if (timeMillis == 0 && operation.equals("r")) {
-        // Some MySQL snapshots have only the time at which the connector read the row.
-        timeMillis = payload.path("ts_ms").asLong();
+      Matcher binlog = BINLOG_NUMBER.matcher(source.path("file").asText());
+      boolean hasBinlogPosition = binlog.find() && source.hasNonNull("pos");
+      if (operation.equals("r")
+          && (timeMillis == 0 || (source.has("file") && !hasBinlogPosition))) {
+        // Only the time at which the connector read the row orders such a MySQL snapshot.
+        timeMillis = Math.max(timeMillis, payload.path("ts_ms").asLong());
       }
       long latestTimeMillis = timeMillis;
-      Matcher binlog = BINLOG_NUMBER.matcher(source.path("file").asText());
-      if (binlog.find() && source.hasNonNull("pos")) {
+      if (hasBinlogPosition) {
         logOffset =
             (Long.parseLong(binlog.group(1)) << ChangePosition.BINLOG_OFFSET_BITS)
                 + source.path("pos").asLong();

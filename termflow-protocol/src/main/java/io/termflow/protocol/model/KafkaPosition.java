@@ -96,7 +96,7 @@ public record KafkaPosition(
       }
       if (logOffset == NO_OFFSET && timeMillis != 0 && other.timeMillis != 0) {
         // A snapshot's time is that of the connector, which can lag behind the binlog.
-        return timeMillis > other.latestTimeMillis;
+        return timeMillis > other.timeMillis && timeMillis >= other.latestTimeMillis;
       }
       return isDistantFrom(other) || isLikelyInOtherBinlog(other)
           ? timeMillis > other.timeMillis
