@@ -273,6 +273,9 @@ public final class CoordinatorNode {
     public CompletableFuture<? extends Message> handleRequest(
         Connection connection, Request<?> request) {
       if (request instanceof GetLeader probe) {
+        if (leader != null) {
+          leader.checkProbe(probe);
+        }
         if (probe.report() != null) {
           recordReport(connection, probe.report());
         }

@@ -42,6 +42,7 @@ import io.termflow.protocol.message.MembershipMessage.AdmitLogServer;
 import io.termflow.protocol.message.MembershipMessage.CheckPartitionCopy;
 import io.termflow.protocol.message.MembershipMessage.GetClusterStatus;
 import io.termflow.protocol.message.MembershipMessage.GetHostWorkers;
+import io.termflow.protocol.message.MembershipMessage.GetLeader;
 import io.termflow.protocol.message.MembershipMessage.GetLogServers;
 import io.termflow.protocol.message.MembershipMessage.Heartbeat;
 import io.termflow.protocol.message.MembershipMessage.PartitionCopyStatus;
@@ -217,6 +218,13 @@ final class Leader {
   void handleClose(Connection connection) {
 
     membership.handleClose(connection);
+  }
+
+  /** A log server that has witnessed a higher term only probes this leader, and never registers. */
+  void checkProbe(GetLeader probe) {
+    if (probe.nodeId() != null && probe.observedPosition() != null) {
+      storageCheck.checkPosition(probe.nodeId(), probe.observedPosition());
+    }
   }
 
   CompletableFuture<? extends Message> handleRequest(Connection connection, Request<?> request) {

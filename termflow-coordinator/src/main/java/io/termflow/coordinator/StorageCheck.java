@@ -88,26 +88,30 @@ final class StorageCheck {
    */
   void checkRequest(Request<?> request) {
     if (request instanceof Register registration && isSingle()) {
-      CoordinatorPosition observed = registration.observedPosition();
-      if (!state.getLeaders().containsPosition(observed)) {
-        environment.halt(
-            new TermflowException(
-                SqlState.DATA_CORRUPTED,
-                "the only coordinator has lost committed changes: node "
-                    + registration.node().nodeId()
-                    + " has seen its entry "
-                    + observed.index()
-                    + ", which "
-                    + environment.getConfig().dataDirectory()
-                    + " lacks; restore the current directory, or stop every node and restore or empty all of their directories"));
-        // The node must not receive the refusal, because it would stop too.
-        throw createWaitError();
-      }
+      checkPosition(registration.node().nodeId(), registration.observedPosition());
       isAwaitingWitness &= registration.node().role() != Role.LOG;
       awaitedSubstituteIds.remove(registration.node().nodeId());
     }
     if ((isAwaitingWitness || !awaitedSubstituteIds.isEmpty())
         && clock.getMillis() < WITNESS_TIMEOUT_MILLIS) {
+      throw createWaitError();
+    }
+  }
+
+  /** Stops the only coordinator, and throws, if it lacks the entry that {@code nodeId} has seen. */
+  void checkPosition(String nodeId, CoordinatorPosition observed) {
+    if (isSingle() && !state.getLeaders().containsPosition(observed)) {
+      environment.halt(
+          new TermflowException(
+              SqlState.DATA_CORRUPTED,
+              "the only coordinator has lost committed changes: node "
+                  + nodeId
+                  + " has seen its entry "
+                  + observed.index()
+                  + ", which "
+                  + environment.getConfig().dataDirectory()
+                  + " lacks; restore the current directory, or stop every node and restore or empty all of their directories"));
+      // The node must not receive the refusal, because it would stop too.
       throw createWaitError();
     }
   }

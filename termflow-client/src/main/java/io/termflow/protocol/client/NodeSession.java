@@ -160,8 +160,9 @@ public final class NodeSession {
         ? new GetLeader(
             new WitnessReport(
                 nodeInfo.nodeId(), nodeInfo.role(), witness.getPosition().toEntryPosition()),
-            nodeInfo.nodeId())
-        : new GetLeader(null, nodeInfo.nodeId());
+            nodeInfo.nodeId(),
+            nodeInfo.role() == Role.LOG ? witness.getPosition() : null)
+        : new GetLeader(null, nodeInfo.nodeId(), null);
   }
 
   private void warnIfUnregistered() {

@@ -30,11 +30,15 @@ public sealed interface MembershipMessage extends Message {
    *
    * @param report null unless the sender is a log server or worker
    * @param nodeId the sender's node id if it answers {@link ProbePeers} on this connection
+   * @param observedPosition as in {@link Register}; null unless the sender is a log server
    */
-  record GetLeader(@Nullable WitnessReport report, @Nullable String nodeId)
+  record GetLeader(
+      @Nullable WitnessReport report,
+      @Nullable String nodeId,
+      @Nullable CoordinatorPosition observedPosition)
       implements MembershipMessage, Request<LeaderStatus> {
     public GetLeader() {
-      this(null, null);
+      this(null, null, null);
     }
   }
 

@@ -84,6 +84,34 @@ final class OlderDiskTest {
     assertTrue(machines.stream().allMatch(SimulatedMachine::isRunning));
   }
 
+  /** The running nodes do not register with a leader below the term that they have witnessed. */
+  @Test
+  void olderCopyWithALowerTermIsRefusedByTheRunningLogServer() {
+    startCluster(1);
+    SimulatedMachine coordinator = cluster.getMachine("coordinator-0");
+    Runnable olderLog = cluster.copyCoordinatorLog();
+    Runnable olderTerm = cluster.copyCoordinatorTerm();
+    for (int restart = 0; restart < 3; restart++) {
+      coordinator.killProcess();
+      startStoppedNodes();
+      cluster.runFor(3000);
+    }
+    writeAndCreateView();
+    coordinator.killProcess();
+    Runnable currentLog = cluster.copyCoordinatorLog();
+    Runnable currentTerm = cluster.copyCoordinatorTerm();
+    olderLog.run();
+    olderTerm.run();
+    assertNodeIsRefused(coordinator, "node log-0 has seen");
+
+    currentLog.run();
+    currentTerm.run();
+    startStoppedNodes();
+    cluster.runFor(2000);
+    writeAndCreateView();
+    assertTrue(machines.stream().allMatch(SimulatedMachine::isRunning));
+  }
+
   /** Each start of the copy raises its term above that of the current directory. */
   @Test
   void runningNodesFollowTheCurrentDirectoryAfterRestartsOfAnOlderCopy() {
