@@ -1,15 +1,15 @@
-# HANG-57: a coordinator's copy from before `add-coordinators` makes running nodes forget the others (open)
+# HANG-57: a coordinator's copy from before `add-coordinators` hides the other coordinators (open)
 
 An independent tester of the coordinators found it.
 
-**Symptom.** One coordinator grows to three, and all three stop. The first starts before the others, from a copy from before the growth,
-and stops with an error, as it should. The other two then elect no leader, although a log server runs. No data is lost.
+**Symptom.** One coordinator grew to three, and all three stopped. The first then started alone from a copy from before the growth, and stopped correctly.
+The other two started with their current directories, and elected no leader. No data was lost.
 
-**Cause.** `CoordinatorList.addReport` replaces the addresses by the copy's own on its `LeaderStatus`, before its history is checked.
-The log server then probes only the copy, so the other two never receive its report. Since the fix of
-[WRONG-69](wrong-69-older-copy-with-lower-term.md), a probe can stop the copy first; the script failed in 3 of 4 runs.
+**Cause.** If the copy's term has reached the group's, `CoordinatorList.addReport` replaces the addresses with the copy's list, before any registration has
+checked its history. The running log server then sends its witness report only to the first coordinator.
 
-**What remains.** No fix was tried. The list could shrink only after a registration. Until then, start that coordinator
-with an empty directory and `--join`.
+**Not attempted.** A node could shorten its list only after a registration. That changes how every node follows `remove-coordinators`.
 
-**Test.** `reproductions/operations/copy_from_before_growth_hides_majority.py`, an intermittent expected failure.
+**Workaround.** Start the first coordinator with an empty directory and `--join`.
+
+**Test.** `reproductions/operations/copy_from_before_growth_hides_coordinators.py` is an expected failure.
