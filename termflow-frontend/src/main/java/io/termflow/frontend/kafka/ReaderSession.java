@@ -406,6 +406,10 @@ final class ReaderSession implements AutoCloseable {
               ? consumer.position(partition, OFFSET_TIMEOUT) + lag.getAsLong()
               : Long.MAX_VALUE;
     }
+    // A split batch stores rows before the loop ends, and 0 means that no row is stored.
+    if (position.caughtUpMillis == 0) {
+      position.caughtUpMillis = nowMicros / 1000;
+    }
     decoder.beginBatch(records.size());
     if (source.isDebezium()) {
       position.recordSample();
@@ -510,8 +514,7 @@ final class ReaderSession implements AutoCloseable {
     position.recordEpoch(
         next.leaderEpoch().orElse(ReadPosition.NO_EPOCH),
         records.isEmpty() ? next.offset() : records.getLast().offset() + 1);
-    if (position.caughtUpMillis == 0
-        || consumer.currentLag(partition).orElse(1) + keyChanges.getQueuedCount(partition) <= 0) {
+    if (consumer.currentLag(partition).orElse(1) + keyChanges.getQueuedCount(partition) <= 0) {
       position.caughtUpMillis = nowMicros / 1000;
     }
     return true;
