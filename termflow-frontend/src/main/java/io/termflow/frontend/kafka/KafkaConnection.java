@@ -125,9 +125,14 @@ final class KafkaConnection {
         JsonConverter.createIntegerMemberPredicate(table));
   }
 
+  /** See {@link SchemaRegistry#setPrefetchedResponses}. */
+  void setPrefetchedResponses(Map<String, JsonNode> responses) {
+    prefetchedResponses = responses;
+  }
+
   /** Requests {@code path} for the next converter. Throws only if the registry times out. */
   void prefetchSchema(String path) {
-    prefetchedResponses = createSchemaRegistry(new SchemaTimeout(Map::of)).prefetchResponse(path);
+    createSchemaRegistry(new SchemaTimeout(Map::of)).prefetchResponse(path);
   }
 
   private SchemaRegistry createSchemaRegistry(SchemaTimeout timeout) {

@@ -1,5 +1,6 @@
 package io.termflow.frontend.kafka;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.frontend.cluster.ClusterGateway;
@@ -9,6 +10,7 @@ import io.termflow.protocol.message.KafkaMessage.ReaderStatus;
 import io.termflow.protocol.model.Relation;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -55,6 +57,9 @@ final class KafkaReader {
    * starts while it still does, because a blocked session holds its records and their reservation.
    */
   private @Nullable String timedOutSchemaPath;
+
+  /** The responses to such paths since the reader last advanced; one poll can need several. */
+  private final Map<String, JsonNode> prefetchedResponses = new HashMap<>();
 
   KafkaReader(
       ClusterGateway cluster,
@@ -108,6 +113,7 @@ final class KafkaReader {
       return;
     }
     isRecovering = false;
+    prefetchedResponses.clear();
     backoffNanos = MIN_BACKOFF_NANOS;
     updateStatus(null, partitions);
   }
@@ -137,6 +143,7 @@ final class KafkaReader {
                 Objects.requireNonNull(table.kafka()),
                 connectionDirectory,
                 cluster.getMemoryBudget());
+        connection.setPrefetchedResponses(prefetchedResponses);
         if (timedOutSchemaPath != null) {
           connection.prefetchSchema(timedOutSchemaPath);
           timedOutSchemaPath = null;

@@ -15,6 +15,7 @@ import java.net.URISyntaxException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -55,7 +56,7 @@ final class SchemaRegistry {
   private final @Nullable String userInfo;
   private final LinkedHashMap<Integer, Schema> schemas = new LinkedHashMap<>();
   private final SchemaTimeout timeout;
-  private Map<String, JsonNode> prefetchedResponses = Map.of();
+  private Map<String, JsonNode> prefetchedResponses = new HashMap<>();
 
   SchemaRegistry(String url, @Nullable String userInfo, SchemaTimeout timeout) {
     checkUrl(url);
@@ -90,19 +91,18 @@ final class SchemaRegistry {
     return schemas.computeIfAbsent(schemaId, this::fetchSchema);
   }
 
-  /** Returns the response by its {@code path}, if there is one. Throws only on a timeout. */
-  Map<String, JsonNode> prefetchResponse(String path) {
+  /** Adds the response of {@code path} to the prefetched ones. Throws only on a timeout. */
+  void prefetchResponse(String path) {
     try {
-      return Map.of(path, fetchResponse(path));
+      prefetchedResponses.put(url + path, fetchResponse(path));
     } catch (RequestTimeoutException failure) {
       throw failure;
     } catch (KafkaException | TermflowException _) {
       // getSchema reports this failure, if a record still needs the schema.
-      return Map.of();
     }
   }
 
-  /** Uses {@code responses} instead of requests of their paths. */
+  /** Uses and extends {@code responses}, by URL, which later sessions of the reader share. */
   void setPrefetchedResponses(Map<String, JsonNode> responses) {
     prefetchedResponses = responses;
   }
@@ -123,7 +123,7 @@ final class SchemaRegistry {
   private Schema parseSchema(String path, Schema.Parser parser, Set<String> visitedPaths) {
     JsonNode response =
         Objects.requireNonNullElseGet(
-            prefetchedResponses.get(path),
+            prefetchedResponses.get(url + path),
             () -> timeout.waitForResult(path, () -> fetchResponse(path)));
     if (visitedPaths.size() > MAX_REFERENCE_COUNT) {
       throw new AvroRuntimeException("it has more than " + MAX_REFERENCE_COUNT + " references");
