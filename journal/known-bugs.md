@@ -58,6 +58,11 @@ the [README](../README.md#known-issues) says what remains.
 | LOSS-48 | **Open** | [a new snapshot within a minute of a truncate is skipped](loss-48-snapshot-after-truncate.md) |
 | LOSS-49 | Fixed | [a key change lost its row if a key column was named schema](loss-49-key-column-named-schema.md) |
 | LOSS-50 | Fixed | [a change that was skipped when read again after a truncate had no report](loss-50-order-report-after-rewind.md) |
+| LOSS-51 | Fixed | [a truncate was misordered with snapshot events without a source time](loss-51-snapshot-without-source-time.md) |
+| LOSS-52 | Fixed | [a Debezium key change lost its row across `ADD COLUMN`](loss-52-key-change-across-add-column.md) |
+| LOSS-53 | Fixed | [a snapshot row was skipped after a truncate that the connector had read late](loss-53-snapshot-after-late-truncate.md) |
+| LOSS-54 | Fixed | [compacted tombstones were not reported after a failure within a partition's first poll](loss-54-first-poll-misses-compaction-gap.md) |
+| LOSS-55 | **Open** | [a key change without headers loses its row at a reader's restart](loss-55-headerless-key-change-across-restart.md) |
 
 ## Wrong answers
 
@@ -128,6 +133,9 @@ the [README](../README.md#known-issues) says what remains.
 | WRONG-65 | Fixed | [a portal returned a write that followed its Bind](wrong-65-replayed-portal.md) |
 | WRONG-66 | Fixed | [a block read older rows after ROLLBACK TO](wrong-66-block-reads-backwards.md) |
 | WRONG-67 | **Open** | [a MySQL failover kept a truncated row without a report](wrong-67-failover-keeps-truncated-row.md) |
+| WRONG-68 | **Open** | [a constant expression as a key of grouping sets makes equal expressions NULL](wrong-68-constant-expression-in-rollup.md) |
+| WRONG-69 | Fixed | [running nodes did not stop an older copy of the only coordinator with a lower term](wrong-69-older-copy-with-lower-term.md) |
+| WRONG-70 | Fixed | [an upgrade made a view wrong if a `ROLLUP` key was a stable function of literals](wrong-70-stable-rollup-key.md) |
 
 ## Security
 
@@ -135,6 +143,7 @@ the [README](../README.md#known-issues) says what remains.
 |---|---|---|
 | SECURITY-1 | Fixed | [every local user could read the data files](security-1-data-directory-modes.md) |
 | SECURITY-2 | Fixed | [a dropped role still ran SET, SHOW and BEGIN](security-2-dropped-role-runs-settings.md) |
+| SECURITY-3 | Fixed | [a password in the schema registry's URL appeared in errors](security-3-registry-password-in-error.md) |
 
 ## Crashes
 
@@ -161,6 +170,11 @@ the [README](../README.md#known-issues) says what remains.
 | CRASH-19 | Fixed | [one write of large rows under many views ended a worker](crash-19-unreserved-responses.md) |
 | CRASH-20 | **Open** | [rescaling a view with very wide rows ends the workers of its dependents](crash-20-rescaled-view-of-wide-rows.md) |
 | CRASH-21 | **Open** | [restarts under 60 views of large rows end another worker](crash-21-restarts-under-large-rows.md) |
+| CRASH-22 | Fixed | [reading `termflow.kafka_errors` ended the frontend](crash-22-kafka-errors-exhaust-heap.md) |
+| CRASH-23 | Fixed | [decoded Kafka records ended the frontend](crash-23-decoded-kafka-records.md) |
+| CRASH-24 | Fixed | [the cached results of expensive calls exhausted a worker's heap](crash-24-cached-call-results.md) |
+| CRASH-25 | Fixed | [canceled dry runs ended the frontend](crash-25-canceled-dry-runs.md) |
+| CRASH-26 | **Open** | [one large `INSERT` ends small workers with many join views](crash-26-unreserved-channel-data.md) |
 
 ## Hangs
 
@@ -215,9 +229,15 @@ the [README](../README.md#known-issues) says what remains.
 | HANG-47 | Fixed | [a request for the leadership did not reach a log follower](hang-47-leadership-request-is-lost.md) |
 | HANG-48 | Fixed | [a script of `UPDATE`, `FLUSH` and `INSERT ... SELECT` took quadratic time](hang-48-quadratic-speculation.md) |
 | HANG-49 | Fixed | [a backlog with unknown schema ids waited 15 s per fetch](hang-49-avro-wait-per-fetch.md) |
-| HANG-50 | **Open** | [a log server ignores the only coordinator after an older copy of it reached a higher term](hang-50-log-server-keeps-term-of-older-copy.md) |
-| HANG-51 | Fixed | [a silent schema registry delayed unrelated Kafka tables](hang-51-fetch-permit-during-decoding.md) |
+| HANG-50 | Fixed | [running nodes ignored the only coordinator after an older copy of it reached a higher term](hang-50-log-server-keeps-term-of-older-copy.md) |
+| HANG-51 | **Open** | [a silent schema registry delays unrelated Kafka tables](hang-51-fetch-permit-during-decoding.md) |
 | HANG-52 | Fixed | [varying unknown schema ids left other partitions one fetch per 15 s](hang-52-varying-unknown-schema-ids.md) |
+| HANG-53 | Fixed | [a Kafka table that was restored during `add-log-group` stopped at its next malformed record](hang-53-restore-during-group-move.md) |
+| HANG-54 | Fixed | [one view on many views stalled the coordinator leader](hang-54-view-on-many-views.md) |
+| HANG-55 | Fixed | [an Avro reader never advanced while one of two registry instances was frozen](hang-55-registry-behind-round-robin.md) |
+| HANG-56 | Fixed | [an abandoned replacement caused `40001` until an operator dropped it](hang-56-abandoned-replacement-causes-conflicts.md) |
+| HANG-57 | **Open** | [a coordinator's copy from before `add-coordinators` hides the other coordinators](hang-57-copy-from-before-growth.md) |
+| HANG-58 | Fixed | [an Avro reader of two schemas never advanced while one of two registry instances was frozen](hang-58-two-schemas-behind-round-robin.md) |
 
 ## Other promises
 
@@ -270,6 +290,10 @@ the [README](../README.md#known-issues) says what remains.
 | PROMISE-42 | Fixed | [pgJDBC could not bind an interval or a date before year 1](promise-42-interval-and-era-parameters.md) |
 | PROMISE-43 | Fixed | [a valid write was checked against the catalog from before a skipped `COMMENT`](promise-43-speculation-reads-old-comment.md) |
 | PROMISE-44 | Fixed | [a short partition between the coordinators and all workers reset views](promise-44-short-outage-of-all-workers.md) |
-| PROMISE-45 | Fixed | [a script ignored a cancel request, and committed](promise-45-speculation-ignores-cancel.md) |
+| PROMISE-45 | **Open** | [a script with FLUSH ignores a cancel request during its check](promise-45-speculation-ignores-cancel.md) |
 | PROMISE-46 | **Open** | [a firewall at both leaders delays views by over 2 s](promise-46-firewall-at-both-leaders.md) |
 | PROMISE-47 | **Open** | [a large write waits behind the slow views of another table](promise-47-large-responses-share-a-queue.md) |
+| PROMISE-48 | Fixed | [the abandoned replacement of a dropped view prevented the drop of its input](promise-48-orphaned-replacement-blocks-drop.md) |
+| PROMISE-49 | Fixed | [a replacement failed on a row that its view skips](promise-49-replacement-ignores-skip-policy.md) |
+| PROMISE-50 | Fixed | [views on a table with added partitions reset after an outage](promise-50-added-partitions-reset-views.md) |
+| PROMISE-51 | Fixed | [some views of `6d0b823e` could not be bound after the upgrade](promise-51-second-release-views-cannot-be-bound.md) |
