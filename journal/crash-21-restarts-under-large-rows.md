@@ -13,7 +13,8 @@ checkpoint chunks and cached results of calls. `ResponseAdmission` counts neithe
 every 250 ms whatever the usage, so no deadlock is possible. The script failed 5 of 5 runs before, and none of 4 afterwards, with at most 197 MB live.
 
 **Remainder.** By the code, those grants still exceed the limit if a worker processes less than four responses per second for many seconds.
+A backlog of 44 slow views ended workers of 256 MB in 3 of 3 runs, with and without the limit, and without a restart. No heap dump of that was taken.
 
-**Cost.** While stalled tasks hold a quarter of the heap, instead of the whole budget, the others together get four large fetches per second.
+**Cost.** While stalled tasks hold a quarter of the heap, instead of the whole budget, the others together get four large fetches per second: [PROMISE-52](promise-52-slow-views-hold-fetch-limit.md).
 
 **Tests.** `FetchMemoryTest`. `reproductions/recovery/restarts_under_large_rows_end_worker.py` stays an intermittent expected failure.

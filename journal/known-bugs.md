@@ -297,3 +297,4 @@ the [README](../README.md#known-issues) says what remains.
 | PROMISE-49 | Fixed | [a replacement failed on a row that its view skips](promise-49-replacement-ignores-skip-policy.md) |
 | PROMISE-50 | Fixed | [views on a table with added partitions reset after an outage](promise-50-added-partitions-reset-views.md) |
 | PROMISE-51 | Fixed | [some views of `6d0b823e` could not be bound after the upgrade](promise-51-second-release-views-cannot-be-bound.md) |
+| PROMISE-52 | **Open** | [slow views that hold the fetch limit delay the views of another table](promise-52-slow-views-hold-fetch-limit.md) |
