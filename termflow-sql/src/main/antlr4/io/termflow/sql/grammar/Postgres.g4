@@ -24,7 +24,8 @@ root : (statement | utilityStatement) EOF ;
 statement
     : query                                                                    # queryStatement
     | withClause? 'INSERT' 'INTO' qualifiedName ('AS' identifier)?
-      (identifierList? query | 'DEFAULT' 'VALUES') onConflict? returning?      # insert
+      (identifierList? (query | 'OVERRIDING' {refuse("INSERT ... OVERRIDING");}) | 'DEFAULT' 'VALUES')
+      onConflict? returning?                                                   # insert
     | withClause? 'UPDATE' targetTable 'SET' assignments
       ('FROM' {refuse("UPDATE ... FROM");})? whereClause? returning?           # update
     | withClause? 'DELETE' 'FROM' targetTable ('USING' {refuse("DELETE ... USING");})?
@@ -100,7 +101,8 @@ schemaAction
     ;
 
 onConflict
-    : 'ON' 'CONFLICT' (identifierList | 'ON' 'CONSTRAINT' identifier)?
+    : 'ON' 'CONFLICT'
+      (identifierList ('WHERE' {refuse("an index predicate in ON CONFLICT");})? | 'ON' 'CONSTRAINT' identifier)?
       'DO' ('NOTHING' | 'UPDATE' 'SET' assignments whereClause?)
     ;
 
@@ -327,7 +329,7 @@ nonReserved
     | 'FILTER' | 'FIRST' | 'FLUSH' | 'FOLLOWING' | 'FORCE' | 'GENERATED' | 'GROUPING' | 'GROUPS'
     | 'HEADER' | 'HOUR' | 'IF' | 'INSERT' | 'INTERVAL' | 'ISOLATION' | 'KEY' | 'LAST' | 'LEVEL' | 'LOCAL'
     | 'MATERIALIZED' | 'MINUTE' | 'MONTH' | 'NAMES' | 'NEXT' | 'NO' | 'NOTHING' | 'NULLS' | 'OPERATOR'
-    | 'ORDINALITY' | 'OTHERS' | 'OVER' | 'OVERLAY' | 'PARTITION' | 'PASSWORD' | 'POSITION' | 'PRECEDING'
+    | 'ORDINALITY' | 'OTHERS' | 'OVER' | 'OVERLAY' | 'OVERRIDING' | 'PARTITION' | 'PASSWORD' | 'POSITION' | 'PRECEDING'
     | 'PRECISION' | 'PREPARE' | 'PROGRAM' | 'QUOTE' | 'RANGE' | 'READ' | 'RECURSIVE' | 'REPEATABLE' | 'REPLACE' | 'RESET' | 'RESTRICT' | 'ROLE' | 'ROLLBACK' | 'ROLLUP' | 'ROW' | 'ROWS' | 'SCHEMA'
     | 'SECOND' | 'SERIALIZABLE' | 'SESSION' | 'SET' | 'SETS' | 'SHOW' | 'START' | 'STDIN' | 'STDOUT'
     | 'SUBSCRIBE' | 'SUBSTRING' | 'TIES' | 'TIME' | 'TIMESTAMP' | 'TRANSACTION' | 'TRIM' | 'UNBOUNDED'
