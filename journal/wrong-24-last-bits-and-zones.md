@@ -15,6 +15,7 @@
 | Casts of text to `name` and `"char"` | They were casts to `text` | `CatalogCasts` truncates | Converting integers too was [undone](wrong-64-casts-back-to-integer.md) |
 | `SELECT 1 AS x, 1 AS y GROUP BY ROLLUP (x)` made `y` NULL | Keys were matched by value | A constant key denotes one entry of the select list | |
 | Signatures that only PostgreSQL has | They got `42883` or `22023` | `0A000` | |
+| `ON CONFLICT (k) WHERE ...` and `OVERRIDING` got `42601` | The grammar lacked them | `0A000` | |
 
 A stored view with one of these functions, or with an affected zone, is replaced.
 
@@ -23,6 +24,14 @@ still use `StrictMath`. Columns and arrays of `name`, `"char"` and `oid`, and in
 a new stored type, and drivers send `oid[]`, so they are not refused. `small_differences.sql` has the open cases. In its `RANGE` frame of days across a change of the
 UTC offset, Termflow computes each row's own bound, as the equivalent subquery does in both systems. PostgreSQL never moves a bound backwards,
 so its frame depends on earlier rows. That was not copied, and such frames are too common to refuse.
+
+Independent testers found three more, which are open:
+
+- `json` and `jsonb` accept a non-ASCII character in a Unicode escape if its low byte is a hexadecimal digit, as Jackson's parser does. A check would change the
+  results of stored views that cast text. `json_escape_accepts_non_ascii_digit.py` is the expected failure.
+- A `time` in an `IN` list of intervals gets `42804`, although `=`, `= ANY` and `IN` with a subquery work.
+- `SET default_transaction_read_only` affects the rest of its own query, where PostgreSQL waits for the next transaction. Outside a block, `Settings` reads the mode
+  from its default. `JdbcClientTest.blockKeepsItsModesWhenSettingsAreReset` relies on that.
 
 **Cost.** One more library. A power takes about 1 µs instead of 0.15 µs, on a loaded machine; a square is unchanged. A sine takes 0.19 µs instead of 0.01 µs.
 
