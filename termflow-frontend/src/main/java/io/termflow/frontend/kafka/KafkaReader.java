@@ -58,7 +58,7 @@ final class KafkaReader {
    */
   private @Nullable String timedOutSchemaPath;
 
-  /** The responses to such paths since the reader last advanced; one poll can need several. */
+  /** The registry's responses since the reader last advanced; one poll can need several. */
   private final Map<String, JsonNode> prefetchedResponses = new HashMap<>();
 
   KafkaReader(

@@ -125,6 +125,9 @@ final class SchemaRegistry {
         Objects.requireNonNullElseGet(
             prefetchedResponses.get(url + path),
             () -> timeout.waitForResult(path, () -> fetchResponse(path)));
+    if (prefetchedResponses.size() < MAX_CACHED_COUNT) {
+      prefetchedResponses.put(url + path, response);
+    }
     if (visitedPaths.size() > MAX_REFERENCE_COUNT) {
       throw new AvroRuntimeException("it has more than " + MAX_REFERENCE_COUNT + " references");
     }
