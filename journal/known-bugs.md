@@ -136,6 +136,8 @@ the [README](../README.md#known-issues) says what remains.
 | WRONG-68 | **Open** | [a constant expression as a key of grouping sets makes equal expressions NULL](wrong-68-constant-expression-in-rollup.md) |
 | WRONG-69 | Fixed | [running nodes did not stop an older copy of the only coordinator with a lower term](wrong-69-older-copy-with-lower-term.md) |
 | WRONG-70 | Fixed | [an upgrade made a view wrong if a `ROLLUP` key was a stable function of literals](wrong-70-stable-rollup-key.md) |
+| WRONG-71 | **Open** | [`COPY ... ENCODING` maps a few East Asian characters to other code points](wrong-71-copy-encoding-code-points.md) |
+| WRONG-72 | **Open** | [a snapshot row survives a truncate of the same millisecond](wrong-72-snapshot-row-of-truncate-millisecond.md) |
 
 ## Security
 
@@ -175,6 +177,7 @@ the [README](../README.md#known-issues) says what remains.
 | CRASH-24 | Fixed | [the cached results of expensive calls exhausted a worker's heap](crash-24-cached-call-results.md) |
 | CRASH-25 | Fixed | [canceled dry runs ended the frontend](crash-25-canceled-dry-runs.md) |
 | CRASH-26 | **Open** | [one large `INSERT` ends small workers with many join views](crash-26-unreserved-channel-data.md) |
+| CRASH-27 | **Open** | [a log server of a previous cluster stops the only coordinator of a new one](crash-27-leftover-log-server.md) |
 
 ## Hangs
 
@@ -238,6 +241,7 @@ the [README](../README.md#known-issues) says what remains.
 | HANG-56 | Fixed | [an abandoned replacement caused `40001` until an operator dropped it](hang-56-abandoned-replacement-causes-conflicts.md) |
 | HANG-57 | **Open** | [a coordinator's copy from before `add-coordinators` hides the other coordinators](hang-57-copy-from-before-growth.md) |
 | HANG-58 | Fixed | [an Avro reader of two schemas never advanced while one of two registry instances was frozen](hang-58-two-schemas-behind-round-robin.md) |
+| HANG-59 | Fixed | [an Avro reader of two schemas never advanced while every second registry request failed](hang-59-registry-bad-gateway.md) |
 
 ## Other promises
 
@@ -293,7 +297,7 @@ the [README](../README.md#known-issues) says what remains.
 | PROMISE-45 | **Open** | [a script with FLUSH ignores a cancel request during its check](promise-45-speculation-ignores-cancel.md) |
 | PROMISE-46 | **Open** | [a firewall at both leaders delays views by over 2 s](promise-46-firewall-at-both-leaders.md) |
 | PROMISE-47 | **Open** | [a large write waits behind the slow views of another table](promise-47-large-responses-share-a-queue.md) |
-| PROMISE-48 | Fixed | [the abandoned replacement of a dropped view prevented the drop of its input](promise-48-orphaned-replacement-blocks-drop.md) |
+| PROMISE-48 | **Open** | [the abandoned replacement of a dropped view prevented the drop of its input](promise-48-orphaned-replacement-blocks-drop.md) |
 | PROMISE-49 | Fixed | [a replacement failed on a row that its view skips](promise-49-replacement-ignores-skip-policy.md) |
 | PROMISE-50 | Fixed | [views on a table with added partitions reset after an outage](promise-50-added-partitions-reset-views.md) |
 | PROMISE-51 | Fixed | [some views of `6d0b823e` could not be bound after the upgrade](promise-51-second-release-views-cannot-be-bound.md) |

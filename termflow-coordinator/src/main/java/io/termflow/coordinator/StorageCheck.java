@@ -110,7 +110,7 @@ final class StorageCheck {
                   + observed.index()
                   + ", which "
                   + environment.getConfig().dataDirectory()
-                  + " lacks; restore the current directory, or stop every node and restore or empty all of their directories"));
+                  + " lacks; stop that node if it is from a previous cluster; otherwise restore the current directory, or stop every node and restore or empty all of their directories"));
       // The node must not receive the refusal, because it would stop too.
       throw createWaitError();
     }
