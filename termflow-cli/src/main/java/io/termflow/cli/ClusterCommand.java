@@ -8,7 +8,7 @@ import io.termflow.cli.cluster.Ports;
 import io.termflow.cli.cluster.Readiness;
 import io.termflow.cli.node.NodeResources;
 import io.termflow.protocol.model.Role;
-import io.termflow.protocol.system.Credentials;
+import io.termflow.transport.Credentials;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;

@@ -1,7 +1,7 @@
 package io.termflow.cli;
 
 import io.termflow.cli.credentials.CredentialsGenerator;
-import io.termflow.protocol.system.Credentials;
+import io.termflow.transport.Credentials;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -4,7 +4,7 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.protocol.model.Address;
 import io.termflow.protocol.runtime.NodeConfig;
-import io.termflow.protocol.system.NodeTls;
+import io.termflow.transport.NodeTls;
 import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.List;

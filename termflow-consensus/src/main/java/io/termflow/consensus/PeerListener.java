@@ -3,7 +3,7 @@ package io.termflow.consensus;
 import io.termflow.consensus.PeerSocket.Frame;
 import io.termflow.consensus.PeerSocket.FrameKind;
 import io.termflow.protocol.model.Address;
-import io.termflow.protocol.system.NodeTls;
+import io.termflow.transport.NodeTls;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;

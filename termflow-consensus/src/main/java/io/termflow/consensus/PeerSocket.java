@@ -3,7 +3,7 @@ package io.termflow.consensus;
 import io.termflow.core.codec.ByteReader;
 import io.termflow.core.codec.ByteWriter;
 import io.termflow.core.codec.RecordCodec;
-import io.termflow.protocol.system.NodeTls;
+import io.termflow.transport.NodeTls;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;

@@ -1,12 +1,12 @@
 package io.termflow.consensus;
 
 import static io.termflow.core.codec.Checksums.computeChecksum;
-import static io.termflow.protocol.system.FileSystemDisk.syncPath;
+import static io.termflow.transport.FileSystemDisk.syncPath;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.protocol.runtime.Disk;
-import io.termflow.protocol.system.FileSystemDisk;
+import io.termflow.transport.FileSystemDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

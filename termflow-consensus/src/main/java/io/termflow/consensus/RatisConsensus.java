@@ -9,7 +9,7 @@ import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.protocol.runtime.NodeEnvironment;
 import io.termflow.protocol.runtime.PendingGroup;
-import io.termflow.protocol.system.NodeTls;
+import io.termflow.transport.NodeTls;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.termflow.consensus;
 
 import static io.termflow.core.codec.Checksums.computeChecksum;
-import static io.termflow.protocol.system.FileSystemDisk.syncPath;
+import static io.termflow.transport.FileSystemDisk.syncPath;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.SqlState;

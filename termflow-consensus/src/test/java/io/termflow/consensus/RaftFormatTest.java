@@ -4,7 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.core.TermflowException;
-import io.termflow.protocol.system.FileSystemDisk;
+import io.termflow.transport.FileSystemDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

@@ -8,7 +8,7 @@ import io.termflow.protocol.model.Role;
 import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeConfig;
-import io.termflow.protocol.system.SystemEnvironment;
+import io.termflow.transport.SystemEnvironment;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

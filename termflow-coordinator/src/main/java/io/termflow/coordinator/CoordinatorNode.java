@@ -2,15 +2,15 @@ package io.termflow.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
+import io.termflow.client.node.NodeSession;
+import io.termflow.client.node.PeerProbe;
 import io.termflow.coordinator.membership.ProbeRelay;
 import io.termflow.coordinator.state.Change;
 import io.termflow.coordinator.state.ClusterState;
 import io.termflow.coordinator.state.LogEntry;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
-import io.termflow.log.client.RemoteLogClient;
-import io.termflow.protocol.client.NodeSession;
-import io.termflow.protocol.client.PeerProbe;
+import io.termflow.logclient.RemoteLogClient;
 import io.termflow.protocol.message.MembershipMessage.GetLeader;
 import io.termflow.protocol.message.MembershipMessage.Heartbeat;
 import io.termflow.protocol.message.MembershipMessage.LeaderStatus;

@@ -17,7 +17,7 @@ import io.termflow.coordinator.state.RelationCatalog;
 import io.termflow.coordinator.view.ViewRegistry;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
-import io.termflow.log.client.RemoteLogClient;
+import io.termflow.logclient.RemoteLogClient;
 import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.message.CatalogMessage.AwaitOffsets;
 import io.termflow.protocol.message.CatalogMessage.CatalogChanged;

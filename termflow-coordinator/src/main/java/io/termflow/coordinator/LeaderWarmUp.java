@@ -7,7 +7,7 @@ import io.termflow.coordinator.state.LogEntry;
 import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.ViewRecord;
 import io.termflow.dataflow.failure.FailureReport;
-import io.termflow.log.client.RemoteLogClient;
+import io.termflow.logclient.RemoteLogClient;
 import io.termflow.protocol.message.CatalogMessage.GetEpochs;
 import io.termflow.protocol.message.MembershipMessage.CoordinatorPosition;
 import io.termflow.protocol.message.MembershipMessage.GetClusterStatus;

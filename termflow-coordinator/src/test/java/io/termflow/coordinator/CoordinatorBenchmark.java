@@ -1,8 +1,8 @@
 package io.termflow.coordinator;
 
+import io.termflow.client.node.LeaderClient;
 import io.termflow.consensus.RatisConsensus;
 import io.termflow.core.budget.Budget;
-import io.termflow.protocol.client.LeaderClient;
 import io.termflow.protocol.message.CatalogMessage.ChangeCatalog;
 import io.termflow.protocol.message.CatalogMessage.GetEpochs;
 import io.termflow.protocol.message.MembershipMessage.ClusterStatus;
@@ -19,8 +19,8 @@ import io.termflow.protocol.runtime.Disk;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.protocol.runtime.NodeEnvironment;
-import io.termflow.protocol.system.SystemEnvironment;
 import io.termflow.simulation.SimulatedDisk;
+import io.termflow.transport.SystemEnvironment;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;

@@ -2,14 +2,14 @@ package io.termflow.coordinator;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.termflow.protocol.client.LeaderClient;
+import io.termflow.client.node.LeaderClient;
+import io.termflow.client.read.EpochClient;
 import io.termflow.protocol.message.CatalogMessage.ChangeCatalog;
 import io.termflow.protocol.message.CatalogMessage.DropRelations;
 import io.termflow.protocol.message.CatalogMessage.Epochs;
 import io.termflow.protocol.message.CatalogMessage.SetRetention;
 import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
 import io.termflow.protocol.model.Role;
-import io.termflow.protocol.read.EpochClient;
 import io.termflow.simulation.SimulatedMachine;
 import io.termflow.simulation.SimulatedNetwork;
 import io.termflow.simulation.SimulatedProcess;

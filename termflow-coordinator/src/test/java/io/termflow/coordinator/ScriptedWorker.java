@@ -3,8 +3,8 @@ package io.termflow.coordinator;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.termflow.client.node.NodeSession;
 import io.termflow.dataflow.failure.FailureReport;
-import io.termflow.protocol.client.NodeSession;
 import io.termflow.protocol.message.CatalogMessage.HoldChannels;
 import io.termflow.protocol.message.ChangeMessage.ChunkSpan;
 import io.termflow.protocol.message.CheckpointMessage.CopyChunks;

@@ -2,7 +2,7 @@ package io.termflow.coordinator;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.termflow.protocol.client.LeaderClient;
+import io.termflow.client.node.LeaderClient;
 import io.termflow.protocol.message.CatalogMessage.CatalogChange;
 import io.termflow.protocol.message.CatalogMessage.ChangeCatalog;
 import io.termflow.protocol.message.CatalogMessage.GetEpochs;

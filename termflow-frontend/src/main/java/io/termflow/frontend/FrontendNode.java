@@ -1,20 +1,20 @@
 package io.termflow.frontend;
 
+import io.termflow.client.node.NodeSession;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.frontend.cluster.ClusterGateway;
 import io.termflow.frontend.kafka.KafkaService;
 import io.termflow.frontend.monitoring.MonitoringServer;
+import io.termflow.frontend.replacement.ViewRepair;
 import io.termflow.frontend.security.ClientSecurity;
-import io.termflow.frontend.session.Services;
-import io.termflow.frontend.session.ViewRepair;
+import io.termflow.frontend.service.Services;
 import io.termflow.frontend.wire.SqlServer;
-import io.termflow.log.client.RemoteLogClient;
-import io.termflow.protocol.client.NodeSession;
+import io.termflow.logclient.RemoteLogClient;
 import io.termflow.protocol.model.Address;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeEnvironment;
-import io.termflow.protocol.system.Credentials;
+import io.termflow.transport.Credentials;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Objects;

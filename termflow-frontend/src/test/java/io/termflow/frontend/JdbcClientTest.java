@@ -18,7 +18,7 @@ import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.Role;
 import io.termflow.protocol.runtime.NodeConfig;
-import io.termflow.protocol.system.Credentials;
+import io.termflow.transport.Credentials;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;

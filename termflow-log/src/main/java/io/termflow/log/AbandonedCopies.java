@@ -1,10 +1,10 @@
 package io.termflow.log;
 
+import io.termflow.client.node.CoordinatorClient;
 import io.termflow.log.state.LogCommand.SealGeneration;
 import io.termflow.log.state.LogState;
 import io.termflow.log.storage.SegmentStore;
 import io.termflow.log.storage.SegmentStores;
-import io.termflow.protocol.client.CoordinatorClient;
 import io.termflow.protocol.message.MembershipMessage.CheckPartitionCopy;
 import io.termflow.protocol.model.Address;
 import io.termflow.protocol.runtime.EventLoop;

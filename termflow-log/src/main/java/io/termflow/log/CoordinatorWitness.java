@@ -1,8 +1,8 @@
 package io.termflow.log;
 
+import io.termflow.client.node.CoordinatorClient;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
-import io.termflow.protocol.client.CoordinatorClient;
 import io.termflow.protocol.message.MembershipMessage.AdmitLogServer;
 import io.termflow.protocol.message.MembershipMessage.RecordLogPosition;
 import io.termflow.protocol.message.Message;

@@ -1,10 +1,13 @@
 package io.termflow.log;
 
+import io.termflow.client.node.CoordinatorClient;
+import io.termflow.client.node.LeaderClient;
+import io.termflow.client.node.NodeIdentity;
+import io.termflow.client.node.NodeSession;
 import io.termflow.consensus.GroupSeed;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.budget.Budget;
-import io.termflow.log.block.FilterRegistry;
 import io.termflow.log.limits.LogLimits;
 import io.termflow.log.limits.StatementMemory;
 import io.termflow.log.scan.FetchService;
@@ -12,10 +15,7 @@ import io.termflow.log.scan.ResponseMemory;
 import io.termflow.log.state.BacklogCache;
 import io.termflow.log.storage.LocalJournal;
 import io.termflow.log.storage.SegmentStores;
-import io.termflow.protocol.client.CoordinatorClient;
-import io.termflow.protocol.client.LeaderClient;
-import io.termflow.protocol.client.NodeIdentity;
-import io.termflow.protocol.client.NodeSession;
+import io.termflow.logclient.block.FilterRegistry;
 import io.termflow.protocol.message.MembershipMessage.LogAssignment;
 import io.termflow.protocol.message.MembershipMessage.LogStatus;
 import io.termflow.protocol.message.Message;

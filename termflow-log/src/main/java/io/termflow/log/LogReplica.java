@@ -2,6 +2,7 @@ package io.termflow.log;
 
 import static java.util.Objects.requireNonNull;
 
+import io.termflow.client.node.CoordinatorClient;
 import io.termflow.consensus.GroupSeed;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
@@ -19,7 +20,6 @@ import io.termflow.log.storage.PendingBlocks;
 import io.termflow.log.storage.SegmentStore;
 import io.termflow.log.storage.SegmentStores;
 import io.termflow.log.table.PageCache;
-import io.termflow.protocol.client.CoordinatorClient;
 import io.termflow.protocol.message.LogMessage.CopyBlocks;
 import io.termflow.protocol.message.LogMessage.GetLogProgress;
 import io.termflow.protocol.message.LogMessage.GetRecoveryTarget;

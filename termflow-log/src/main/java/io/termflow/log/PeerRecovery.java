@@ -1,12 +1,12 @@
 package io.termflow.log;
 
-import io.termflow.log.client.EncodedBatches;
 import io.termflow.log.leader.DiskSpace;
 import io.termflow.log.state.LogState;
 import io.termflow.log.state.PartitionBounds;
 import io.termflow.log.storage.PartitionId;
 import io.termflow.log.storage.SegmentStore;
 import io.termflow.log.storage.SegmentStores;
+import io.termflow.logclient.EncodedBatches;
 import io.termflow.protocol.message.LogMessage.CopiedBlocks;
 import io.termflow.protocol.message.LogMessage.CopyBlocks;
 import io.termflow.protocol.message.LogMessage.StoredBlock;

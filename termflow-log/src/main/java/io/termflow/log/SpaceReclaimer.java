@@ -1,5 +1,6 @@
 package io.termflow.log;
 
+import io.termflow.client.node.CoordinatorClient;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.log.leader.DiskSpace;
@@ -9,7 +10,6 @@ import io.termflow.log.state.RowFileTable;
 import io.termflow.log.storage.PartitionId;
 import io.termflow.log.storage.SegmentStore;
 import io.termflow.log.storage.SegmentStores;
-import io.termflow.protocol.client.CoordinatorClient;
 import io.termflow.protocol.message.CatalogMessage.GetRetention;
 import io.termflow.protocol.message.CatalogMessage.Retention;
 import io.termflow.protocol.message.CatalogMessage.TableRetention;

@@ -1,8 +1,8 @@
 package io.termflow.log;
 
 import io.termflow.core.TermflowException;
-import io.termflow.log.client.EncodedBatches;
 import io.termflow.log.limits.StatementMemory;
+import io.termflow.logclient.EncodedBatches;
 import io.termflow.protocol.message.LogMessage.EncodedBatch;
 import io.termflow.protocol.runtime.Connection;
 import java.util.ArrayList;

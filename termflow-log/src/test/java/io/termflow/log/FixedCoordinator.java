@@ -1,6 +1,6 @@
 package io.termflow.log;
 
-import io.termflow.protocol.client.CoordinatorClient;
+import io.termflow.client.node.CoordinatorClient;
 import io.termflow.protocol.message.CatalogMessage.GetRetention;
 import io.termflow.protocol.message.CatalogMessage.Retention;
 import io.termflow.protocol.message.MembershipMessage.LogServers;

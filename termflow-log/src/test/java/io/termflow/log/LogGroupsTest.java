@@ -4,8 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.core.batch.Value;
-import io.termflow.log.client.LogClient;
-import io.termflow.log.client.RemoteLogClient;
+import io.termflow.logclient.LogClient;
+import io.termflow.logclient.RemoteLogClient;
 import io.termflow.protocol.message.LogMessage.Continuation;
 import io.termflow.protocol.message.LogMessage.PartitionData;
 import io.termflow.protocol.message.LogMessage.PartitionRead;

@@ -1,5 +1,6 @@
 package io.termflow.log;
 
+import io.termflow.client.node.CoordinatorClient;
 import io.termflow.consensus.RatisConsensus;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
@@ -9,10 +10,9 @@ import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.ScanSpec;
-import io.termflow.log.client.LogClient;
-import io.termflow.log.client.RemoteLogClient;
 import io.termflow.log.limits.LogLimits;
-import io.termflow.protocol.client.CoordinatorClient;
+import io.termflow.logclient.LogClient;
+import io.termflow.logclient.RemoteLogClient;
 import io.termflow.protocol.message.CatalogMessage.Retention;
 import io.termflow.protocol.message.CatalogMessage.TableRetention;
 import io.termflow.protocol.message.LogMessage.GetLogProgress;
@@ -26,7 +26,7 @@ import io.termflow.protocol.model.Role;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeConfig;
-import io.termflow.protocol.system.SystemEnvironment;
+import io.termflow.transport.SystemEnvironment;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

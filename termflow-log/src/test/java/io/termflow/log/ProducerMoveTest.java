@@ -8,7 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.batch.Value;
-import io.termflow.log.client.LogClient;
+import io.termflow.logclient.LogClient;
 import io.termflow.protocol.message.LogMessage.MoveProducer;
 import io.termflow.protocol.message.LogMessage.ProducerHandover;
 import io.termflow.protocol.message.LogMessage.ProducerPosition;

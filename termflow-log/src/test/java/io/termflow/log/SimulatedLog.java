@@ -2,6 +2,7 @@ package io.termflow.log;
 
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import io.termflow.client.node.CoordinatorClient;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
@@ -9,10 +10,9 @@ import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.ScanSpec;
-import io.termflow.log.client.LogClient;
-import io.termflow.log.client.RemoteLogClient;
 import io.termflow.log.limits.LogLimits;
-import io.termflow.protocol.client.CoordinatorClient;
+import io.termflow.logclient.LogClient;
+import io.termflow.logclient.RemoteLogClient;
 import io.termflow.protocol.message.CatalogMessage.GetRetention;
 import io.termflow.protocol.message.CatalogMessage.Retention;
 import io.termflow.protocol.message.CatalogMessage.TableRetention;

@@ -7,7 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
-import io.termflow.log.client.EncodedBatches;
+import io.termflow.logclient.EncodedBatches;
 import io.termflow.protocol.message.LogMessage.CopyBlocks;
 import io.termflow.protocol.message.LogMessage.StoredBlock;
 import io.termflow.protocol.model.Relation;

@@ -5,7 +5,7 @@ import io.termflow.cli.command.CommandException;
 import io.termflow.core.codec.DiskFormat;
 import io.termflow.frontend.backup.BackupFormat;
 import io.termflow.frontend.backup.BackupFormat.MessageType;
-import io.termflow.protocol.system.FileSystemDisk;
+import io.termflow.transport.FileSystemDisk;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;

@@ -9,7 +9,7 @@ import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.LogGroups;
 import io.termflow.protocol.model.Role;
 import io.termflow.protocol.runtime.NodeConfig;
-import io.termflow.protocol.system.FileSystemDisk;
+import io.termflow.transport.FileSystemDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -6,7 +6,7 @@ import io.termflow.cli.command.CommandException;
 import io.termflow.cli.node.NodeJvm;
 import io.termflow.protocol.model.Role;
 import io.termflow.protocol.runtime.NodeConfig;
-import io.termflow.protocol.system.DirectoryPermissions;
+import io.termflow.transport.DirectoryPermissions;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -3,7 +3,7 @@ package io.termflow.cli.cluster;
 import io.termflow.cli.command.CommandException;
 import io.termflow.cli.node.NodeMain;
 import io.termflow.protocol.model.Address;
-import io.termflow.protocol.system.Credentials;
+import io.termflow.transport.Credentials;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;

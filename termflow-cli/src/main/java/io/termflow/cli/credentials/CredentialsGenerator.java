@@ -2,7 +2,7 @@ package io.termflow.cli.credentials;
 
 import io.termflow.cli.command.CommandException;
 import io.termflow.frontend.security.ScramVerifier;
-import io.termflow.protocol.system.Credentials;
+import io.termflow.transport.Credentials;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;

@@ -2,8 +2,8 @@ package io.termflow.cli.node;
 
 import io.termflow.protocol.model.Role;
 import io.termflow.protocol.runtime.NodeConfig;
-import io.termflow.protocol.system.ProcessInspector;
-import io.termflow.protocol.system.SystemEnvironment;
+import io.termflow.transport.ProcessInspector;
+import io.termflow.transport.SystemEnvironment;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.ArrayList;

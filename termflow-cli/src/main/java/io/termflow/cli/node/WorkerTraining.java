@@ -1,6 +1,6 @@
 package io.termflow.cli.node;
 
-import io.termflow.protocol.system.SystemEnvironment;
+import io.termflow.transport.SystemEnvironment;
 import io.termflow.worker.WorkerNode;
 import java.io.File;
 import java.io.IOException;

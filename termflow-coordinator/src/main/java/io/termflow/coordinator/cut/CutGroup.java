@@ -4,7 +4,7 @@ import io.termflow.coordinator.context.EpochTimer;
 import io.termflow.coordinator.context.LeaderContext;
 import io.termflow.coordinator.state.ClusterState;
 import io.termflow.coordinator.state.ViewRecord;
-import io.termflow.log.client.LogClient;
+import io.termflow.logclient.LogClient;
 import io.termflow.protocol.model.Relation;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -7,7 +7,7 @@ import io.termflow.coordinator.state.ClusterState;
 import io.termflow.coordinator.state.RetainedEpochs.PinnedEpoch;
 import io.termflow.coordinator.state.ViewInputs;
 import io.termflow.coordinator.state.ViewRecord;
-import io.termflow.log.client.LogClient;
+import io.termflow.logclient.LogClient;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.EpochInput;
 import io.termflow.protocol.model.ViewState;

@@ -1,7 +1,7 @@
 package io.termflow.coordinator.cut;
 
 import io.termflow.coordinator.state.LeaderLoggers;
-import io.termflow.log.client.LogClient;
+import io.termflow.logclient.LogClient;
 import io.termflow.protocol.message.LogMessage.PartitionData;
 import io.termflow.protocol.message.LogMessage.PartitionRead;
 import io.termflow.protocol.model.PartitionRange;

@@ -1,9 +1,9 @@
 package io.termflow.coordinator.membership;
 
+import io.termflow.client.node.PeerProbe;
 import io.termflow.coordinator.state.LeaderLoggers;
 import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.NodeTable;
-import io.termflow.protocol.client.PeerProbe;
 import io.termflow.protocol.message.MembershipMessage.ProbePeers;
 import io.termflow.protocol.message.MembershipMessage.RelayProbe;
 import io.termflow.protocol.message.MembershipMessage.RelayedResults;

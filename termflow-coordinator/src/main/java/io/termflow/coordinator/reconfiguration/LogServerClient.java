@@ -1,6 +1,6 @@
 package io.termflow.coordinator.reconfiguration;
 
-import io.termflow.log.client.RemoteLogClient;
+import io.termflow.logclient.RemoteLogClient;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Request;
 import io.termflow.protocol.model.Address;

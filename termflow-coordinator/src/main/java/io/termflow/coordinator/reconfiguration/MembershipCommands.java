@@ -9,7 +9,7 @@ import io.termflow.coordinator.state.NodeTable;
 import io.termflow.coordinator.state.Proposer;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
-import io.termflow.log.client.RemoteLogClient;
+import io.termflow.logclient.RemoteLogClient;
 import io.termflow.protocol.message.MembershipMessage.CheckPartitionCopy;
 import io.termflow.protocol.message.MembershipMessage.NodeInfo;
 import io.termflow.protocol.message.ReconfigurationMessage.ChangeMembership;

@@ -13,7 +13,7 @@ import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.RowFailure;
 import io.termflow.coordinator.state.ViewInputs;
 import io.termflow.coordinator.state.ViewRecord;
-import io.termflow.log.client.LogClient;
+import io.termflow.logclient.LogClient;
 import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.message.CatalogMessage.AttachKafkaSource;
 import io.termflow.protocol.message.CatalogMessage.CatalogChange;

@@ -1,12 +1,12 @@
 package io.termflow.dataflow.join;
 
 import io.termflow.core.batch.Batch;
-import io.termflow.core.batch.Batches;
 import io.termflow.core.batch.BytesDictionary;
 import io.termflow.core.batch.BytesVector;
 import io.termflow.core.batch.LongVector;
 import io.termflow.core.batch.Vector;
 import io.termflow.core.type.DataType;
+import io.termflow.dataflow.batch.Batches;
 import io.termflow.dataflow.operator.Operator;
 import io.termflow.dataflow.operator.OperatorContext;
 import io.termflow.dataflow.plan.JoinKind;

@@ -1,10 +1,10 @@
 package io.termflow.dataflow.join;
 
 import io.termflow.core.batch.Batch;
-import io.termflow.core.batch.Batches;
 import io.termflow.core.batch.Value;
 import io.termflow.core.batch.Vector;
 import io.termflow.core.type.DataType;
+import io.termflow.dataflow.batch.Batches;
 import io.termflow.dataflow.operator.SharedTable;
 import io.termflow.dataflow.plan.ColumnLists;
 import io.termflow.dataflow.plan.PlanNode;

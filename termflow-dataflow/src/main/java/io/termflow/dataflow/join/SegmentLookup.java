@@ -3,7 +3,7 @@ package io.termflow.dataflow.join;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.batch.Batch;
-import io.termflow.core.batch.Batches;
+import io.termflow.dataflow.batch.Batches;
 import io.termflow.dataflow.plan.ColumnLists;
 import io.termflow.dataflow.state.IntList;
 import io.termflow.dataflow.state.Partitioner;

@@ -1,8 +1,8 @@
 package io.termflow.dataflow.join;
 
 import io.termflow.core.batch.Batch;
-import io.termflow.core.batch.Batches;
 import io.termflow.core.batch.LongVector;
+import io.termflow.dataflow.batch.Batches;
 import io.termflow.dataflow.plan.ColumnLists;
 import io.termflow.dataflow.state.Partitioner;
 import io.termflow.dataflow.state.SegmentWriter;

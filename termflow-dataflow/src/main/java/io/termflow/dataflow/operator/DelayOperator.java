@@ -1,9 +1,9 @@
 package io.termflow.dataflow.operator;
 
 import io.termflow.core.batch.Batch;
-import io.termflow.core.batch.Batches;
 import io.termflow.core.batch.LongVector;
 import io.termflow.core.type.DataType;
+import io.termflow.dataflow.batch.Batches;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.state.StateTable;
 import io.termflow.dataflow.state.TableSpec;

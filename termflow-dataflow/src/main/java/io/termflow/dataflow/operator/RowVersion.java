@@ -1,8 +1,8 @@
 package io.termflow.dataflow.operator;
 
 import io.termflow.core.batch.Batch;
-import io.termflow.core.batch.Batches;
 import io.termflow.core.batch.Vector;
+import io.termflow.dataflow.batch.Batches;
 import java.util.List;
 
 /** The output rows of one epoch, of which only those with a non-zero weight exist. */

@@ -1,10 +1,10 @@
 package io.termflow.dataflow.result;
 
 import io.termflow.core.batch.Batch;
-import io.termflow.core.batch.Batches;
 import io.termflow.core.batch.Hashing;
 import io.termflow.core.batch.LongVector;
 import io.termflow.core.batch.Vector;
+import io.termflow.dataflow.batch.Batches;
 import io.termflow.dataflow.plan.SortKey;
 import io.termflow.dataflow.state.RowReader;
 import io.termflow.dataflow.state.RowStore;

@@ -2,10 +2,10 @@ package io.termflow.dataflow.state;
 
 import io.termflow.core.Checks;
 import io.termflow.core.batch.Batch;
-import io.termflow.core.batch.Batches;
 import io.termflow.core.batch.BytesVector;
 import io.termflow.core.batch.LongVector;
 import io.termflow.core.batch.Vector;
+import io.termflow.dataflow.batch.Batches;
 import io.termflow.dataflow.paging.PagedLongArray;
 
 /**

@@ -1,7 +1,7 @@
 package io.termflow.dataflow.task;
 
 import io.termflow.core.batch.Batch;
-import io.termflow.core.batch.Batches;
+import io.termflow.dataflow.batch.Batches;
 import io.termflow.dataflow.operator.Operator;
 import io.termflow.dataflow.state.Partitioner;
 import java.util.ArrayList;

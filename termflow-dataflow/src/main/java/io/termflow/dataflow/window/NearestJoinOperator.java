@@ -4,8 +4,8 @@ import static io.termflow.dataflow.window.RowTreap.NONE;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.batch.Batch;
-import io.termflow.core.batch.Batches;
 import io.termflow.core.batch.Vector;
+import io.termflow.dataflow.batch.Batches;
 import io.termflow.dataflow.expression.Inequality;
 import io.termflow.dataflow.join.JoinOperator;
 import io.termflow.dataflow.join.MultiplicityLimiter;

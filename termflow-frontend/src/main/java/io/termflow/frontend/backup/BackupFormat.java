@@ -2,11 +2,11 @@ package io.termflow.frontend.backup;
 
 import static io.termflow.core.codec.Checksums.computeChecksum;
 
+import io.termflow.client.read.MemoryAccount;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.codec.DiskFormat;
 import io.termflow.core.codec.RecordCodec;
-import io.termflow.protocol.read.MemoryAccount;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;

@@ -1,6 +1,6 @@
 package io.termflow.frontend.cluster;
 
-import io.termflow.log.client.LogClient;
+import io.termflow.logclient.LogClient;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.runtime.EventLoop;
 import java.util.List;

@@ -2,12 +2,12 @@ package io.termflow.frontend.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import io.termflow.client.read.EpochClient;
 import io.termflow.protocol.message.CatalogMessage.AwaitOffsets;
 import io.termflow.protocol.message.CatalogMessage.Epochs;
 import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
-import io.termflow.protocol.read.EpochClient;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

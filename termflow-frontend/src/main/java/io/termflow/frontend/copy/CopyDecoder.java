@@ -6,7 +6,7 @@ import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.VectorBuilder;
 import io.termflow.dataflow.value.ValueFormat;
 import io.termflow.frontend.limits.Limits;
-import io.termflow.log.client.EncodedBatches;
+import io.termflow.logclient.EncodedBatches;
 import io.termflow.protocol.model.Relation;
 import io.termflow.sql.binder.CopyOptions;
 import java.nio.charset.Charset;

@@ -1,12 +1,12 @@
 package io.termflow.frontend.memory;
 
+import io.termflow.client.read.MemoryAccount;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.budget.Budget;
 import io.termflow.core.budget.CancellationScope;
 import io.termflow.core.budget.TemporaryMemory;
-import io.termflow.protocol.read.MemoryAccount;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

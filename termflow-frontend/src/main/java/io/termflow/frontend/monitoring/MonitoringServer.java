@@ -12,7 +12,7 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.frontend.metrics.MetricSet;
 import io.termflow.frontend.security.ClientSecurity;
-import io.termflow.frontend.session.Services;
+import io.termflow.frontend.service.Services;
 import io.termflow.protocol.message.StatusMessage.ClusterProgress;
 import io.termflow.protocol.model.Address;
 import java.io.IOException;

@@ -15,7 +15,7 @@ import io.termflow.dataflow.task.TaskProgram;
 import io.termflow.dataflow.task.TaskPrograms;
 import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.memory.MemoryPool;
-import io.termflow.sql.optimizer.QueryPlan;
+import io.termflow.sql.planner.QueryPlan;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Collections;

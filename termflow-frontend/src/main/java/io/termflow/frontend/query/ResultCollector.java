@@ -8,7 +8,7 @@ import io.termflow.dataflow.plan.SortKey;
 import io.termflow.dataflow.value.ValueOrder;
 import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.memory.MemoryPool;
-import io.termflow.sql.optimizer.QueryPlan;
+import io.termflow.sql.planner.QueryPlan;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -9,7 +9,7 @@ import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.cluster.ClusterGateway;
 import io.termflow.frontend.cluster.RowRetainer;
 import io.termflow.frontend.memory.MemoryPool;
-import io.termflow.log.client.DecodingList;
+import io.termflow.logclient.DecodingList;
 import io.termflow.protocol.message.LogMessage.PartitionData;
 import io.termflow.protocol.message.LogMessage.PartitionRead;
 import io.termflow.protocol.model.PartitionRange;

@@ -1,5 +1,6 @@
 package io.termflow.frontend.read;
 
+import io.termflow.client.read.ViewReader.TaskRows;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.BytesVector;
 import io.termflow.core.batch.Vector;
@@ -7,8 +8,7 @@ import io.termflow.core.budget.HeapSizes;
 import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.frontend.query.BatchSource;
 import io.termflow.protocol.model.CommittedEpoch;
-import io.termflow.protocol.read.ViewReader.TaskRows;
-import io.termflow.sql.optimizer.PreparedQuery;
+import io.termflow.sql.planner.PreparedQuery;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package io.termflow.frontend.read;
 
 import io.termflow.core.batch.Value;
-import io.termflow.sql.optimizer.PreparedQuery;
+import io.termflow.sql.planner.PreparedQuery;
 import java.util.List;
 
 /**

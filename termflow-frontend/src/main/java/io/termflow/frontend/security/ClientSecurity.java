@@ -1,7 +1,7 @@
 package io.termflow.frontend.security;
 
 import io.termflow.protocol.runtime.NodeConfig;
-import io.termflow.protocol.system.Credentials;
+import io.termflow.transport.Credentials;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 

@@ -2,17 +2,18 @@ package io.termflow.frontend.session;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.frontend.statement.StatementPlan;
 import io.termflow.sql.binder.BoundStatement;
 import org.jspecify.annotations.Nullable;
 
 /** The CREATE, ALTER and DROP statements, which a transaction block runs at its COMMIT. */
-final class DeferredDefinitions {
+public final class DeferredDefinitions {
   private DeferredDefinitions() {}
 
   /**
    * Returns the command tag, or null for another statement. A name that is in use fails at once.
    */
-  static @Nullable String findCommand(StatementPlan plan) {
+  public static @Nullable String findCommand(StatementPlan plan) {
     return switch (plan.binding().statement()) {
       case BoundStatement.CreateTable create -> {
         checkNameIsFree(plan, create.table().name(), create.isIfNotExists());

@@ -2,6 +2,7 @@ package io.termflow.frontend.session;
 
 import static java.util.Objects.requireNonNull;
 
+import io.termflow.client.read.EpochClient;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Value;
@@ -11,13 +12,18 @@ import io.termflow.dataflow.plan.Expression;
 import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.cluster.ClusterGateway;
 import io.termflow.frontend.memory.MemoryPool;
+import io.termflow.frontend.replacement.ViewRepair;
+import io.termflow.frontend.service.DefectiveViews;
+import io.termflow.frontend.statement.PreparedStatement;
+import io.termflow.frontend.statement.RawParameter;
+import io.termflow.frontend.statement.ScannedViews;
+import io.termflow.frontend.statement.StatementPlan;
 import io.termflow.protocol.message.CatalogMessage.AwaitOffsets;
 import io.termflow.protocol.message.CatalogMessage.Epochs;
 import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
 import io.termflow.protocol.model.Predecessor;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.ViewState;
-import io.termflow.protocol.read.EpochClient;
 import io.termflow.sql.binder.BoundStatement;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,21 +31,21 @@ import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a statement: its parameters, its time, and the epochs of the views that it reads. */
-final class Execution {
+public final class Execution {
   private static final long REBUILD_POLL_NANOS = 100_000_000;
 
-  final Session session;
-  final ClusterGateway cluster;
-  final Cancellation cancellation;
-  final List<Value> parameters;
-  final long nowMicros;
-  final MemoryPool.Reservation memory;
-  final StatementPlan plan;
+  public final Session session;
+  public final ClusterGateway cluster;
+  public final Cancellation cancellation;
+  public final List<Value> parameters;
+  public final long nowMicros;
+  public final MemoryPool.Reservation memory;
+  public final StatementPlan plan;
 
-  final ScannedViews views;
+  public final ScannedViews views;
 
   /** Whether other executions can share {@link #plan}, whose text is then short. */
-  final boolean isPlanShared;
+  public final boolean isPlanShared;
 
   private @Nullable Epochs epochs;
 
@@ -88,12 +94,12 @@ final class Execution {
   }
 
   /** Returns the relations that the statement's query scans. */
-  List<Relation> getRelations() {
+  public List<Relation> getRelations() {
     return plan.query() == null ? List.of() : plan.query().relations();
   }
 
   /** Returns the view behind a scanned relation, or null if it is a table or system table. */
-  Relation.@Nullable View findView(long relationId) {
+  public Relation.@Nullable View findView(long relationId) {
     return views.byScannedId().get(relationId);
   }
 
@@ -108,13 +114,13 @@ final class Execution {
   }
 
   /** Learns the latest committed epochs, and returns the current catalog version. */
-  long loadEpochs() {
+  public long loadEpochs() {
     epochs = cluster.getEpochs(views.viewIds(), cancellation);
     return epochs.catalogVersion();
   }
 
   /** Returns the epoch to read, and pins it in a transaction. */
-  ViewEpoch getEpoch(Relation.View view) {
+  public ViewEpoch getEpoch(Relation.View view) {
     Transaction transaction = session.transaction;
     PinnedViews.Pin pin = findPin(view);
     if (pin != null) {
@@ -133,12 +139,12 @@ final class Execution {
     return epoch;
   }
 
-  PinnedViews.@Nullable Pin findPin(Relation.View view) {
+  public PinnedViews.@Nullable Pin findPin(Relation.View view) {
     return session.transaction == null ? null : session.transaction.pinnedViews.findPin(view);
   }
 
   /** Waits while an unpinned view's epoch is lost and is being rebuilt; returns whether it did. */
-  boolean awaitRebuilds() {
+  public boolean awaitRebuilds() {
     boolean hasWaited = false;
     while (views.views().stream().anyMatch(view -> findPin(view) == null && isRebuilding(view))) {
       hasWaited = true;
@@ -155,7 +161,7 @@ final class Execution {
   }
 
   /** Waits until no view that the statement reads is behind the view that it has replaced. */
-  void awaitPredecessors() {
+  public void awaitPredecessors() {
     for (Relation.View view : views.views()) {
       Predecessor predecessor = view.predecessor();
       while (predecessor != null && epochs != null) {
@@ -181,7 +187,7 @@ final class Execution {
   }
 
   /** Waits until each view that the statement reads has committed its first epoch. */
-  void awaitFirstCommits() {
+  public void awaitFirstCommits() {
     while (epochs != null) {
       List<Long> waitingIds = new ArrayList<>();
       for (Relation.View view : views.views()) {
@@ -207,7 +213,7 @@ final class Execution {
   }
 
   /** Throws if a defect of a stored plan can affect the rows of {@code view}. */
-  void checkPlanDefects(Relation.View view) {
+  public void checkPlanDefects(Relation.View view) {
     DefectiveViews.Defect defect =
         ViewRepair.findCurrentDefect(session.services, plan.catalog(), view, cancellation);
     if (defect != null) {
@@ -215,17 +221,17 @@ final class Execution {
     }
   }
 
-  @Nullable String findPlanWarning(long viewId) {
+  public @Nullable String findPlanWarning(long viewId) {
     return session.services.defectiveViews().findError(plan.catalog(), viewId);
   }
 
   /** Replaces the parameters and now() by their values. */
-  Expression substituteValues(Expression expression) {
+  public Expression substituteValues(Expression expression) {
     return Expressions.substituteNow(
         Expressions.substituteParameters(expression, parameters), nowMicros);
   }
 
-  Value evaluateConstant(Expression expression) {
+  public Value evaluateConstant(Expression expression) {
     Expression substituted = substituteValues(expression);
     return substituted instanceof Expression.Literal literal
         ? literal.value()
@@ -233,7 +239,7 @@ final class Execution {
   }
 
   /** Resolves a text argument that names a view. */
-  Relation.View getNamedView(Expression argument) {
+  public Relation.View getNamedView(Expression argument) {
     Value name = evaluateConstant(argument);
     if (name.isNull() || argument.type().isLong()) {
       throw new TermflowException(

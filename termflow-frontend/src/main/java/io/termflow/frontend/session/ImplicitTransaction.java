@@ -8,6 +8,10 @@ import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.memory.MemoryPool;
 import io.termflow.frontend.security.Privileges;
+import io.termflow.frontend.settings.Settings;
+import io.termflow.frontend.write.PendingWrites;
+import io.termflow.frontend.write.TransactionLimitException;
+import io.termflow.frontend.write.UnknownOutcomes;
 import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.model.Relation;
 import io.termflow.sql.ast.UtilityStatement;
@@ -47,14 +51,14 @@ public final class ImplicitTransaction {
   }
 
   /** Returns the value of now(), which the first call fixes. BEGIN passes it to its block. */
-  long getStartMicros(long wallMicros) {
+  public long getStartMicros(long wallMicros) {
     if (startMicros == null) {
       startMicros = wallMicros;
     }
     return startMicros;
   }
 
-  void clearStartTime() {
+  public void clearStartTime() {
     startMicros = null;
   }
 
@@ -71,7 +75,7 @@ public final class ImplicitTransaction {
    * write id belongs to one statement, so the following ones share its write only if it is not a
    * repeat.
    */
-  void prepareWrite(Relation.Table table, @Nullable WriteId writeId, boolean hasReturning) {
+  public void prepareWrite(Relation.Table table, @Nullable WriteId writeId, boolean hasReturning) {
     PendingWrites writes = findWrites(table.id());
     if (writes == null) {
       return;
@@ -111,7 +115,7 @@ public final class ImplicitTransaction {
   }
 
   /** The rows of a repeat are already stored, so a query cannot add them to the table's. */
-  void prepareRead(List<Relation> relations) {
+  public void prepareRead(List<Relation> relations) {
     for (Relation relation : relations) {
       PendingWrites writes = findWrites(relation.id());
       if (writes == null) {
@@ -131,7 +135,7 @@ public final class ImplicitTransaction {
     writesByTable.values().forEach(PendingWrites::checkOutcomes);
   }
 
-  PendingWrites beginWrite(Relation.Table table, @Nullable WriteId writeId) {
+  public PendingWrites beginWrite(Relation.Table table, @Nullable WriteId writeId) {
     if (memory == null) {
       memory = session.createReservation();
       start = new Start(session.getSettings().createSavepoint(), writeId);
@@ -146,7 +150,7 @@ public final class ImplicitTransaction {
   }
 
   /** Commits the writes so far, although more statements of the batch follow. */
-  void commitEarly() {
+  public void commitEarly() {
     boolean hasWrites = !isEmpty();
     session.batch.commitWrites(session);
     hasCommittedEarly |= hasWrites;
@@ -156,7 +160,7 @@ public final class ImplicitTransaction {
    * Runs {@code action}, which can commit writes that the running statement has already read. If
    * they must run again, that statement fails with a write conflict, so the batch repeats it too.
    */
-  void runAfterRead(Runnable action) {
+  public void runAfterRead(Runnable action) {
     hasDependentStatement = true;
     try {
       action.run();
@@ -173,7 +177,7 @@ public final class ImplicitTransaction {
   }
 
   /** Follows a COMMIT, after which the client expects all earlier writes to be stored. */
-  void recordExplicitCommit() {
+  public void recordExplicitCommit() {
     hasCommittedEarly = false;
   }
 
@@ -181,7 +185,7 @@ public final class ImplicitTransaction {
    * Returns the writes that BEGIN makes part of its block. It commits those that a block cannot
    * hold.
    */
-  @Nullable PendingWrites transferToBlock() {
+  public @Nullable PendingWrites transferToBlock() {
     if (writesByTable.size() != 1 || writesByTable.firstEntry().getValue().getWriteId() != null) {
       commitEarly();
       return null;

@@ -4,6 +4,8 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.cluster.ClusterGateway;
+import io.termflow.frontend.replacement.ViewReplacement;
+import io.termflow.frontend.write.ProvisionalIds;
 import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.model.Comment;
 import io.termflow.protocol.model.Relation;
@@ -24,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param createdTables with provisional ids, which no relation of the cluster has
  * @param boundRelations the dropped and commented relations, as the statements saw them
  */
-record PendingTables(
+public record PendingTables(
     List<Long> droppedIds,
     List<Long> restrictedIds,
     List<Relation.Table> createdTables,
@@ -32,18 +34,13 @@ record PendingTables(
     List<Relation> boundRelations) {
   static final PendingTables NONE =
       new PendingTables(List.of(), List.of(), List.of(), List.of(), List.of());
-  private static final long FIRST_PROVISIONAL_ID = 1L << 30;
-
-  static boolean isProvisional(Relation table) {
-    return table.id() >= FIRST_PROVISIONAL_ID;
-  }
 
   boolean isEmpty() {
     return equals(NONE);
   }
 
-  PendingTables addTable(Relation.Table table) {
-    long id = createdTables.isEmpty() ? FIRST_PROVISIONAL_ID : createdTables.getLast().id() + 1;
+  public PendingTables addTable(Relation.Table table) {
+    long id = createdTables.isEmpty() ? ProvisionalIds.FIRST_ID : createdTables.getLast().id() + 1;
     return new PendingTables(
         droppedIds,
         restrictedIds,
@@ -52,8 +49,8 @@ record PendingTables(
         boundRelations);
   }
 
-  PendingTables addComment(Comment comment, CatalogVersion catalog) {
-    return comment.relationId() >= FIRST_PROVISIONAL_ID
+  public PendingTables addComment(Comment comment, CatalogVersion catalog) {
+    return comment.relationId() >= ProvisionalIds.FIRST_ID
         ? new PendingTables(
             droppedIds,
             restrictedIds,
@@ -68,7 +65,7 @@ record PendingTables(
             listBoundRelationsWith(relation -> relation.id() == comment.relationId(), catalog));
   }
 
-  PendingTables dropRelations(BoundStatement.DropRelations drop, CatalogVersion catalog) {
+  public PendingTables dropRelations(BoundStatement.DropRelations drop, CatalogVersion catalog) {
     Set<Long> ids = new TreeSet<>(droppedIds);
     catalog
         .listWithOrphanedReplacements(drop.relations())
@@ -79,7 +76,7 @@ record PendingTables(
       }
     }
     return new PendingTables(
-        ids.stream().filter(id -> id < FIRST_PROVISIONAL_ID).toList(),
+        ids.stream().filter(id -> id < ProvisionalIds.FIRST_ID).toList(),
         drop.isCascade()
             ? restrictedIds
             : Stream.concat(restrictedIds.stream(), drop.relations().stream().map(Relation::id))

@@ -13,15 +13,16 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The epochs that a transaction block has pinned, with the definitions that produced them. */
-final class PinnedViews {
+public final class PinnedViews {
   /**
    * A pinned epoch.
    *
    * @param catalog has the inputs of {@code definition}
    * @param pinnedMillis monotonic time
    */
-  record Pin(Relation.View definition, CatalogVersion catalog, ViewEpoch epoch, long pinnedMillis) {
-    long getExpiryMillis() {
+  public record Pin(
+      Relation.View definition, CatalogVersion catalog, ViewEpoch epoch, long pinnedMillis) {
+    public long getExpiryMillis() {
       return pinnedMillis + CommittedEpoch.PIN_MILLIS;
     }
   }
@@ -41,7 +42,7 @@ final class PinnedViews {
     pins.put(pin.definition().getFirstViewId(), pin);
   }
 
-  void removePin(Relation.View view) {
+  public void removePin(Relation.View view) {
     pins.remove(view.getFirstViewId());
   }
 

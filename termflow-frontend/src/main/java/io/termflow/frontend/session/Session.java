@@ -9,6 +9,20 @@ import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.compatibility.ClientQueries;
 import io.termflow.frontend.memory.MemoryPool;
 import io.termflow.frontend.security.Privileges;
+import io.termflow.frontend.service.Services;
+import io.termflow.frontend.settings.Settings;
+import io.termflow.frontend.statement.PreparedStatement;
+import io.termflow.frontend.statement.PreparedStatements;
+import io.termflow.frontend.statement.RawParameter;
+import io.termflow.frontend.statement.Result;
+import io.termflow.frontend.statement.ResultColumn;
+import io.termflow.frontend.statement.ResultColumns;
+import io.termflow.frontend.statement.ResultTypeChangedException;
+import io.termflow.frontend.statement.StatementCache;
+import io.termflow.frontend.statement.StatementPlan;
+import io.termflow.frontend.write.PendingWriteId;
+import io.termflow.frontend.write.PendingWrites;
+import io.termflow.frontend.write.UnknownOutcomes;
 import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.model.Relation;
 import io.termflow.sql.ast.StatementNode;
@@ -22,25 +36,26 @@ import org.jspecify.annotations.Nullable;
 
 /** The state of one SQL connection, and the entry points for its statements. One thread uses it. */
 public final class Session implements AutoCloseable {
-  final Services services;
-  final ClientChannel client;
-  @Nullable Transaction transaction;
+  public final Services services;
+  public final ClientChannel client;
+  public @Nullable Transaction transaction;
 
   /** A connection's COPY statements tend to have similar sizes. */
-  long lastCopyRowCount;
+  public long lastCopyRowCount;
 
-  final StatementBatch batch;
-  final ImplicitTransaction implicit = new ImplicitTransaction(this);
+  public final StatementBatch batch;
+  public final ImplicitTransaction implicit = new ImplicitTransaction(this);
 
   /** Numbers the savepoints of the session, from 1. */
-  long savepointCount;
+  public long savepointCount;
 
   /** The number of the savepoint that the latest statement has rolled back to, or 0. */
-  long restoredSavepoint;
+  public long restoredSavepoint;
 
   /** A BEGIN whose response is withheld until the roles are checked. */
   private UtilityStatement.@Nullable Begin uncheckedBegin;
 
+  private final StatementExecutor executor;
   private final Settings settings;
   private final Cancellation cancellation;
   private final StatementBinder binder;
@@ -50,12 +65,14 @@ public final class Session implements AutoCloseable {
 
   public Session(
       Services services,
+      StatementExecutor executor,
       Settings settings,
       ClientChannel client,
       StatementBatch batch,
       Cancellation cancellation) {
     this.batch = batch;
     this.services = services;
+    this.executor = executor;
     this.settings = settings;
     this.client = client;
     this.cancellation = cancellation;
@@ -151,7 +168,7 @@ public final class Session implements AutoCloseable {
    * Returns the transaction's writes to {@code table}, once they are known not to fail; null if
    * there are none.
    */
-  @Nullable PendingWrites findPendingWrites(Relation.Table table) {
+  public @Nullable PendingWrites findPendingWrites(Relation.Table table) {
     PendingWrites writes =
         transaction != null ? transaction.writes : implicit.findWrites(table.id());
     if (writes == null || writes.getTable() == null || writes.getTable().id() != table.id()) {
@@ -192,7 +209,7 @@ public final class Session implements AutoCloseable {
   public @Nullable List<ResultColumn> describeStatement(PreparedStatement statement) {
     beginStatement(statement);
     if (statement.parsed.node instanceof UtilityStatement.ShowVariable show) {
-      return UtilityExecutor.getShowColumns(show.name());
+      return ResultColumns.describeShow(show.name());
     }
     if (!requiresCatalog(statement)) {
       return null;
@@ -204,8 +221,8 @@ public final class Session implements AutoCloseable {
           statement.parsed.node instanceof StatementNode.Query
               ? requireNonNull(plan.query()).columns()
               : statement.hasReturning()
-                  ? ReturningClause.describeColumns(plan.binding().statement().returning())
-                  : CatalogExecutor.EXPLAIN_COLUMNS;
+                  ? ResultColumns.describeReturning(plan.binding().statement().returning())
+                  : ResultColumns.EXPLAIN;
     }
     return statement.describedColumns;
   }
@@ -241,7 +258,7 @@ public final class Session implements AutoCloseable {
       return Result.fromTag("");
     }
     if (statement.parsed.node instanceof UtilityStatement.Begin begin && canDeferRoleCheck()) {
-      Result result = new UtilityExecutor(this).executeStatement(begin);
+      Result result = executor.executeUtility(this, begin);
       uncheckedBegin = begin;
       return result.withDeferredTag(
           () -> {
@@ -256,7 +273,7 @@ public final class Session implements AutoCloseable {
         return skipped;
       }
       finishEarlierWrites(utility, null);
-      return new UtilityExecutor(this).executeStatement(utility);
+      return executor.executeUtility(this, utility);
     }
     MemoryPool.Reservation memory = createReservation();
     try {
@@ -332,7 +349,7 @@ public final class Session implements AutoCloseable {
       if (statement.hasReturning()) {
         checkResultType(
             statement,
-            ReturningClause.describeColumns(execution.plan.binding().statement().returning()));
+            ResultColumns.describeReturning(execution.plan.binding().statement().returning()));
       }
       if (speculation.trySkipDefinition(execution.plan) instanceof Result skipped) {
         return skipped;
@@ -342,7 +359,7 @@ public final class Session implements AutoCloseable {
         return UnknownOutcomes.applyStatement(
             node,
             () ->
-                StatementDispatcher.dispatchOrDefer(
+                executor.dispatchOrDefer(
                     execution, createRebinder(statement, parameters, execution.nowMicros, memory)));
       } catch (TermflowException failure) {
         if (failure.getSqlState() != SqlState.STALE_CATALOG
@@ -428,7 +445,7 @@ public final class Session implements AutoCloseable {
     }
   }
 
-  void checkWritable(String command) {
+  public void checkWritable(String command) {
     if (settings.getValue("transaction_read_only").equals("on")) {
       throw new TermflowException(
           SqlState.READ_ONLY_SQL_TRANSACTION,
@@ -436,7 +453,7 @@ public final class Session implements AutoCloseable {
     }
   }
 
-  void checkOutsideTransaction(String command) {
+  public void checkOutsideTransaction(String command) {
     if (transaction != null) {
       throw new TermflowException(
           SqlState.ACTIVE_SQL_TRANSACTION,
@@ -473,7 +490,7 @@ public final class Session implements AutoCloseable {
     try {
       authorizeUtility(begin);
     } catch (TermflowException refusal) {
-      new UtilityExecutor(this).executeStatement(new UtilityStatement.Rollback());
+      executor.executeUtility(this, new UtilityStatement.Rollback());
       throw refusal;
     }
   }
@@ -501,7 +518,7 @@ public final class Session implements AutoCloseable {
       if (transaction != null
           && (utility instanceof UtilityStatement.Commit
               || utility instanceof UtilityStatement.Rollback)) {
-        new UtilityExecutor(this).executeStatement(new UtilityStatement.Rollback());
+        executor.executeUtility(this, new UtilityStatement.Rollback());
       }
       throw refusal;
     }

@@ -1,6 +1,9 @@
 package io.termflow.frontend.session;
 
 import io.termflow.core.TermflowException;
+import io.termflow.frontend.statement.PreparedStatement;
+import io.termflow.frontend.statement.Result;
+import io.termflow.frontend.statement.StatementPlan;
 import io.termflow.sql.ast.StatementNode;
 import io.termflow.sql.ast.UtilityStatement;
 import io.termflow.sql.binder.BoundStatement;

@@ -4,6 +4,10 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.memory.MemoryPool;
+import io.termflow.frontend.settings.Settings;
+import io.termflow.frontend.write.PendingWrites;
+import io.termflow.frontend.write.ProvisionalIds;
+import io.termflow.frontend.write.UnknownOutcomes;
 import io.termflow.protocol.message.LogMessage.RecordWriteId;
 import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.message.Message;
@@ -25,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * COMMIT. It accepts only what COMMIT can apply atomically: writes to one table; or drops and new
  * tables, with writes to one of those; or one other definition.
  */
-final class Transaction implements AutoCloseable {
+public final class Transaction implements AutoCloseable {
 
   private record Savepoint(
       String name,
@@ -37,10 +41,10 @@ final class Transaction implements AutoCloseable {
 
   private static final int SAVEPOINT_BYTES = 512;
 
-  final PendingWrites writes;
+  public final PendingWrites writes;
   final long startMicros;
-  final PinnedViews pinnedViews = new PinnedViews();
-  final Map<Long, List<PartitionRange>> pinnedTables = new HashMap<>();
+  public final PinnedViews pinnedViews = new PinnedViews();
+  public final Map<Long, List<PartitionRange>> pinnedTables = new HashMap<>();
   boolean isFailed;
 
   /** The latest definition, which COMMIT authorizes again. */
@@ -60,7 +64,7 @@ final class Transaction implements AutoCloseable {
   /** The end of the writes that preceded BEGIN in its query or pipeline. */
   private PendingWrites.Position inheritedEnd;
 
-  Transaction(long startMicros, PendingWrites writes) {
+  public Transaction(long startMicros, PendingWrites writes) {
     this.startMicros = startMicros;
     this.writes = writes;
     memory = writes.getMemory();
@@ -128,8 +132,8 @@ final class Transaction implements AutoCloseable {
   }
 
   /** Throws if an earlier query used the name of {@code relation} for another relation. */
-  void pinName(Relation relation, CatalogVersion catalog) {
-    if (PendingTables.isProvisional(relation)) {
+  public void pinName(Relation relation, CatalogVersion catalog) {
+    if (ProvisionalIds.isProvisional(relation)) {
       return;
     }
     RelationIdentity identity = RelationIdentity.fromRelation(relation, catalog);
@@ -142,7 +146,7 @@ final class Transaction implements AutoCloseable {
     }
   }
 
-  void changeTables(String command, UnaryOperator<PendingTables> change) {
+  public void changeTables(String command, UnaryOperator<PendingTables> change) {
     PendingTables changed = change.apply(tables);
     Relation.Table written = writes.getTable();
     if (written != null && !changed.createdTables().contains(written)) {
@@ -152,8 +156,8 @@ final class Transaction implements AutoCloseable {
     provisionalCatalog = null;
   }
 
-  void beginWrite(Relation.Table table, @Nullable WriteId writeId) {
-    if (!tables.isEmpty() && !PendingTables.isProvisional(table)) {
+  public void beginWrite(Relation.Table table, @Nullable WriteId writeId) {
+    if (!tables.isEmpty() && !ProvisionalIds.isProvisional(table)) {
       throw createNotAtomicError("a write to the existing table \"" + table.name() + "\"");
     }
     writes.beginStatement(table, writeId);
@@ -163,7 +167,7 @@ final class Transaction implements AutoCloseable {
    * Refuses {@code command} unless running it on {@code table} at COMMIT keeps the block atomic and
    * isolated.
    */
-  void checkDeferrable(String command, Relation.@Nullable Table table, Settings settings) {
+  public void checkDeferrable(String command, Relation.@Nullable Table table, Settings settings) {
     Relation.Table written = writes.getTable();
     if (table == null ? hasChanges() : written != null && written.id() != table.id()) {
       throw createNotAtomicError(command);
@@ -178,7 +182,7 @@ final class Transaction implements AutoCloseable {
   }
 
   /** The dry run that reads the block's changes sees the latest rows, and a repeat's original. */
-  void checkChangesAreReadable(Relation.Table table, Settings settings) {
+  public void checkChangesAreReadable(Relation.Table table, Settings settings) {
     if (writes.getWriteId() != null
         || settings.getValue("transaction_isolation").equals("repeatable read")) {
       throw new TermflowException(
@@ -193,7 +197,7 @@ final class Transaction implements AutoCloseable {
    * Accompanies a dry run that returns the latest rows of {@code table}. After ROLLBACK TO has
    * undone the changes, a query at the pinned offsets would return older ones.
    */
-  void unpinTable(Relation.Table table) {
+  public void unpinTable(Relation.Table table) {
     pinnedTables.remove(table.id());
   }
 
@@ -204,7 +208,7 @@ final class Transaction implements AutoCloseable {
             + " cannot commit atomically with the earlier changes of its transaction block; commit first, or enable autocommit in the client");
   }
 
-  void deferStatement(String command, Runnable action) {
+  public void deferStatement(String command, Runnable action) {
     deferredCommand = command;
     deferredAction = action;
   }
@@ -223,7 +227,7 @@ final class Transaction implements AutoCloseable {
     return writes.getTable() != null || !tables.isEmpty() || deferredCommand != null;
   }
 
-  void commitChanges(Session session) {
+  public void commitChanges(Session session) {
     Consumer<Relation.Table> writer =
         table ->
             session
@@ -281,19 +285,19 @@ final class Transaction implements AutoCloseable {
     return !savepoints.isEmpty();
   }
 
-  void createSavepoint(String name, long number, Settings settings) {
+  public void createSavepoint(String name, long number, Settings settings) {
     Settings.Savepoint values = settings.createSavepoint();
     memory.reserveBytes(SAVEPOINT_BYTES + 2L * (name.length() + values.toString().length()));
     savepoints.add(
         new Savepoint(name, number, writes.getPosition(), tables, deferredCommand, values));
   }
 
-  void releaseSavepoint(String name) {
+  public void releaseSavepoint(String name) {
     savepoints.subList(findSavepoint(name), savepoints.size()).clear();
   }
 
   /** Returns the number of the savepoint. */
-  long rollBackToSavepoint(String name, Settings settings) {
+  public long rollBackToSavepoint(String name, Settings settings) {
     savepoints.subList(findSavepoint(name) + 1, savepoints.size()).clear();
     Savepoint savepoint = savepoints.getLast();
     writes.restorePosition(savepoint.writes());

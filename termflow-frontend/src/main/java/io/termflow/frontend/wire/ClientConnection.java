@@ -3,13 +3,14 @@ package io.termflow.frontend.wire;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.frontend.cluster.Cancellation;
+import io.termflow.frontend.executor.StatementDispatcher;
 import io.termflow.frontend.limits.Limits;
 import io.termflow.frontend.security.AccessControl;
 import io.termflow.frontend.security.ClientSecurity;
 import io.termflow.frontend.security.ScramExchange;
 import io.termflow.frontend.security.ScramVerifier;
 import io.termflow.frontend.session.Session;
-import io.termflow.frontend.session.Settings;
+import io.termflow.frontend.settings.Settings;
 import io.termflow.protocol.model.SqlRole;
 import java.io.IOException;
 import java.net.Socket;
@@ -177,6 +178,7 @@ final class ClientConnection implements Runnable {
         Session session =
             new Session(
                 server.getServices(),
+                new StatementDispatcher(),
                 Settings.fromStartup(role, parameters),
                 new WireChannel(reader, writer),
                 responses,

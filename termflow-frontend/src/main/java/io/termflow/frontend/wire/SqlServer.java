@@ -3,7 +3,7 @@ package io.termflow.frontend.wire;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.frontend.limits.Limits;
-import io.termflow.frontend.session.Services;
+import io.termflow.frontend.service.Services;
 import io.termflow.protocol.model.Address;
 import java.io.IOException;
 import java.net.InetSocketAddress;

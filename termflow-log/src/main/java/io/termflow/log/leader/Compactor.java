@@ -2,7 +2,6 @@ package io.termflow.log.leader;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
-import io.termflow.log.client.EncodedBatches;
 import io.termflow.log.limits.LogLimits;
 import io.termflow.log.state.LogCommand;
 import io.termflow.log.state.LogCommand.ProducerKey;
@@ -10,6 +9,7 @@ import io.termflow.log.storage.PartitionId;
 import io.termflow.log.storage.SegmentStore;
 import io.termflow.log.table.BaseCopy;
 import io.termflow.log.table.KeyedTable;
+import io.termflow.logclient.EncodedBatches;
 import io.termflow.protocol.message.LogMessage.BlockAddress;
 import io.termflow.protocol.message.LogMessage.EncodedBatch;
 import io.termflow.protocol.message.LogMessage.StoreBlock;

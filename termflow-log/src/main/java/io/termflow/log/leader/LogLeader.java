@@ -1,5 +1,6 @@
 package io.termflow.log.leader;
 
+import io.termflow.client.node.CoordinatorClient;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.log.limits.LogLimits;
@@ -9,7 +10,6 @@ import io.termflow.log.state.PartitionBounds;
 import io.termflow.log.state.RowFileTable;
 import io.termflow.log.storage.PartitionId;
 import io.termflow.log.table.PageCache;
-import io.termflow.protocol.client.CoordinatorClient;
 import io.termflow.protocol.message.LogMessage.FenceWrites;
 import io.termflow.protocol.message.LogMessage.GetLogOffsets;
 import io.termflow.protocol.message.LogMessage.LogOffsets;

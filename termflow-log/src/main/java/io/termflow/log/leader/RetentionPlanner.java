@@ -2,6 +2,7 @@ package io.termflow.log.leader;
 
 import static java.util.Objects.requireNonNull;
 
+import io.termflow.client.node.CoordinatorClient;
 import io.termflow.core.TermflowException;
 import io.termflow.log.state.ClockLags;
 import io.termflow.log.state.LogCommand;
@@ -10,7 +11,6 @@ import io.termflow.log.state.Partition;
 import io.termflow.log.state.PartitionBounds;
 import io.termflow.log.storage.PartitionId;
 import io.termflow.log.storage.SegmentStore;
-import io.termflow.protocol.client.CoordinatorClient;
 import io.termflow.protocol.message.CatalogMessage.GetRetention;
 import io.termflow.protocol.message.CatalogMessage.TableRetention;
 import io.termflow.protocol.model.PartitionRange;

@@ -2,10 +2,10 @@ package io.termflow.log.leader;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
-import io.termflow.log.client.EncodedBatches;
 import io.termflow.log.limits.StatementMemory;
 import io.termflow.log.state.LogCommand.ProducerKey;
 import io.termflow.log.storage.PartitionId;
+import io.termflow.logclient.EncodedBatches;
 import io.termflow.protocol.message.LogMessage.EncodedBatch;
 import io.termflow.protocol.message.LogMessage.InsertRows;
 import io.termflow.protocol.message.LogMessage.Mutation;

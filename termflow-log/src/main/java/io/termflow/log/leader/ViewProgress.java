@@ -1,7 +1,7 @@
 package io.termflow.log.leader;
 
+import io.termflow.client.node.CoordinatorClient;
 import io.termflow.log.storage.PartitionId;
-import io.termflow.protocol.client.CoordinatorClient;
 import io.termflow.protocol.message.CatalogMessage.GetRetention;
 import io.termflow.protocol.message.CatalogMessage.Retention;
 import io.termflow.protocol.message.LogMessage.WriteResult;

@@ -2,8 +2,8 @@ package io.termflow.log.state;
 
 import static java.util.Objects.requireNonNull;
 
-import io.termflow.log.block.Block;
 import io.termflow.log.storage.PartitionId;
+import io.termflow.logclient.block.Block;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;

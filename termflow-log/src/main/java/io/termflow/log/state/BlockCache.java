@@ -1,9 +1,9 @@
 package io.termflow.log.state;
 
-import io.termflow.log.block.Block;
-import io.termflow.log.client.EncodedBatches;
 import io.termflow.log.storage.SegmentStore;
 import io.termflow.log.storage.SegmentStores;
+import io.termflow.logclient.EncodedBatches;
+import io.termflow.logclient.block.Block;
 import io.termflow.protocol.message.LogMessage.BlockAddress;
 import java.util.ArrayDeque;
 import java.util.Deque;

@@ -2,7 +2,6 @@ package io.termflow.log.state;
 
 import io.termflow.core.codec.DiskFormat;
 import io.termflow.core.schema.Added;
-import io.termflow.log.client.EncodedBatches;
 import io.termflow.log.state.LogCommand.CommitStatement;
 import io.termflow.log.state.LogCommand.DiscardPieces;
 import io.termflow.log.state.LogCommand.DropTable;
@@ -12,6 +11,7 @@ import io.termflow.log.state.LogCommand.TrimPartition;
 import io.termflow.log.storage.PartitionId;
 import io.termflow.log.storage.SegmentStore;
 import io.termflow.log.storage.SegmentStores;
+import io.termflow.logclient.EncodedBatches;
 import io.termflow.protocol.message.LogMessage.EncodedBatch;
 import io.termflow.protocol.message.LogMessage.PartitionFloor;
 import io.termflow.protocol.message.LogMessage.WriteResult;

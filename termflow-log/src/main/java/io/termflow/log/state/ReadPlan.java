@@ -2,10 +2,10 @@ package io.termflow.log.state;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
-import io.termflow.log.block.Block;
-import io.termflow.log.block.ReadRange;
 import io.termflow.log.storage.PartitionId;
 import io.termflow.log.storage.SegmentStore;
+import io.termflow.logclient.block.Block;
+import io.termflow.logclient.block.ReadRange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

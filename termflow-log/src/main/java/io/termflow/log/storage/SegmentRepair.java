@@ -2,7 +2,7 @@ package io.termflow.log.storage;
 
 import io.termflow.core.codec.ByteWriter;
 import io.termflow.core.codec.RecordCodec;
-import io.termflow.log.client.EncodedBatches;
+import io.termflow.logclient.EncodedBatches;
 import io.termflow.protocol.message.LogMessage.BlockAddress;
 import io.termflow.protocol.message.LogMessage.EncodedBatch;
 import io.termflow.protocol.message.LogMessage.StoreBlock;

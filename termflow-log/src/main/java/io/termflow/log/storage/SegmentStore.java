@@ -7,7 +7,7 @@ import io.termflow.core.TermflowException;
 import io.termflow.core.codec.ByteReader;
 import io.termflow.core.codec.ByteWriter;
 import io.termflow.core.codec.RecordCodec;
-import io.termflow.log.client.EncodedBatches;
+import io.termflow.logclient.EncodedBatches;
 import io.termflow.protocol.message.LogMessage.BlockAddress;
 import io.termflow.protocol.message.LogMessage.EncodedBatch;
 import io.termflow.protocol.message.LogMessage.StoredBlock;

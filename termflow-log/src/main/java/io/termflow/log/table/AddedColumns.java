@@ -5,7 +5,7 @@ import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
-import io.termflow.log.client.EncodedBatches;
+import io.termflow.logclient.EncodedBatches;
 import io.termflow.protocol.message.LogMessage.ConflictAction;
 import io.termflow.protocol.message.LogMessage.EncodedBatch;
 import io.termflow.protocol.model.Relation;

@@ -4,7 +4,7 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Value;
-import io.termflow.log.client.EncodedBatches;
+import io.termflow.logclient.EncodedBatches;
 import io.termflow.protocol.message.LogMessage.EncodedBatch;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,7 +1,7 @@
 package io.termflow.sql.binder;
 
 import io.termflow.core.type.DataType;
-import io.termflow.sql.optimizer.PlanDefect;
+import io.termflow.sql.analysis.PlanDefect;
 import java.util.List;
 import java.util.Set;
 

@@ -7,7 +7,7 @@ import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.function.FunctionResolver;
 import io.termflow.dataflow.plan.Expression;
-import io.termflow.sql.optimizer.PlanDefect;
+import io.termflow.sql.analysis.PlanDefect;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Optional;

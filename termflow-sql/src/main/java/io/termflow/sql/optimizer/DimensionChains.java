@@ -3,8 +3,15 @@ package io.termflow.sql.optimizer;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.JoinKind;
+import io.termflow.sql.analysis.Columns;
+import io.termflow.sql.analysis.Failures;
+import io.termflow.sql.analysis.JoinCondition;
+import io.termflow.sql.analysis.Lists;
+import io.termflow.sql.analysis.PlanProperties;
+import io.termflow.sql.analysis.Plans;
 import io.termflow.sql.logical.LogicalPlan;
 import io.termflow.sql.logical.LogicalPlan.Join;
+import io.termflow.sql.normalizer.Streams;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -13,10 +20,10 @@ import java.util.List;
  * Joins a keyed table with another that it refers to before it joins a stream, so that only one
  * join stores the rows of the stream.
  */
-final class DimensionChains {
+public final class DimensionChains {
   private DimensionChains() {}
 
-  static LogicalPlan optimizePlan(LogicalPlan plan) {
+  public static LogicalPlan optimizePlan(LogicalPlan plan) {
     return Plans.rewriteNodes(plan, node -> node instanceof Join join ? moveLookup(join) : node);
   }
 

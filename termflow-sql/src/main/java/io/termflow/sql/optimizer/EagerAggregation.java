@@ -3,6 +3,14 @@ package io.termflow.sql.optimizer;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.JoinKind;
+import io.termflow.sql.analysis.Columns;
+import io.termflow.sql.analysis.Failures;
+import io.termflow.sql.analysis.Lists;
+import io.termflow.sql.analysis.PartialAggregation;
+import io.termflow.sql.analysis.PlanDefect;
+import io.termflow.sql.analysis.PlanProperties;
+import io.termflow.sql.analysis.PlannerContext;
+import io.termflow.sql.analysis.Plans;
 import io.termflow.sql.logical.AggregateFunction;
 import io.termflow.sql.logical.Assignment;
 import io.termflow.sql.logical.LogicalPlan;
@@ -10,6 +18,7 @@ import io.termflow.sql.logical.LogicalPlan.Aggregate;
 import io.termflow.sql.logical.LogicalPlan.Filter;
 import io.termflow.sql.logical.LogicalPlan.Join;
 import io.termflow.sql.logical.LogicalPlan.Project;
+import io.termflow.sql.normalizer.Streams;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -22,16 +31,16 @@ import org.jspecify.annotations.Nullable;
  * of the other input, or when they are events and it is a table. The join then stores a row per
  * group instead of one per event, and a hot key is reduced before it is exchanged.
  */
-final class EagerAggregation {
+public final class EagerAggregation {
   private final PlannerContext context;
   private final boolean isOneOff;
 
-  EagerAggregation(PlannerContext context, boolean isOneOff) {
+  public EagerAggregation(PlannerContext context, boolean isOneOff) {
     this.context = context;
     this.isOneOff = isOneOff;
   }
 
-  LogicalPlan optimizePlan(LogicalPlan plan) {
+  public LogicalPlan optimizePlan(LogicalPlan plan) {
     LogicalPlan rewritten = plan instanceof Aggregate aggregate ? pushAggregate(aggregate) : null;
     return rewritten == null ? Plans.mapInputs(plan, this::optimizePlan) : rewritten;
   }

@@ -3,10 +3,17 @@ package io.termflow.sql.optimizer;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.JoinKind;
+import io.termflow.sql.analysis.Columns;
+import io.termflow.sql.analysis.EquiCondition;
+import io.termflow.sql.analysis.Failures;
+import io.termflow.sql.analysis.PlanDefect;
+import io.termflow.sql.analysis.PlannerContext;
+import io.termflow.sql.analysis.Plans;
 import io.termflow.sql.logical.LogicalPlan;
 import io.termflow.sql.logical.LogicalPlan.Join;
 import io.termflow.sql.logical.LogicalPlan.Project;
 import io.termflow.sql.logical.LogicalPlan.TopN;
+import io.termflow.sql.normalizer.Streams;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -15,16 +22,16 @@ import java.util.List;
  * Repeats a top-N below the join of a stream with a table. Events with the same join key match the
  * same rows, so only the first of them can be among the first results.
  */
-final class EagerTopN {
+public final class EagerTopN {
   private final PlannerContext context;
   private final boolean isOneOff;
 
-  EagerTopN(PlannerContext context, boolean isOneOff) {
+  public EagerTopN(PlannerContext context, boolean isOneOff) {
     this.context = context;
     this.isOneOff = isOneOff;
   }
 
-  LogicalPlan optimizePlan(LogicalPlan plan) {
+  public LogicalPlan optimizePlan(LogicalPlan plan) {
     return Plans.rewriteNodes(
         plan,
         node ->

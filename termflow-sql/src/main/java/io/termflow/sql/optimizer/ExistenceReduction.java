@@ -6,12 +6,20 @@ import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Call;
 import io.termflow.dataflow.plan.Expression.Column;
 import io.termflow.dataflow.plan.JoinKind;
+import io.termflow.sql.analysis.Columns;
+import io.termflow.sql.analysis.EquiCondition;
+import io.termflow.sql.analysis.Failures;
+import io.termflow.sql.analysis.Lists;
+import io.termflow.sql.analysis.PlanProperties;
+import io.termflow.sql.analysis.PlannerContext;
+import io.termflow.sql.analysis.Plans;
 import io.termflow.sql.logical.AggregateFunction;
 import io.termflow.sql.logical.Assignment;
 import io.termflow.sql.logical.LogicalPlan;
 import io.termflow.sql.logical.LogicalPlan.Aggregate;
 import io.termflow.sql.logical.LogicalPlan.Filter;
 import io.termflow.sql.logical.LogicalPlan.Join;
+import io.termflow.sql.normalizer.Streams;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -21,14 +29,14 @@ import org.jspecify.annotations.Nullable;
  * Reduces a stream to one row per key where only the existence of a match counts: on the right of a
  * semi, anti or mark join. One inequality holds for some row exactly if it holds for the extreme.
  */
-final class ExistenceReduction {
+public final class ExistenceReduction {
   private final PlannerContext context;
 
-  ExistenceReduction(PlannerContext context) {
+  public ExistenceReduction(PlannerContext context) {
     this.context = context;
   }
 
-  LogicalPlan optimizePlan(LogicalPlan plan) {
+  public LogicalPlan optimizePlan(LogicalPlan plan) {
     return Plans.rewriteNodes(
         plan,
         node ->

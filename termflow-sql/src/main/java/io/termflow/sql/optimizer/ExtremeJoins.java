@@ -9,6 +9,15 @@ import io.termflow.dataflow.plan.Expression.Column;
 import io.termflow.dataflow.plan.JoinKind;
 import io.termflow.dataflow.plan.Ranking;
 import io.termflow.dataflow.value.ValueOrder;
+import io.termflow.sql.analysis.Columns;
+import io.termflow.sql.analysis.EquiCondition;
+import io.termflow.sql.analysis.Failures;
+import io.termflow.sql.analysis.JoinCondition;
+import io.termflow.sql.analysis.Lists;
+import io.termflow.sql.analysis.PlanDefect;
+import io.termflow.sql.analysis.PlanProperties;
+import io.termflow.sql.analysis.PlannerContext;
+import io.termflow.sql.analysis.Plans;
 import io.termflow.sql.logical.Assignment;
 import io.termflow.sql.logical.LogicalPlan;
 import io.termflow.sql.logical.LogicalPlan.Aggregate;
@@ -18,6 +27,7 @@ import io.termflow.sql.logical.LogicalPlan.Project;
 import io.termflow.sql.logical.LogicalPlan.Scan;
 import io.termflow.sql.logical.LogicalPlan.TopN;
 import io.termflow.sql.logical.OrderKey;
+import io.termflow.sql.normalizer.Streams;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -31,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  * Finds the joins of a stream with its own maximum or minimum per key. Only the first rows of each
  * key can match, so a top-N keeps all others from the join.
  */
-final class ExtremeJoins {
+public final class ExtremeJoins {
   /**
    * A filtered and projected stream. Expressions name the table's columns by their positions.
    *
@@ -42,11 +52,11 @@ final class ExtremeJoins {
 
   private final PlannerContext context;
 
-  ExtremeJoins(PlannerContext context) {
+  public ExtremeJoins(PlannerContext context) {
     this.context = context;
   }
 
-  LogicalPlan optimizePlan(LogicalPlan plan) {
+  public LogicalPlan optimizePlan(LogicalPlan plan) {
     return Plans.rewriteNodes(plan, node -> node instanceof Join join ? optimizeJoin(join) : node);
   }
 

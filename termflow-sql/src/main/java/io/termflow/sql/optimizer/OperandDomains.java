@@ -5,10 +5,18 @@ import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Column;
 import io.termflow.dataflow.plan.JoinKind;
 import io.termflow.dataflow.value.ValueOrder;
+import io.termflow.sql.analysis.Columns;
+import io.termflow.sql.analysis.EquiCondition;
+import io.termflow.sql.analysis.JoinCondition;
+import io.termflow.sql.analysis.Lists;
+import io.termflow.sql.analysis.PlanProperties;
+import io.termflow.sql.analysis.PlannerContext;
+import io.termflow.sql.analysis.Plans;
 import io.termflow.sql.logical.Assignment;
 import io.termflow.sql.logical.LogicalPlan;
 import io.termflow.sql.logical.LogicalPlan.Aggregate;
 import io.termflow.sql.logical.LogicalPlan.Join;
+import io.termflow.sql.normalizer.Streams;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
@@ -19,14 +27,14 @@ import java.util.Set;
  * that qualify, so a change of the total reaches only the rows whose value enters or leaves that
  * set.
  */
-final class OperandDomains {
+public final class OperandDomains {
   private final PlannerContext context;
 
-  OperandDomains(PlannerContext context) {
+  public OperandDomains(PlannerContext context) {
     this.context = context;
   }
 
-  LogicalPlan optimizePlan(LogicalPlan plan) {
+  public LogicalPlan optimizePlan(LogicalPlan plan) {
     return Plans.rewriteNodes(
         plan,
         node -> {

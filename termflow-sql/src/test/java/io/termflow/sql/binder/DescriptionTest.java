@@ -3,7 +3,7 @@ package io.termflow.sql.binder;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.termflow.core.TermflowException;
-import io.termflow.sql.optimizer.Planner;
+import io.termflow.sql.planner.Planner;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

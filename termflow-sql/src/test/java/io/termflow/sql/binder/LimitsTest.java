@@ -3,8 +3,8 @@ package io.termflow.sql.binder;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.termflow.core.TermflowException;
-import io.termflow.sql.optimizer.Planner;
 import io.termflow.sql.parser.SqlLimits;
+import io.termflow.sql.planner.Planner;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;

@@ -6,7 +6,7 @@ import io.termflow.cli.cluster.Directories;
 import io.termflow.cli.cluster.Ports;
 import io.termflow.cli.cluster.Waiting;
 import io.termflow.protocol.model.Address;
-import io.termflow.protocol.system.Credentials;
+import io.termflow.transport.Credentials;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.charset.StandardCharsets;

@@ -11,8 +11,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.cli.cluster.Directories;
 import io.termflow.cli.credentials.CredentialsGenerator;
-import io.termflow.protocol.system.Credentials;
 import io.termflow.testkit.security.SecuredCluster.CommandResult;
+import io.termflow.transport.Credentials;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;

@@ -3,13 +3,13 @@ package io.termflow.testkit.simulation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.termflow.client.node.LeaderClient;
 import io.termflow.coordinator.CoordinatorNode;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Value;
 import io.termflow.log.LogNode;
-import io.termflow.log.client.LogClient;
-import io.termflow.log.client.RemoteLogClient;
-import io.termflow.protocol.client.LeaderClient;
+import io.termflow.logclient.LogClient;
+import io.termflow.logclient.RemoteLogClient;
 import io.termflow.protocol.message.CatalogMessage.CreateRelation;
 import io.termflow.protocol.message.CatalogMessage.DropRelations;
 import io.termflow.protocol.message.CatalogMessage.Epochs;

@@ -5,9 +5,9 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.termflow.client.node.NodeSession;
 import io.termflow.coordinator.CoordinatorNode;
 import io.termflow.log.LogNode;
-import io.termflow.protocol.client.NodeSession;
 import io.termflow.protocol.message.CatalogMessage.CreateRelation;
 import io.termflow.protocol.message.CatalogMessage.DropRelations;
 import io.termflow.protocol.message.CatalogMessage.SetRetention;

@@ -1,5 +1,8 @@
 package io.termflow.testkit.simulation;
 
+import io.termflow.client.read.ChangeReader;
+import io.termflow.client.read.MemoryAccount;
+import io.termflow.client.read.ViewReader;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
@@ -7,9 +10,6 @@ import io.termflow.dataflow.result.NetChanges;
 import io.termflow.protocol.message.ChangeMessage.AwaitNextEpoch;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.EpochStep;
-import io.termflow.protocol.read.ChangeReader;
-import io.termflow.protocol.read.MemoryAccount;
-import io.termflow.protocol.read.ViewReader;
 import io.termflow.protocol.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;

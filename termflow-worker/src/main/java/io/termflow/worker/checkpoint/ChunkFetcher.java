@@ -1,8 +1,8 @@
 package io.termflow.worker.checkpoint;
 
+import io.termflow.client.node.CoordinatorClient;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
-import io.termflow.protocol.client.CoordinatorClient;
 import io.termflow.protocol.message.ChangeMessage.GetHolders;
 import io.termflow.protocol.message.ChangeMessage.Holders;
 import io.termflow.protocol.message.CheckpointMessage.FetchChunks;

@@ -1,12 +1,12 @@
 package io.termflow.worker.read;
 
+import io.termflow.client.node.CoordinatorClient;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.budget.Budget;
 import io.termflow.core.budget.Reservation;
 import io.termflow.dataflow.paging.PageSpace;
 import io.termflow.dataflow.result.ResultStore;
-import io.termflow.protocol.client.CoordinatorClient;
 import io.termflow.protocol.message.CatalogMessage.GetViewPlan;
 import io.termflow.protocol.message.CatalogMessage.ViewPlan;
 import io.termflow.protocol.message.CheckpointMessage.Selection;

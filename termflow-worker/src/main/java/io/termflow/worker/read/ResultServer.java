@@ -1,10 +1,10 @@
 package io.termflow.worker.read;
 
+import io.termflow.client.node.CoordinatorClient;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.dataflow.result.ResultStore;
-import io.termflow.protocol.client.CoordinatorClient;
 import io.termflow.protocol.message.ReadMessage.ReadChanges;
 import io.termflow.protocol.message.ReadMessage.ReadResult;
 import io.termflow.protocol.message.ReadMessage.ResultPage;

@@ -1,8 +1,8 @@
 package io.termflow.worker.runtime;
 
+import io.termflow.client.read.PartMemory;
 import io.termflow.core.budget.Budget;
 import io.termflow.core.budget.Reservation;
-import io.termflow.protocol.read.PartMemory;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.timing.WorkerTiming;
 import java.util.ArrayDeque;

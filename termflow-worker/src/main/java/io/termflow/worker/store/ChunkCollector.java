@@ -1,6 +1,6 @@
 package io.termflow.worker.store;
 
-import io.termflow.protocol.client.CoordinatorClient;
+import io.termflow.client.node.CoordinatorClient;
 import io.termflow.protocol.message.ChangeMessage.ChunkSpan;
 import io.termflow.protocol.message.ChangeMessage.GetNeededChunks;
 import io.termflow.protocol.message.ChangeMessage.ViewChunks;

@@ -1,5 +1,6 @@
 package io.termflow.worker.task;
 
+import io.termflow.client.read.ChangeReader;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
@@ -12,7 +13,6 @@ import io.termflow.protocol.message.TaskMessage.Deploy;
 import io.termflow.protocol.model.EpochInput;
 import io.termflow.protocol.model.EpochStep;
 import io.termflow.protocol.model.PartitionRange;
-import io.termflow.protocol.read.ChangeReader;
 import io.termflow.protocol.timing.WorkerTiming;
 import io.termflow.worker.runtime.EvaluationInputMemory;
 import io.termflow.worker.runtime.EvaluationInputMemory.InputSummary;

@@ -1,10 +1,10 @@
 package io.termflow.worker.task;
 
+import io.termflow.client.node.CoordinatorClient;
+import io.termflow.client.read.ViewReader;
 import io.termflow.dataflow.task.TaskProgram;
-import io.termflow.log.client.LogClient;
-import io.termflow.protocol.client.CoordinatorClient;
+import io.termflow.logclient.LogClient;
 import io.termflow.protocol.message.Message;
-import io.termflow.protocol.read.ViewReader;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.worker.runtime.EvaluationScheduler;
 import io.termflow.worker.runtime.Peers;

@@ -12,7 +12,7 @@ import io.termflow.dataflow.state.StateStore;
 import io.termflow.dataflow.state.StateTable;
 import io.termflow.dataflow.state.TableSpec;
 import io.termflow.protocol.runtime.Disk;
-import io.termflow.protocol.system.FileSystemDisk;
+import io.termflow.transport.FileSystemDisk;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.Collections;

@@ -2,10 +2,10 @@ package io.termflow.worker.store;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.termflow.client.node.CoordinatorClient;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.dataflow.state.StateDelta;
-import io.termflow.protocol.client.CoordinatorClient;
 import io.termflow.protocol.message.ChangeMessage.ChunkSpan;
 import io.termflow.protocol.message.ChangeMessage.NeededChunks;
 import io.termflow.protocol.message.ChangeMessage.ViewChunks;

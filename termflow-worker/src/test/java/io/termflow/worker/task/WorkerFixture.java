@@ -1,5 +1,6 @@
 package io.termflow.worker.task;
 
+import io.termflow.client.node.CoordinatorClient;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
@@ -11,7 +12,6 @@ import io.termflow.dataflow.result.RowSlice;
 import io.termflow.dataflow.state.StateDelta;
 import io.termflow.dataflow.task.TaskProgram;
 import io.termflow.dataflow.task.TaskPrograms;
-import io.termflow.protocol.client.CoordinatorClient;
 import io.termflow.protocol.message.CatalogMessage.GetViewPlan;
 import io.termflow.protocol.message.CatalogMessage.ViewPlan;
 import io.termflow.protocol.message.ChangeMessage.Holders;

@@ -2,10 +2,10 @@ package io.termflow.dataflow.operator.aggregate;
 
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
-import io.termflow.core.batch.Batches;
 import io.termflow.core.batch.Vector;
 import io.termflow.core.batch.VectorBuilder;
 import io.termflow.core.type.DataType;
+import io.termflow.dataflow.batch.Batches;
 import io.termflow.dataflow.failure.FailureSearch;
 import io.termflow.dataflow.plan.AggregateCall;
 import io.termflow.dataflow.plan.ColumnLists;

@@ -1,7 +1,7 @@
 package io.termflow.dataflow.operator.aggregate;
 
 import io.termflow.core.batch.Batch;
-import io.termflow.core.batch.Batches;
+import io.termflow.dataflow.batch.Batches;
 import io.termflow.dataflow.operator.OperatorContext;
 import io.termflow.dataflow.operator.PreReduction;
 import io.termflow.dataflow.state.TableSpec;

@@ -2,7 +2,7 @@ package io.termflow.dataflow.operator.aggregate;
 
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
-import io.termflow.core.batch.Batches;
+import io.termflow.dataflow.batch.Batches;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.failure.FailureSearch;
 import io.termflow.dataflow.operator.ExpiryFilter;

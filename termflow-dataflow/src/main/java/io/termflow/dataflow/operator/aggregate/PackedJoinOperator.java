@@ -1,9 +1,9 @@
 package io.termflow.dataflow.operator.aggregate;
 
 import io.termflow.core.batch.Batch;
-import io.termflow.core.batch.Batches;
 import io.termflow.core.batch.Vector;
 import io.termflow.core.type.DataType;
+import io.termflow.dataflow.batch.Batches;
 import io.termflow.dataflow.join.KeyedRows;
 import io.termflow.dataflow.join.MultiplicityLimiter;
 import io.termflow.dataflow.operator.ExpiryFilter;

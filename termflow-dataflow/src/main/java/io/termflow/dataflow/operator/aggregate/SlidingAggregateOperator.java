@@ -1,8 +1,8 @@
 package io.termflow.dataflow.operator.aggregate;
 
 import io.termflow.core.batch.Batch;
-import io.termflow.core.batch.Batches;
 import io.termflow.core.type.DataType;
+import io.termflow.dataflow.batch.Batches;
 import io.termflow.dataflow.operator.ExpiryFilter;
 import io.termflow.dataflow.operator.OperatorContext;
 import io.termflow.dataflow.operator.TableOperator;

@@ -1,8 +1,8 @@
 package io.termflow.dataflow.operator.topn;
 
 import io.termflow.core.batch.Batch;
-import io.termflow.core.batch.Batches;
 import io.termflow.core.batch.LongVector;
+import io.termflow.dataflow.batch.Batches;
 import io.termflow.dataflow.operator.ExpiryFilter;
 import io.termflow.dataflow.operator.Operator;
 import io.termflow.dataflow.operator.OperatorContext;

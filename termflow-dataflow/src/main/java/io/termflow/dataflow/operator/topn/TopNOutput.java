@@ -1,7 +1,7 @@
 package io.termflow.dataflow.operator.topn;
 
 import io.termflow.core.batch.Batch;
-import io.termflow.core.batch.Batches;
+import io.termflow.dataflow.batch.Batches;
 import io.termflow.dataflow.operator.OperatorContext;
 import io.termflow.dataflow.state.GatherLimit;
 import io.termflow.dataflow.state.StateTable;

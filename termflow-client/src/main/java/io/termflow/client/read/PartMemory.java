@@ -1,0 +1,35 @@
+package io.termflow.client.read;
+
+import java.util.concurrent.CompletableFuture;
+
+/** The memory of a {@link ChangeReader} that shares its process with many others. */
+public interface PartMemory extends MemoryAccount {
+  /** Returns the expected size above which a part is divided. */
+  long getMaxPartBytes();
+
+  /**
+   * Completes when the current part may buffer {@code byteCount}. Without that, it reads only one
+   * short page.
+   */
+  CompletableFuture<?> awaitBytes(long byteCount);
+
+  /** Returns a memory that charges {@code account}, and neither delays nor divides a part. */
+  static PartMemory fromAccount(MemoryAccount account) {
+    return new PartMemory() {
+      @Override
+      public long getMaxPartBytes() {
+        return Integer.MAX_VALUE;
+      }
+
+      @Override
+      public CompletableFuture<?> awaitBytes(long byteCount) {
+        return CompletableFuture.completedFuture(null);
+      }
+
+      @Override
+      public void reserveBytes(long byteCount) {
+        account.reserveBytes(byteCount);
+      }
+    };
+  }
+}

@@ -1,0 +1,373 @@
+package io.termflow.frontend.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.LongVector;
+import io.termflow.core.codec.RecordCodec;
+import io.termflow.core.type.DataType;
+import io.termflow.frontend.cluster.CatalogVersion;
+import io.termflow.frontend.cluster.ClusterGateway;
+import io.termflow.frontend.cluster.ViewWaiter;
+import io.termflow.frontend.copy.CopyStream;
+import io.termflow.frontend.kafka.KafkaError;
+import io.termflow.frontend.kafka.KafkaService;
+import io.termflow.frontend.memory.MemoryPool;
+import io.termflow.frontend.session.Execution;
+import io.termflow.frontend.session.Session;
+import io.termflow.frontend.statement.SessionCatalog;
+import io.termflow.protocol.message.CatalogMessage;
+import io.termflow.protocol.message.CatalogMessage.AttachKafkaSource;
+import io.termflow.protocol.message.CatalogMessage.CreateRelation;
+import io.termflow.protocol.message.CatalogMessage.DropRelations;
+import io.termflow.protocol.message.CatalogMessage.SetRetention;
+import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
+import io.termflow.protocol.message.LogMessage.Continuation;
+import io.termflow.protocol.message.LogMessage.InsertRows;
+import io.termflow.protocol.message.LogMessage.ProducerPosition;
+import io.termflow.protocol.message.LogMessage.RecordWriteId;
+import io.termflow.protocol.message.LogMessage.WriteId;
+import io.termflow.protocol.message.LogMessage.WriteResult;
+import io.termflow.protocol.model.InputBinding;
+import io.termflow.protocol.model.Predecessor;
+import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.SqlRole;
+import io.termflow.protocol.model.ViewState;
+import io.termflow.sql.binder.ViewDefinition;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
+
+/** Loads a backup from COPY data into a cluster without relations, and rebuilds its views. */
+final class RestoreExecutor {
+  private static final long WRITE_BYTES = 16 << 20;
+
+  private final Execution execution;
+  private final Session session;
+  private final ClusterGateway cluster;
+
+  /** By id in the source cluster; each has its new id and its saved retention and Kafka source. */
+  private final Map<Long, Relation.Table> tables = new LinkedHashMap<>();
+
+  /** By new id. */
+  private final Map<Long, BackupRecord.SavedView> views = new LinkedHashMap<>();
+
+  /** By id in the source cluster. */
+  private final Map<Long, Long> newViewIds = new HashMap<>();
+
+  private final List<SqlRole> roles = new ArrayList<>();
+  private final long statementBytes;
+  private final RowLoader loader;
+  private long rowCount;
+
+  /** By new table id. */
+  private final Map<Long, Long> errorWriteCounts = new HashMap<>();
+
+  RestoreExecutor(Execution execution) {
+    this.execution = execution;
+    session = execution.session;
+    cluster = execution.cluster;
+    statementBytes = Math.min(WRITE_BYTES, execution.memory.getLimitBytes() / 16);
+    loader =
+        new RowLoader(
+            (table, mutation) -> {
+              execution.cancellation.throwIfCanceled();
+              execution.cluster.write(table, mutation, null);
+            },
+            statementBytes);
+  }
+
+  /** Returns the number of restored rows. A failure drops the relations that were created. */
+  long restoreBackup() {
+    session.checkWritable("CALL termflow.restore");
+    List<Relation> existing = getCatalog().getRelations();
+    if (!existing.isEmpty()) {
+      throw new TermflowException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "cannot restore into a cluster that has relations: it has "
+              + existing.size()
+              + ", such as \""
+              + existing.getFirst().name()
+              + "\"");
+    }
+    try {
+      applyRecords(new CopyStream(session.client.beginCopyIn(true, 0)));
+      awaitViews();
+      for (Relation.Table table : tables.values()) {
+        if (table.retentionMillis() >= 0) {
+          cluster.changeCatalog(new SetRetention(table.id(), table.retentionMillis()));
+        }
+        if (table.kafka() != null) {
+          cluster.changeCatalog(new AttachKafkaSource(table.id(), table.kafka()));
+        }
+      }
+      roles.forEach(this::createRole);
+      return rowCount;
+    } catch (IOException failure) {
+      dropCreatedRelations(failure);
+      throw TermflowException.from(failure);
+    } catch (RuntimeException | Error failure) {
+      dropCreatedRelations(failure);
+      throw failure;
+    }
+  }
+
+  private void applyRecords(InputStream input) throws IOException {
+    while (true) {
+      execution.cancellation.throwIfCanceled();
+      execution.memory.releaseAll();
+      execution.memory.reserveBytes(MemoryPool.WRITTEN_ROW_COPY_COUNT * statementBytes);
+      BackupRecord record =
+          RecordCodec.decode(BackupRecord.class, BackupFormat.readPayload(input, execution.memory));
+      if (!(record instanceof BackupRecord.SavedRows
+          || record instanceof BackupRecord.SavedDeletions)) {
+        loader.flushRows();
+      }
+
+      switch (record) {
+        case BackupRecord.SavedTable(Relation.Table table) -> createTable(table);
+        case BackupRecord.SavedRows(long tableId, Batch batch) -> addRows(tableId, batch, false);
+        case BackupRecord.SavedDeletions(long tableId, Batch batch) ->
+            addRows(tableId, batch, true);
+        case BackupRecord.SavedKafkaErrors(long tableId, Batch batch) ->
+            writeKafkaErrors(tableId, batch);
+        case BackupRecord.SavedProducers(List<ProducerPosition> producers) ->
+            writeProducers(producers);
+        case BackupRecord.SavedView view -> createView(view);
+        case BackupRecord.SavedRole(SqlRole role) -> roles.add(role);
+        case BackupRecord.SavedWarning(String message) -> sendWarning(message);
+        case BackupRecord.EndOfBackup(long expectedRowCount) -> {
+          if (rowCount != expectedRowCount) {
+            throw BackupFormat.createCorruption(
+                "it has " + rowCount + " rows instead of " + expectedRowCount);
+          }
+          if (input.read() >= 0) {
+            throw BackupFormat.createCorruption("data follows its last record");
+          }
+          return;
+        }
+      }
+    }
+  }
+
+  /** Retention and Kafka input start only once the rows, positions and views are complete. */
+  private void createTable(Relation.Table saved) {
+    Relation.Table template = saved.withId(0).withRetention(-1).withKafka(null);
+    tables.put(
+        saved.id(),
+        saved.withId(cluster.changeCatalog(new CreateRelation(template, 0)).relationId()));
+  }
+
+  private Relation.Table getTable(long savedId) {
+    Relation.Table table = tables.get(savedId);
+    if (table == null) {
+      throw BackupFormat.createCorruption("it has no table with id " + savedId);
+    }
+    return table;
+  }
+
+  private static void checkRows(Relation.Table table, Batch batch) {
+    if (batch.weights() != null
+        || !batch.columns().stream()
+            .map(LongVector.class::isInstance)
+            .toList()
+            .equals(table.getColumnTypes().stream().map(DataType::isLong).toList())) {
+      throw BackupFormat.createCorruption("rows do not match table \"" + table.name() + "\"");
+    }
+  }
+
+  private void writeKafkaErrors(long tableId, Batch batch) {
+    Relation.Table table = getTable(tableId);
+    Relation.Table errorTable = KafkaError.createLogTable(table, 1);
+    checkRows(errorTable, batch);
+    long sequence = errorWriteCounts.merge(table.id(), 1L, Long::sum);
+    cluster.write(
+        errorTable,
+        new InsertRows(List.of(batch), null, "Z"),
+        new WriteId(
+            KafkaError.RESTORE_PRODUCER,
+            sequence,
+            new Continuation(sequence - 1, table.partitionCount())));
+  }
+
+  private void writeProducers(List<ProducerPosition> producers) {
+    execution.cancellation.await(
+        CompletableFuture.allOf(
+            producers.stream().map(this::writeProducer).toArray(CompletableFuture<?>[]::new)));
+  }
+
+  private CompletableFuture<WriteResult> writeProducer(ProducerPosition saved) {
+    Relation.Table table = getTable(saved.tableId());
+    var mutation = new RecordWriteId(saved.rowCount(), saved.outcomes());
+    if (table.kafka() == null) {
+      return cluster.startWrite(table, mutation, new WriteId(saved.producer(), saved.sequence()));
+    }
+    int groupCount = cluster.getLogGroupCount(table);
+    return cluster.startWrite(
+        KafkaError.createLogTable(table, groupCount),
+        mutation,
+        new WriteId(
+            saved.producer(),
+            saved.sequence(),
+            new Continuation(
+                0,
+                KafkaService.getProducerPartition(table, groupCount, saved.producer()),
+                saved.kafkaPosition())));
+  }
+
+  private void addRows(long tableId, Batch batch, boolean areDeleted) {
+    checkRows(getTable(tableId), batch);
+    loader.addRows(getTable(tableId), batch, areDeleted);
+    rowCount += areDeleted ? -batch.rowCount() : batch.rowCount();
+  }
+
+  /** A view whose query cannot be bound is omitted, so that it cannot prevent the restore. */
+  private void createView(BackupRecord.SavedView saved) {
+    CatalogVersion catalog = getCatalog();
+    Relation view;
+    try {
+      view = bindView(saved, catalog);
+    } catch (TermflowException failure) {
+      sendWarning(
+          "view "
+              + saved.name()
+              + " was not restored: "
+              + failure.getMessage()
+              + "; its query is: "
+              + saved.query());
+      return;
+    }
+    long id =
+        cluster
+            .changeCatalog(new CreateRelation(view, 0), catalog.listDependencies(view))
+            .relationId();
+    views.put(id, saved);
+    newViewIds.put(saved.id(), id);
+  }
+
+  private Relation bindView(BackupRecord.SavedView saved, CatalogVersion catalog) {
+    List<InputBinding> bindings =
+        saved.inputBindings().stream()
+            .map(
+                binding -> binding.mapColumns(getNewId(binding.relationId()), position -> position))
+            .toList();
+    Relation view =
+        new ViewDefinition(
+                saved.name(),
+                saved.columns(),
+                saved.query(),
+                saved.timeZone(),
+                saved.isMaterialized(),
+                bindings,
+                listDependencyIds(saved))
+            .createRelation(SessionCatalog.createForRestore(catalog, session.getSettings()))
+            .withComments(saved.comment(), saved.columns());
+    if (view instanceof Relation.View materialized) {
+      view =
+          materialized
+              .withSchema(view.name(), view.columns(), saved.indexes())
+              .withPredecessor(
+                  Predecessor.createInitial(catalog.getRelations(), ThreadLocalRandom.current()))
+              .withStateLimit(saved.stateLimitBytes())
+              .withErrorPolicy(saved.skipsFailingRows());
+    }
+    if (!view.hasColumnKinds(
+        saved.columns().stream().map(Relation.ColumnDefinition::type).toList())) {
+      throw new TermflowException(
+          SqlState.DATATYPE_MISMATCH,
+          "the query of view \""
+              + saved.name()
+              + "\" yields other column types than in the backup");
+    }
+    return view;
+  }
+
+  /**
+   * Returns the new ids of the relations that the view can read. Older backups do not list them,
+   * but a view's id is above those of its inputs. Those of release 1c89524 have no view ids either.
+   */
+  private List<Long> listDependencyIds(BackupRecord.SavedView saved) {
+    if (saved.hasDependencyIds()) {
+      return saved.dependencyIds().stream().map(this::getNewId).toList();
+    }
+    return Stream.concat(
+            tables.keySet().stream()
+                .filter(id -> saved.id() == 0 || id < saved.id())
+                .map(this::getNewId),
+            views.keySet().stream())
+        .toList();
+  }
+
+  /** Returns 0, which no relation has, for a view that was not restored. */
+  private long getNewId(long savedId) {
+    Relation.Table table = tables.get(savedId);
+    return table == null ? newViewIds.getOrDefault(savedId, 0L) : table.id();
+  }
+
+  /** A suspended view is kept, as in the source cluster, so that it cannot prevent the restore. */
+  private void awaitViews() {
+    List<Long> viewIds =
+        views.entrySet().stream()
+            .filter(entry -> entry.getValue().isMaterialized())
+            .map(Map.Entry::getKey)
+            .toList();
+    ViewWaiter.awaitViews(cluster, getCatalog(), viewIds, execution.cancellation);
+    for (ViewEpoch view : cluster.getEpochs(viewIds, execution.cancellation).views()) {
+      if (view.state() == ViewState.SUSPENDED) {
+        sendWarning(
+            "view "
+                + requireNonNull(views.get(view.viewId())).name()
+                + " is suspended, and the views that read it wait for it: "
+                + view.lastError());
+      }
+    }
+  }
+
+  /** An existing role is kept, so that a restore cannot lock out the cluster's administrator. */
+  private void createRole(SqlRole role) {
+    SqlRole existing = getCatalog().findRole(role.name());
+    if (existing == null) {
+      cluster.changeCatalog(
+          new CatalogMessage.AddRole(
+              role.name(),
+              new CatalogMessage.RoleAttributes(role.level(), role.canLogin(), role.password())));
+    } else if (existing.level() != role.level()
+        || existing.canLogin() != role.canLogin()
+        || !existing.password().equals(role.password())) {
+      sendWarning(
+          "role "
+              + role.name()
+              + " already exists, and keeps its access level, login and password");
+    }
+  }
+
+  private void dropCreatedRelations(Throwable cause) {
+    List<Long> ids =
+        Stream.concat(tables.values().stream().map(Relation.Table::id), views.keySet().stream())
+            .toList();
+    try {
+      if (!ids.isEmpty()) {
+        cluster.changeCatalog(new DropRelations(ids, true));
+      }
+    } catch (TermflowException failure) {
+      cause.addSuppressed(failure);
+    }
+  }
+
+  private void sendWarning(String message) {
+    session.client.sendWarning(SqlState.WARNING, message);
+  }
+
+  private CatalogVersion getCatalog() {
+    return session.services.catalogCache().getCurrent(execution.cancellation);
+  }
+}

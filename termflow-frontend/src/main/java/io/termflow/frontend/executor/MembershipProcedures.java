@@ -1,0 +1,72 @@
+package io.termflow.frontend.executor;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.core.batch.Value;
+import io.termflow.dataflow.plan.Expression;
+import io.termflow.frontend.session.Execution;
+import io.termflow.protocol.message.ReconfigurationMessage.ChangeMembership;
+import io.termflow.protocol.message.ReconfigurationMessage.CommandState;
+import io.termflow.protocol.message.ReconfigurationMessage.MembershipOperation;
+import io.termflow.protocol.message.ReconfigurationMessage.MembershipProgress;
+import io.termflow.sql.ast.QualifiedName;
+import io.termflow.sql.binder.BoundStatement;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.locks.LockSupport;
+
+/** Runs the procedures that add and remove coordinators, log servers and log groups. */
+final class MembershipProcedures {
+  private static final long POLL_INTERVAL_NANOS = 100_000_000;
+
+  private final Execution execution;
+
+  MembershipProcedures(Execution execution) {
+    this.execution = execution;
+  }
+
+  /** Returns false, and does nothing, if {@code call} is of another procedure. */
+  boolean tryCall(BoundStatement.CallProcedure call) {
+    for (MembershipOperation operation : MembershipOperation.values()) {
+      if (!call.arguments().isEmpty()
+          && call.name()
+              .equals(QualifiedName.of("termflow", operation.name().toLowerCase(Locale.ROOT)))) {
+        runSteps(
+            operation,
+            call.arguments().stream().map(argument -> evaluateNodeId(call, argument)).toList());
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void runSteps(MembershipOperation operation, List<String> nodeIds) {
+    boolean isFirstStep = true;
+    String lastReport = "";
+    while (true) {
+      MembershipProgress progress =
+          execution.cluster.callCoordinator(
+              new ChangeMembership(operation, nodeIds, isFirstStep), execution.cancellation);
+      isFirstStep &= progress.state() == CommandState.BLOCKED;
+      if (!progress.report().isEmpty() && !progress.report().equals(lastReport)) {
+        lastReport = progress.report();
+        execution.session.client.sendNotice(lastReport);
+        execution.session.client.flush();
+      }
+      if (progress.state() == CommandState.FINISHED) {
+        return;
+      }
+      LockSupport.parkNanos(POLL_INTERVAL_NANOS);
+    }
+  }
+
+  private String evaluateNodeId(BoundStatement.CallProcedure call, Expression argument) {
+    Value nodeId = execution.evaluateConstant(argument);
+    if (nodeId.isNull() || argument.type().isLong()) {
+      throw new TermflowException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "the arguments of " + call.name() + " must be node ids, as text that is not null");
+    }
+    return nodeId.getString();
+  }
+}

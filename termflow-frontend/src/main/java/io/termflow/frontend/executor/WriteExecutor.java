@@ -1,0 +1,400 @@
+package io.termflow.frontend.executor;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.BytesVectorBuilder;
+import io.termflow.core.batch.Value;
+import io.termflow.core.batch.Vector;
+import io.termflow.dataflow.expression.ExpressionCompiler;
+import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.plan.Expression;
+import io.termflow.frontend.copy.CopyDecoder;
+import io.termflow.frontend.copy.CopyInput;
+import io.termflow.frontend.query.BatchSource;
+import io.termflow.frontend.session.Execution;
+import io.termflow.frontend.session.Session;
+import io.termflow.frontend.session.Transaction;
+import io.termflow.frontend.statement.Result;
+import io.termflow.frontend.write.PendingWrites;
+import io.termflow.frontend.write.TransactionLimitException;
+import io.termflow.frontend.write.WriteCommitter;
+import io.termflow.logclient.EncodedBatches;
+import io.termflow.protocol.message.LogMessage.ConflictAction;
+import io.termflow.protocol.message.LogMessage.DeleteRows;
+import io.termflow.protocol.message.LogMessage.EncodedBatch;
+import io.termflow.protocol.message.LogMessage.InsertEncodedRows;
+import io.termflow.protocol.message.LogMessage.InsertRows;
+import io.termflow.protocol.message.LogMessage.Mutation;
+import io.termflow.protocol.message.LogMessage.UpdateRows;
+import io.termflow.protocol.message.LogMessage.WriteId;
+import io.termflow.protocol.message.LogMessage.WriteResult;
+import io.termflow.protocol.model.Relation;
+import io.termflow.sql.binder.BoundStatement;
+import io.termflow.sql.binder.CopyOptions;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Runs INSERT, UPDATE, DELETE and COPY FROM. Each sends one mutation, after all rows are valid. */
+final class WriteExecutor {
+  private final Execution execution;
+  private final Session session;
+  private final @Nullable WriteId writeId;
+  private final String timeZone;
+  private final List<Batch> rows = new ArrayList<>();
+  private long rowBytes;
+
+  /** Consumes the session's termflow.write_id. */
+  WriteExecutor(Execution execution) {
+    this.execution = execution;
+    session = execution.session;
+    timeZone = session.getZone().getId();
+    writeId = session.getPendingWriteId().takeId();
+    if (session.transaction != null && session.transaction.writes.getTable() == null) {
+      session.getPendingWriteId().checkIdIsNotCleared();
+    }
+  }
+
+  Result executeInsert(BoundStatement.Insert insert) {
+    Relation.Table table = insert.table();
+    ConflictAction conflict = insert.onConflict();
+    session.checkWritable("INSERT");
+    BatchSource batches =
+        switch (insert.source()) {
+          case BoundStatement.ConstantRows(Batch constants) ->
+              BatchSource.fromBatches(List.of(constants));
+          case BoundStatement.ExpressionRows(List<List<Expression>> expressions) ->
+              BatchSource.fromBatches(
+                  List.of(
+                      execution.memory.runStep(
+                          () ->
+                              Batch.fromRows(
+                                  table.getColumnTypes(),
+                                  expressions.stream()
+                                      .map(row -> row.stream().map(this::evaluateValue).toList())
+                                      .toList()))));
+          case BoundStatement.QueryRows _ -> new QueryExecutor(execution).computeRows();
+        };
+    for (Batch batch = batches.readBatch(); batch != null; batch = batches.readBatch()) {
+      Batch complete =
+          insert.source() instanceof BoundStatement.QueryRows query
+              ? drawUuids(batch, query.randomUuidPositions())
+              : batch;
+      checkNotNull(table, complete);
+      addRows(table, complete);
+    }
+    if (insert.source() instanceof BoundStatement.QueryRows) {
+      session.services.catalogCache().refreshIfReachable();
+    }
+    if (conflict != null && !table.primaryKey().isEmpty()) {
+      return executeMutation(
+          "INSERT ... ON CONFLICT",
+          "INSERT 0",
+          table,
+          new InsertRows(
+              List.of(),
+              new ConflictAction(
+                  substituteAll(conflict.newValues()), substituteFilter(conflict.filter())),
+              timeZone));
+    }
+    ReturningClause returning = insert.returning().isEmpty() ? null : createReturningClause();
+    if (returning != null) {
+      returning.evaluateRows(
+          rows.stream().map(batch -> batch.selectColumns(returning.getReadColumns())).toList());
+    }
+    return appendRows("INSERT 0", table, returning);
+  }
+
+  private ReturningClause createReturningClause() {
+    if (writeId != null
+        || (session.transaction != null && session.transaction.writes.getWriteId() != null)) {
+      // A repeat would return values that were not stored.
+      throw TermflowException.createUnsupported("RETURNING in a write with termflow.write_id");
+    }
+    return new ReturningClause(execution);
+  }
+
+  private Value evaluateValue(Expression expression) {
+    return expression.equals(Relation.ColumnDefinition.RANDOM_UUID)
+        ? drawUuids(1).getValue(0)
+        : execution.evaluateConstant(expression);
+  }
+
+  private static Batch drawUuids(Batch batch, List<Integer> positions) {
+    List<Vector> columns = new ArrayList<>(batch.columns());
+    positions.forEach(position -> columns.set(position, drawUuids(batch.rowCount())));
+    return new Batch(batch.rowCount(), columns, null);
+  }
+
+  private static Vector drawUuids(int rowCount) {
+    BytesVectorBuilder builder = new BytesVectorBuilder(rowCount);
+    for (int row = 0; row < rowCount; row++) {
+      UUID uuid = UUID.randomUUID();
+      builder.appendBytes(
+          ByteBuffer.allocate(2 * Long.BYTES)
+              .putLong(uuid.getMostSignificantBits())
+              .putLong(uuid.getLeastSignificantBits())
+              .array());
+    }
+    return builder.build();
+  }
+
+  Result executeUpdate(BoundStatement.Update update) {
+    session.checkWritable("UPDATE");
+
+    return executeMutation(
+        "UPDATE",
+        "UPDATE",
+        update.table(),
+        new UpdateRows(
+            substituteFilter(update.filter()), substituteAll(update.newValues()), timeZone));
+  }
+
+  Result executeDelete(BoundStatement.Delete delete) {
+    session.checkWritable("DELETE");
+
+    return executeMutation(
+        "DELETE",
+        "DELETE",
+        delete.table(),
+        new DeleteRows(substituteFilter(delete.filter()), timeZone));
+  }
+
+  Result executeCopyFrom(BoundStatement.CopyFrom copy) {
+    session.checkWritable("COPY FROM");
+    Relation.Table table = copy.table();
+    boolean commitsAlone =
+        session.transaction == null
+            && session.implicit.isEmpty()
+            && session.batch.isKnownLastStatement();
+    CopyInput input =
+        session.client.beginCopyIn(
+            copy.options().format() == CopyOptions.Format.BINARY, copy.columns().size());
+    CopyDecoder decoder =
+        new CopyDecoder(
+            table.name(),
+            copy.columns().stream().map(table.columns()::get).toList(),
+            copy.options(),
+            session.getZone(),
+            input);
+    decoder.setExpectedRowCount(session.lastCopyRowCount);
+    List<EncodedBatch> encodedRows = new ArrayList<>();
+    for (Batch fields = execution.memory.runStep(decoder::readBatch);
+        fields != null;
+        fields = execution.memory.runStep(decoder::readBatch)) {
+      Batch batch = addDefaults(table, copy.columns(), fields);
+      checkNotNull(table, batch);
+      if (commitsAlone) {
+        encodedRows.addAll(encodeRows(table, batch));
+      } else {
+        addRows(table, batch);
+      }
+    }
+    // The client can have taken any time to send the rows.
+    session.services.catalogCache().refreshIfReachable();
+    String warning = decoder.getHeaderWarning();
+    if (warning != null) {
+      session.client.sendWarning(SqlState.WARNING, warning);
+    }
+    if (!commitsAlone) {
+      session.lastCopyRowCount = countRows();
+      return appendRows("COPY", table, null);
+    }
+    session.lastCopyRowCount = writeMutation(table, new InsertEncodedRows(encodedRows, timeZone));
+    return Result.fromTag("COPY " + session.lastCopyRowCount);
+  }
+
+  private void countBatch(Relation.Table table, Batch batch) {
+    execution.cancellation.throwIfCanceled();
+    rowBytes += batch.estimateBytes();
+    WriteCommitter.checkWriteSize(table, rowBytes);
+  }
+
+  /** Decoded rows that waited for the log would survive collections, at three times the size. */
+  private List<EncodedBatch> encodeRows(Relation.Table table, Batch batch) {
+    countBatch(table, batch);
+    execution.memory.reserveWrittenRows(batch);
+    return EncodedBatches.encodeRows(List.of(batch));
+  }
+
+  private void addRows(Relation.Table table, Batch batch) {
+    countBatch(table, batch);
+    execution.memory.reserveWrittenRows(batch);
+    rows.add(batch);
+  }
+
+  /**
+   * Writes the rows, or buffers them until their transaction commits. {@code returning} has its
+   * result already.
+   */
+  private Result appendRows(String tag, Relation.Table table, @Nullable ReturningClause returning) {
+    Function<String, Result> resultFactory =
+        returning == null ? Result::fromTag : returning::createResult;
+    return commitsAlone(table)
+        ? resultFactory.apply(
+            tag + " " + writeMutation(table, new InsertRows(rows, null, timeZone)))
+        : bufferWrite(
+            table,
+            writes ->
+                addStatement(
+                    writes, new InsertRows(List.of(), null, timeZone), tag, resultFactory));
+  }
+
+  private long countRows() {
+    return rows.stream().mapToLong(Batch::rowCount).sum();
+  }
+
+  /** Runs an UPDATE, DELETE or upsert, whose {@code mutation} lacks {@link #rows}. */
+  private Result executeMutation(
+      String command, String tag, Relation.Table table, Mutation mutation) {
+    ReturningClause returning =
+        execution.plan.binding().statement().returning().isEmpty() ? null : createReturningClause();
+    if (session.transaction != null) {
+      session.transaction.checkDeferrable(command, table, session.getSettings());
+      if (returning != null) {
+        session.transaction.unpinTable(table);
+      }
+    }
+    if (!commitsAlone(table)) {
+      return bufferWrite(
+          table,
+          writes ->
+              returning == null
+                  ? addStatement(writes, mutation, tag, Result::fromTag)
+                  : returning.createResult(
+                      tag + " " + returning.addStep(writes, table, mutation, rows)));
+    }
+    if (returning != null) {
+      return returning.createResult(tag + " " + returning.writeMutation(table, mutation, rows));
+    }
+    return Result.fromTag(
+        tag
+            + " "
+            + writeMutation(
+                table,
+                mutation instanceof InsertRows insert
+                    ? new InsertRows(rows, insert.onConflict(), timeZone)
+                    : mutation));
+  }
+
+  /** Returns whether the statement is the only write of its transaction, and its last statement. */
+  private boolean commitsAlone(Relation.Table table) {
+    if (session.transaction != null) {
+      return false;
+    }
+    boolean hasReturning = !execution.plan.binding().statement().returning().isEmpty();
+    runEarlyCommit(() -> session.implicit.prepareWrite(table, writeId, hasReturning));
+    return session.implicit.isEmpty() && session.batch.isLastStatement();
+  }
+
+  private void runEarlyCommit(Runnable commit) {
+    if (hasQueryInput()) {
+      session.implicit.runAfterRead(commit);
+    } else {
+      commit.run();
+    }
+  }
+
+  private boolean hasQueryInput() {
+    return execution.plan.binding().statement() instanceof BoundStatement.Insert insert
+        && insert.source() instanceof BoundStatement.QueryRows;
+  }
+
+  /**
+   * Passes the transaction's writes to {@code addition}. An implicit transaction that reaches a
+   * limit commits, and another one starts.
+   */
+  private Result bufferWrite(Relation.Table table, Function<PendingWrites, Result> addition) {
+    execution.cancellation.throwIfCanceled();
+    execution.memory.releaseAll();
+    Transaction transaction = session.transaction;
+    if (transaction != null) {
+      transaction.beginWrite(table, writeId);
+      return addition.apply(transaction.writes);
+    }
+    boolean hasEarlierWrites = !session.implicit.isEmpty();
+    try {
+      return addition.apply(session.implicit.beginWrite(table, writeId));
+    } catch (TransactionLimitException excess) {
+      if (!hasEarlierWrites) {
+        throw excess;
+      }
+      runEarlyCommit(session.implicit::commitEarly);
+      return addition.apply(session.implicit.beginWrite(table, writeId));
+    }
+  }
+
+  private Result addStatement(
+      PendingWrites writes, Mutation mutation, String tag, Function<String, Result> resultFactory) {
+    // The query of a repeated INSERT can yield other rows than that of its original.
+    LongSupplier rowCount = writes.addStatement(mutation, rows, !hasQueryInput());
+    Result result = resultFactory.apply(tag + " " + countRows());
+    return rowCount == null
+        ? result
+        : result.withDeferredTag(() -> tag + " " + rowCount.getAsLong());
+  }
+
+  private long writeMutation(Relation.Table table, Mutation mutation) {
+    execution.cancellation.throwIfCanceled();
+    WriteResult result =
+        WriteCommitter.commitWrite(session.services, table, table.name(), mutation, writeId);
+    session.getSettings().setLastWrite(result);
+    return result.rowCount();
+  }
+
+  /**
+   * Expands the copied {@code fields}, which belong to the table's {@code columns}, to whole rows.
+   */
+  private Batch addDefaults(Relation.Table table, List<Integer> columns, Batch fields) {
+    List<Vector> vectors = new ArrayList<>();
+    for (int column = 0; column < table.columns().size(); column++) {
+      int field = columns.indexOf(column);
+      Relation.ColumnDefinition definition = table.columns().get(column);
+      if (field >= 0) {
+        vectors.add(fields.getColumn(field));
+      } else if (Relation.ColumnDefinition.RANDOM_UUID.equals(definition.defaultValue())) {
+        vectors.add(drawUuids(fields.rowCount()));
+      } else {
+        Expression value =
+            Objects.requireNonNullElse(
+                definition.defaultValue(), Expressions.createNull(definition.type()));
+        vectors.add(
+            ExpressionCompiler.compile(value, session.getZone())
+                .evaluate(fields, execution.nowMicros));
+      }
+    }
+    return new Batch(fields.rowCount(), vectors, null);
+  }
+
+  private static void checkNotNull(Relation.Table table, Batch batch) {
+    for (int column = 0; column < table.columns().size(); column++) {
+      boolean[] nulls = batch.getColumn(column).nulls();
+      if (nulls != null && table.columns().get(column).isNotNull()) {
+        for (int row = 0; row < batch.rowCount(); row++) {
+          if (nulls[row]) {
+            throw CopyDecoder.createNotNullViolation(
+                table.name(), table.columns().get(column).name());
+          }
+        }
+      }
+    }
+  }
+
+  private List<Expression> substituteAll(List<Expression> expressions) {
+    return expressions.stream().map(execution::substituteValues).toList();
+  }
+
+  private @Nullable Expression substituteFilter(@Nullable Expression filter) {
+    // A key lookup needs literals, and clients cast their parameters.
+    return filter == null
+        ? null
+        : execution.memory.runStep(
+            () -> Expressions.foldConstants(execution.substituteValues(filter), session.getZone()));
+  }
+}

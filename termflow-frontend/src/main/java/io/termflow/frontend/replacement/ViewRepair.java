@@ -1,0 +1,212 @@
+package io.termflow.frontend.replacement;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.dataflow.plan.DataflowPlan;
+import io.termflow.frontend.cluster.Cancellation;
+import io.termflow.frontend.cluster.CatalogVersion;
+import io.termflow.frontend.service.DefectiveViews;
+import io.termflow.frontend.service.Services;
+import io.termflow.protocol.message.MembershipMessage;
+import io.termflow.protocol.message.MembershipMessage.NodeState;
+import io.termflow.protocol.message.StatusMessage.ClusterProgress;
+import io.termflow.protocol.message.StatusMessage.GetClusterProgress;
+import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.Role;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Replaces the {@link DefectiveViews}, as CREATE OR REPLACE MATERIALIZED VIEW with the same query
+ * does. Concurrent replacements of one view are safe but cancel each other, so only the live
+ * frontend with the lowest id runs them.
+ */
+public final class ViewRepair {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ViewRepair.class);
+  private static final long MIN_RETRY_MILLIS = 2000;
+  private static final long MAX_RETRY_MILLIS = 3_600_000;
+  private static final long READ_TIMEOUT_MILLIS = 30_000;
+  private static final long READ_POLL_MILLIS = 50;
+
+  private record Retry(long delayMillis, long dueMillis) {}
+
+  private final Map<Long, Retry> retriesByViewId = new HashMap<>();
+  private final Services services;
+  private final Cancellation cancellation = new Cancellation();
+
+  private ViewRepair(Services services) {
+    this.services = services;
+  }
+
+  /** Starts a thread that ends when no view has a defect. */
+  public static void startThread(Services services) {
+    Thread.ofVirtual().name("view-repair").start(new ViewRepair(services)::repairUntilDone);
+  }
+
+  /** Returns the defect that prevents reads of {@code view}, given the rows that fail now. */
+  public static DefectiveViews.@Nullable Defect findCurrentDefect(
+      Services services, CatalogVersion catalog, Relation.View view, Cancellation cancellation) {
+    DefectiveViews views = services.defectiveViews();
+    List<Relation.View> suspects = views.listSuspects(catalog, view.id());
+    if (suspects.isEmpty()) {
+      return null;
+    }
+    long deadlineMillis = services.cluster().getMonotonicMillis() + READ_TIMEOUT_MILLIS;
+    while (true) {
+      ClusterProgress progress =
+          services.cluster().callCoordinator(new GetClusterProgress(), cancellation);
+      views.recordErrors(progress);
+      DefectiveViews.Defect defect = views.findDefect(catalog, view.id());
+      if (defect != null || suspects.stream().allMatch(views::hasReportedErrors)) {
+        return defect;
+      }
+      if (progress.catalogVersion() != catalog.getVersion()) {
+        throw new TermflowException(
+            SqlState.STALE_CATALOG,
+            "the catalog changed while materialized view \"" + view.name() + "\" was starting");
+      }
+      if (services.cluster().getMonotonicMillis() > deadlineMillis) {
+        throw new TermflowException(
+            SqlState.WRITE_CONFLICT,
+            "materialized view \""
+                + view.name()
+                + "\" depends on a plan of an earlier release that is wrong if it skips a row, and no commit has reported the skipped rows yet; retry");
+      }
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(READ_POLL_MILLIS));
+    }
+  }
+
+  /**
+   * Returns the error for a reader of a view with {@code defect}. If the view can be replaced, this
+   * first waits for that, and the error makes the statement bind again.
+   */
+  public static TermflowException awaitRepair(
+      Services services,
+      CatalogVersion catalog,
+      DefectiveViews.Defect defect,
+      Cancellation cancellation) {
+    try {
+      new ViewReplacement(
+              services,
+              catalog.getCommitted(),
+              cancellation,
+              _ -> {},
+              /* allowsRemovedRows= */ false)
+          .checkReplannable(defect.view());
+    } catch (TermflowException failure) {
+      if (failure.getSqlState() != SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE) {
+        return failure;
+      }
+      return new TermflowException(
+          failure.getSqlState(),
+          defect.message()
+              + "; run CREATE OR REPLACE MATERIALIZED VIEW for it, which is not automatic because "
+              + failure.getMessage());
+    }
+    long deadlineMillis = services.cluster().getMonotonicMillis() + READ_TIMEOUT_MILLIS;
+    while (services.catalogCache().getCurrent(cancellation).findRelation(defect.view().id())
+        != null) {
+      if (services.cluster().getMonotonicMillis() > deadlineMillis) {
+        return new TermflowException(
+            SqlState.WRITE_CONFLICT,
+            defect.message()
+                + "; its automatic replacement has not finished, so retry, or run CREATE OR REPLACE MATERIALIZED VIEW for it");
+      }
+      cancellation.throwIfCanceled();
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(READ_POLL_MILLIS));
+    }
+    return new TermflowException(
+        SqlState.STALE_CATALOG, "materialized view \"" + defect.view().name() + "\" was replaced");
+  }
+
+  private void repairUntilDone() {
+    while (true) {
+      try {
+        List<Relation.View> views = listDefectiveViews(getCatalog());
+        if (views.isEmpty()) {
+          return;
+        }
+        services
+            .defectiveViews()
+            .recordErrors(
+                services.cluster().callCoordinator(new GetClusterProgress(), cancellation));
+        if (isResponsibleFrontend()) {
+          views.forEach(view -> repairView(view.name()));
+        }
+      } catch (TermflowException failure) {
+        LOGGER.warn("could not check the stored plans: {}", failure.getMessage());
+      }
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(MIN_RETRY_MILLIS));
+    }
+  }
+
+  private List<Relation.View> listDefectiveViews(CatalogVersion catalog) {
+    return catalog.getRelations().stream()
+        .filter(Relation.View.class::isInstance)
+        .map(Relation.View.class::cast)
+        .filter(view -> !view.isReplacement() && hasDefect(catalog, view))
+        .toList();
+  }
+
+  private boolean hasDefect(CatalogVersion catalog, Relation.View view) {
+    return !services.defectiveViews().listDefects(catalog, view).isEmpty();
+  }
+
+  private boolean isResponsibleFrontend() {
+    String nodeId = services.cluster().getConfig().nodeId();
+    return services
+        .cluster()
+        .callCoordinator(new MembershipMessage.GetClusterStatus(), cancellation)
+        .nodes()
+        .stream()
+        .noneMatch(
+            status ->
+                status.node().role() == Role.FRONTEND
+                    && status.state() == NodeState.ALIVE
+                    && status.node().nodeId().compareTo(nodeId) < 0);
+  }
+
+  private void repairView(String name) {
+    // The repair of an input also replaces its dependents.
+    CatalogVersion catalog = getCatalog();
+    if (!(catalog.findRelation(name) instanceof Relation.View view)
+        || !services.defectiveViews().needsReplacement(catalog, view)) {
+      return;
+    }
+    Retry retry =
+        retriesByViewId.getOrDefault(view.id(), new Retry(MIN_RETRY_MILLIS, Long.MIN_VALUE));
+    if (services.cluster().getMonotonicMillis() < retry.dueMillis()) {
+      return;
+    }
+    if (catalog.findRelation(name + Relation.REPLACEMENT_SUFFIX) instanceof Relation.View pending
+        && pending.plan().plannerVersion() == DataflowPlan.PLANNER_VERSION
+        && !pending.query().equals(view.query())) {
+      // A client is replacing the view. The statements of an earlier release ended at the upgrade.
+      return;
+    }
+    try {
+      new ViewReplacement(
+              services, catalog, cancellation, LOGGER::info, /* allowsRemovedRows= */ false)
+          .replanView(view);
+      LOGGER.info("replaced the defective plan of materialized view {}", name);
+    } catch (TermflowException failure) {
+      long delayMillis = Math.min(2 * retry.delayMillis(), MAX_RETRY_MILLIS);
+      retriesByViewId.put(
+          view.id(), new Retry(delayMillis, services.cluster().getMonotonicMillis() + delayMillis));
+      LOGGER.warn(
+          "could not replace the defective plan of materialized view {}: {}",
+          name,
+          failure.getMessage());
+    }
+  }
+
+  private CatalogVersion getCatalog() {
+    return services.catalogCache().getCurrent(cancellation);
+  }
+}

@@ -1,0 +1,530 @@
+package io.termflow.frontend.replacement;
+
+import static java.util.Objects.requireNonNull;
+
+import io.termflow.client.read.EpochClient;
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.frontend.cluster.Cancellation;
+import io.termflow.frontend.cluster.CatalogCache;
+import io.termflow.frontend.cluster.CatalogVersion;
+import io.termflow.frontend.cluster.ClusterGateway;
+import io.termflow.frontend.cluster.ViewWaiter;
+import io.termflow.frontend.service.DefectiveViews;
+import io.termflow.frontend.service.Services;
+import io.termflow.frontend.statement.SessionCatalog;
+import io.termflow.protocol.message.CatalogMessage;
+import io.termflow.protocol.message.CatalogMessage.Epochs;
+import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
+import io.termflow.protocol.message.CatalogMessage.ViewProperty;
+import io.termflow.protocol.model.CommittedEpoch;
+import io.termflow.protocol.model.InputBinding;
+import io.termflow.protocol.model.PartitionRange;
+import io.termflow.protocol.model.Predecessor;
+import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.ViewState;
+import io.termflow.sql.binder.ViewDefinition;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs CREATE OR REPLACE MATERIALIZED VIEW. The new definition, and a copy of every dependent view,
+ * run as ordinary views under reserved names. Once all have caught up, one catalog change gives
+ * them the old views' names. Until then a failure leaves the old views untouched. All are bound to
+ * one version of the catalog; what other statements alter in the old views is carried over at the
+ * switch.
+ */
+public final class ViewReplacement {
+  private static final long MAX_FINAL_WAIT_MILLIS = 250;
+  private static final long MIN_PAUSE_MILLIS = 2000;
+
+  /** If the replacements do not catch up, the old views are paused for this share of the time. */
+  private static final int PAUSE_DUTY_DIVISOR = 5;
+
+  private static final long POLL_NANOS = 10_000_000;
+
+  private final CatalogCache catalogCache;
+  private final DefectiveViews defectiveViews;
+  private final Cancellation cancellation;
+  private final Consumer<String> noticeSink;
+  private final ClusterGateway cluster;
+  private final CatalogVersion oldCatalog;
+  private final boolean allowsRemovedRows;
+
+  /** By the id of the view that each replaces. */
+  private final Map<Long, Relation> replacements = new LinkedHashMap<>();
+
+  /** The committed input of each replacement, by the id of the view that it replaces. */
+  private final Map<Long, List<PartitionRange>> readRanges = new LinkedHashMap<>();
+
+  /** The views whose replacements keep their queries. */
+  private final Set<Long> copiedViewIds = new HashSet<>();
+
+  /** The unreadable views whose copies have failed. Waiting for those would protect no reader. */
+  private final Set<Long> unreadableViewIds = new TreeSet<>();
+
+  public ViewReplacement(
+      Services services,
+      CatalogVersion oldCatalog,
+      Cancellation cancellation,
+      Consumer<String> noticeSink,
+      boolean allowsRemovedRows) {
+    this.oldCatalog = oldCatalog;
+    this.cancellation = cancellation;
+    this.noticeSink = noticeSink;
+    this.allowsRemovedRows = allowsRemovedRows;
+    cluster = services.cluster();
+    catalogCache = services.catalogCache();
+    defectiveViews = services.defectiveViews();
+  }
+
+  /**
+   * {@code parallelism}, and the state limit of {@code definition}, are 0 to keep the old one.
+   * Returns the ranges of input that the replacement had read before the switch.
+   */
+  public List<PartitionRange> replaceView(
+      Relation.View replaced, Relation.View definition, int parallelism, boolean keepsErrorPolicy) {
+    List<ViewProperty> keptProperties = new ArrayList<>(List.of(ViewProperty.INDEXES));
+    if (keepsErrorPolicy) {
+      keptProperties.add(ViewProperty.ERROR_POLICY);
+    }
+    if (parallelism == 0) {
+      keptProperties.add(ViewProperty.PARALLELISM);
+    }
+    if (definition.stateLimitBytes() == 0) {
+      keptProperties.add(ViewProperty.STATE_LIMIT);
+    }
+    replaceWithDependents(
+        replaced,
+        keepsErrorPolicy ? definition.withErrorPolicy(replaced.skipsFailingRows()) : definition,
+        parallelism,
+        keptProperties);
+    return readRanges.getOrDefault(replaced.id(), List.of());
+  }
+
+  /** Replaces {@code view} with a new plan of its own query. */
+  void replanView(Relation.View view) {
+    replaceWithDependents(
+        view, (Relation.View) bindStoredView(view), 0, List.of(ViewProperty.values()));
+  }
+
+  /** Throws if {@link #replanView} would fail for a reason that does not go away by itself. */
+  void checkReplannable(Relation.View view) {
+    List<Relation> oldViews = listWithDependents(view);
+    checkInputIsRetained(oldViews, view);
+    oldViews.forEach(this::checkBinding);
+  }
+
+  /**
+   * {@code definition} replaces the first of {@code oldViews}, and the others keep their queries.
+   */
+  private void checkInputIsRetained(List<Relation> oldViews, Relation.View definition) {
+    checkRemovedRows(
+        oldViews.getFirst(), cluster.getOffsets(listStreams(definition), cancellation));
+    for (Relation dependent : oldViews.subList(1, oldViews.size())) {
+      if (dependent instanceof Relation.View view) {
+        checkRemovedRows(view, cluster.getOffsets(listStreams(view), cancellation));
+      }
+    }
+  }
+
+  private void checkBinding(Relation view) {
+    String bindingError =
+        ViewDefinition.findBindingError(view, SessionCatalog.createForStoredViews(oldCatalog));
+    if (bindingError != null) {
+      throw new TermflowException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "view \""
+              + view.name()
+              + "\" cannot be computed again from its stored query, so replace or drop it first: "
+              + bindingError);
+    }
+  }
+
+  private void replaceWithDependents(
+      Relation.View replaced,
+      Relation.View definition,
+      int parallelism,
+      List<ViewProperty> keptProperties) {
+    List<Relation> oldViews = listWithDependents(replaced);
+    for (Relation view : oldViews) {
+      if (definition.listDependencyIds().contains(view.id())) {
+        throw new TermflowException(
+            SqlState.INVALID_TABLE_DEFINITION,
+            "the new definition of \""
+                + replaced.name()
+                + "\" would depend on itself through \""
+                + view.name()
+                + "\"");
+      }
+    }
+    checkInputIsRetained(oldViews, definition);
+    dropAbandonedReplacements(cluster, oldViews, List.of(replaced));
+    try {
+      createReplacement(replaced, definition, parallelism);
+      oldViews.stream().skip(1).forEach(view -> createReplacement(view, bindStoredView(view), 0));
+      Map<Long, Long> ids = new LinkedHashMap<>();
+      Map<Long, List<ViewProperty>> properties = new LinkedHashMap<>();
+      replacements.forEach(
+          (id, replacement) -> {
+            ids.put(id, replacement.id());
+            properties.put(
+                id, id == replaced.id() ? keptProperties : List.of(ViewProperty.values()));
+          });
+      switchViews(ids, properties, replaced);
+    } catch (TermflowException failure) {
+      Relation first = replacements.get(replaced.id());
+      if (first != null) {
+        dropAfterFailure(cluster, first, failure);
+      }
+      throw failure.getSqlState() == SqlState.UNDEFINED_TABLE
+              || failure.getSqlState() == SqlState.DUPLICATE_TABLE
+          ? new TermflowException(
+              SqlState.WRITE_CONFLICT,
+              "could not replace \""
+                  + replaced.name()
+                  + "\", because another statement has dropped or created one of the replacements: "
+                  + failure.getMessage(),
+              failure)
+          : failure;
+    }
+    List<String> keptNames =
+        replaced.mapIndexes(definition).stream().map(Relation.Index::name).toList();
+    replaced.indexes().stream()
+        .filter(index -> !keptNames.contains(index.name()))
+        .forEach(
+            index ->
+                noticeSink.accept("index \"" + index.name() + "\" is dropped with its column"));
+  }
+
+  /** Under continuous input, the replacements reach the old views only while those are paused. */
+  private void switchViews(
+      Map<Long, Long> ids, Map<Long, List<ViewProperty>> properties, Relation.View replaced) {
+    List<Long> oldIds = List.copyOf(replacements.keySet());
+    long nextPauseMillis = Long.MIN_VALUE;
+    try {
+      while (true) {
+        long waitMillis = awaitReplacements();
+        var change =
+            new CatalogMessage.ReplaceViews(
+                ids, properties, /* requiresCatchUp= */ true, List.copyOf(unreadableViewIds));
+        if (haveAllCaughtUp() && trySwitch(change, replaced)) {
+          return;
+        }
+        if (cluster.getMonotonicMillis() >= nextPauseMillis) {
+          long pauseMillis = Math.max(MIN_PAUSE_MILLIS, 4 * waitMillis);
+          nextPauseMillis = cluster.getMonotonicMillis() + PAUSE_DUTY_DIVISOR * pauseMillis;
+          cluster.callCoordinator(new CatalogMessage.PauseViews(oldIds, pauseMillis), cancellation);
+        } else {
+          // No request waits for an epoch's time.
+          LockSupport.parkNanos(POLL_NANOS);
+        }
+      }
+    } catch (TermflowException failure) {
+      if (nextPauseMillis != Long.MIN_VALUE) {
+        cluster.notifyCoordinator(new CatalogMessage.PauseViews(oldIds, 0));
+      }
+      throw failure;
+    }
+  }
+
+  private boolean trySwitch(CatalogMessage.ReplaceViews change, Relation.View replaced) {
+    dropBlockingReplacements();
+    try {
+      cluster.changeCatalog(change, List.of(replaced));
+      return true;
+    } catch (TermflowException failure) {
+      if (failure.getSqlState() == SqlState.REPLACEMENT_BEHIND) {
+        return false;
+      }
+      throw failure;
+    }
+  }
+
+  /**
+   * Drops the replacements of other views that read an old view, and so would fail the switch. An
+   * abandoned one cannot be told from a running one, whose statement then fails with 40001.
+   */
+  private void dropBlockingReplacements() {
+    CatalogVersion catalog = getCatalog();
+    if (replacements.values().stream().anyMatch(own -> catalog.findRelation(own.id()) == null)) {
+      // The switch fails anyway, and must not also fail the statement that has superseded this one.
+      return;
+    }
+    List<Relation> blocking =
+        catalog.getRelations().stream()
+            .filter(Relation::isReplacement)
+            .filter(other -> other.listDependencyIds().stream().anyMatch(replacements::containsKey))
+            .toList();
+    if (!blocking.isEmpty()) {
+      cluster.changeCatalog(
+          new CatalogMessage.DropRelations(blocking.stream().map(Relation::id).toList(), true),
+          blocking);
+    }
+  }
+
+  /** Saves the coordinator a rejected change. The switch itself reports a dropped view. */
+  private boolean haveAllCaughtUp() {
+    Epochs epochs =
+        cluster.getEpochs(
+            Stream.concat(
+                    replacements.keySet().stream(),
+                    replacements.values().stream().map(Relation::id))
+                .toList(),
+            cancellation);
+    return replacements.entrySet().stream()
+        .filter(entry -> !unreadableViewIds.contains(entry.getKey()))
+        .noneMatch(
+            entry ->
+                EpochClient.findView(epochs, entry.getValue().id()) instanceof ViewEpoch replacement
+                    && isBehind(replacement, EpochClient.findView(epochs, entry.getKey())));
+  }
+
+  private static boolean isBehind(ViewEpoch replacement, @Nullable ViewEpoch replaced) {
+    CommittedEpoch last = replaced == null ? null : replaced.committed();
+    return replacement.committed() == null
+        || (last != null
+            && new Predecessor(0, last.epoch(), last.timeMicros(), last.offsets())
+                .isAheadOf(replacement.committed()));
+  }
+
+  /**
+   * Drops {@code replacement} and its dependents, unless it has taken its final name. After an
+   * error that can mean that the coordinator is unavailable, this does not wait for it again.
+   */
+  public static void dropAfterFailure(
+      ClusterGateway cluster, Relation replacement, TermflowException failure) {
+    if (!failure.getSqlState().isRetryable()) {
+      try {
+        cluster.changeCatalog(
+            new CatalogMessage.DropRelations(List.of(replacement.id()), true),
+            List.of(replacement));
+      } catch (TermflowException cleanupFailure) {
+        failure.addSuppressed(cleanupFailure);
+      }
+    }
+  }
+
+  /** The catalog lists each view after its inputs. */
+  private List<Relation> listWithDependents(Relation view) {
+    Map<Long, Relation> views = new LinkedHashMap<>(Map.of(view.id(), view));
+    for (Relation relation : oldCatalog.getRelations()) {
+      if (!relation.isReplacement()
+          && relation.listDependencyIds().stream().anyMatch(views::containsKey)) {
+        views.put(relation.id(), relation);
+      }
+    }
+    return List.copyOf(views.values());
+  }
+
+  private List<Relation.Table> listStreams(Relation.View view) {
+    return oldCatalog.getRelations().stream()
+        .filter(relation -> isStream(relation) && view.hasSource(relation.id()))
+        .map(Relation.Table.class::cast)
+        .toList();
+  }
+
+  private static boolean isStream(Relation relation) {
+    return relation instanceof Relation.Table table && table.primaryKey().isEmpty();
+  }
+
+  /** Drops by name, because another session can finish a replacement whose id was looked up. */
+  public static void dropAbandonedReplacements(
+      ClusterGateway cluster, List<Relation> relations, List<Relation> boundRelations) {
+    cluster.changeCatalog(
+        new CatalogMessage.PublishTables(
+            List.of(),
+            List.of(),
+            relations.stream()
+                .map(relation -> relation.name() + Relation.REPLACEMENT_SUFFIX)
+                .toList(),
+            List.of()),
+        boundRelations);
+  }
+
+  private void createReplacement(Relation replaced, Relation definition, int parallelism) {
+    cancellation.throwIfCanceled();
+    String name = replaced.name() + Relation.REPLACEMENT_SUFFIX;
+    Relation relation =
+        definition instanceof Relation.View view
+            ? view.withSchema(name, view.columns(), List.of())
+                .withStateLimit(
+                    (view.stateLimitBytes() > 0 ? view : (Relation.View) replaced)
+                        .stateLimitBytes())
+            : ((Relation.PlainView) definition).withSchema(name, definition.columns());
+    List<Relation> boundRelations =
+        relation.listDependencyIds().stream()
+            .map(oldCatalog::findRelation)
+            .filter(Objects::nonNull)
+            .toList();
+    long id =
+        cluster
+            .changeCatalog(new CatalogMessage.CreateRelation(relation, parallelism), boundRelations)
+            .relationId();
+    replacements.put(
+        replaced.id(),
+        relation instanceof Relation.View view
+            ? view.withId(id)
+            : ((Relation.PlainView) relation).withId(id));
+  }
+
+  private static int mapPosition(Relation replaced, int position, Relation replacement) {
+    return replacement.findPosition(replaced.columns().get(position).name());
+  }
+
+  /**
+   * Binds the view's query to the replacements of its inputs, whose columns are matched by name.
+   */
+  private Relation bindStoredView(Relation view) {
+    checkBinding(view);
+    copiedViewIds.add(view.id());
+    SessionCatalog names =
+        SessionCatalog.createForStoredViews(
+            oldCatalog.createProvisional(
+                Stream.concat(oldCatalog.getRelations().stream(), replacements.values().stream())
+                    .toList()));
+    Map<Long, InputBinding> bindings = new LinkedHashMap<>();
+    view.inputBindings().forEach(binding -> bindings.put(binding.relationId(), binding));
+    for (long inputId : view.listDependencyIds()) {
+      Relation input = oldCatalog.getRelation(inputId);
+      Relation replacement = replacements.get(inputId);
+      if (replacement == null) {
+        continue;
+      }
+      for (int position : input.listVisiblePositions()) {
+        if (mapPosition(input, position, replacement) < 0
+            && ViewDefinition.usesColumn(view, input, position, names)) {
+          throw new TermflowException(
+              SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+              "the new definition of \""
+                  + input.name()
+                  + "\" has no column \""
+                  + input.columns().get(position).name()
+                  + "\", on which view \""
+                  + view.name()
+                  + "\" depends");
+        }
+      }
+      bindings.put(
+          inputId,
+          bindings
+              .getOrDefault(inputId, InputBinding.fromRelation(input))
+              .mapColumns(replacement.id(), position -> mapPosition(input, position, replacement)));
+    }
+    Relation rebound =
+        ViewDefinition.fromView(view)
+            .withInputBindings(List.copyOf(bindings.values()))
+            .createRelation(names);
+    return view instanceof Relation.View original
+        ? ((Relation.View) rebound).withErrorPolicy(original.skipsFailingRows())
+        : rebound;
+  }
+
+  /** Returns the duration of the last wait. */
+  private long awaitReplacements() {
+    List<Long> ids =
+        replacements.values().stream()
+            .filter(Relation.View.class::isInstance)
+            .map(Relation::id)
+            .toList();
+    // Input arrives during each wait. The old views are paused for what remains.
+    long waitMillis = Long.MAX_VALUE;
+    for (boolean isConverging = true; isConverging; ) {
+      long startMillis = cluster.getMonotonicMillis();
+      ViewWaiter.awaitViews(cluster, getCatalog(), ids, cancellation);
+      long elapsedMillis = cluster.getMonotonicMillis() - startMillis;
+      isConverging = elapsedMillis > MAX_FINAL_WAIT_MILLIS && elapsedMillis < waitMillis;
+      waitMillis = elapsedMillis;
+    }
+    Epochs epochs = cluster.getEpochs(ids, cancellation);
+    unreadableViewIds.clear();
+    replacements.forEach(
+        (replacedId, replacement) -> {
+          Relation replaced = oldCatalog.getRelation(replacedId);
+          ViewEpoch epoch = EpochClient.findView(epochs, replacement.id());
+          if (epoch != null
+              && epoch.errorState() != null
+              && copiedViewIds.contains(replacedId)
+              && isUnreadable(replacedId)) {
+            checkRemovedRows(
+                replaced,
+                cluster.getOffsets(listStreams((Relation.View) replacement), cancellation));
+            unreadableViewIds.add(replacedId);
+          } else if (epoch != null
+              && epoch.errorState() != null
+              && !hasCaughtUp(epoch, replacedId)) {
+            throw new TermflowException(
+                epoch.errorState(),
+                "the replacement of materialized view \""
+                    + replaced.name()
+                    + (epoch.errorState() == SqlState.INPUT_SUSPENDED
+                        ? "\" cannot catch up, so nothing was changed: "
+                        : "\" failed on its input: ")
+                    + epoch.lastError());
+          } else if (epoch != null) {
+            List<PartitionRange> ranges = requireNonNull(epoch.committed()).offsets();
+            checkRemovedRows(replaced, ranges);
+            readRanges.put(replacedId, ranges);
+          }
+        });
+    return waitMillis;
+  }
+
+  /** Returns whether every read of the view fails, because of its plan or of an error. */
+  private boolean isUnreadable(long viewId) {
+    return defectiveViews.findDefect(oldCatalog, viewId) != null
+        || (findEpoch(viewId) instanceof ViewEpoch epoch
+            && epoch.errorState() != null
+            && (epoch.committed() == null || epoch.isLost()));
+  }
+
+  private @Nullable ViewEpoch findEpoch(long viewId) {
+    return EpochClient.findView(cluster.getEpochs(List.of(viewId), cancellation), viewId);
+  }
+
+  /** Returns whether a replacement that a suspended input holds back is as recent as its view. */
+  private boolean hasCaughtUp(ViewEpoch replacement, long replacedId) {
+    return replacement.state() != ViewState.SUSPENDED
+        && !isBehind(replacement, findEpoch(replacedId));
+  }
+
+  /** {@code newRanges} start at the first offsets that the replacement reads. */
+  private void checkRemovedRows(Relation replaced, List<PartitionRange> newRanges) {
+    ViewEpoch epoch = findEpoch(replaced.id());
+    if (allowsRemovedRows || epoch == null || epoch.committed() == null) {
+      return;
+    }
+    for (PartitionRange old : epoch.committed().offsets()) {
+      Relation input = oldCatalog.getRelation(old.relationId());
+      if (isStream(input)
+          && newRanges.stream()
+              .anyMatch(
+                  range ->
+                      range.relationId() == old.relationId()
+                          && range.partition() == old.partition()
+                          && range.startOffset() > old.startOffset())) {
+        throw new TermflowException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "retention has removed rows of table \""
+                + input.name()
+                + "\" that materialized view \""
+                + replaced.name()
+                + "\" has read; to compute it from the retained rows only, add WITH (allow_removed_rows = true)");
+      }
+    }
+  }
+
+  private CatalogVersion getCatalog() {
+    return catalogCache.getCurrent(cancellation);
+  }
+}

@@ -1,6 +1,0 @@
-package io.termflow.frontend.session;
-
-import io.termflow.core.type.DataType;
-
-/** One column of a statement's result. */
-public record ResultColumn(String name, DataType type) {}

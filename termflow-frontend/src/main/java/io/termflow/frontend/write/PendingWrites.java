@@ -1,0 +1,725 @@
+package io.termflow.frontend.write;
+
+import static java.util.Objects.requireNonNull;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.Value;
+import io.termflow.core.codec.RecordCodec;
+import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.plan.ScanSpec;
+import io.termflow.frontend.cluster.Cancellation;
+import io.termflow.frontend.cluster.CatalogVersion;
+import io.termflow.frontend.memory.MemoryPool;
+import io.termflow.frontend.service.Services;
+import io.termflow.protocol.message.LogMessage.CheckedMutation;
+import io.termflow.protocol.message.LogMessage.ConflictAction;
+import io.termflow.protocol.message.LogMessage.DeleteRows;
+import io.termflow.protocol.message.LogMessage.InsertRows;
+import io.termflow.protocol.message.LogMessage.Mutation;
+import io.termflow.protocol.message.LogMessage.MutationSequence;
+import io.termflow.protocol.message.LogMessage.MutationStep;
+import io.termflow.protocol.message.LogMessage.ProducerPosition;
+import io.termflow.protocol.message.LogMessage.RecordWriteId;
+import io.termflow.protocol.message.LogMessage.ReturnRows;
+import io.termflow.protocol.message.LogMessage.ReturnedRows;
+import io.termflow.protocol.message.LogMessage.StatementOutcome;
+import io.termflow.protocol.message.LogMessage.StepReport;
+import io.termflow.protocol.message.LogMessage.WriteId;
+import io.termflow.protocol.message.LogMessage.WriteResult;
+import io.termflow.protocol.model.PartitionRange;
+import io.termflow.protocol.model.Relation;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The writes of a transaction to one table, which commit as one mutation. */
+public final class PendingWrites {
+  /** What a savepoint restores. */
+  public record Position(int statementCount, long rowCount, long byteCount) {}
+
+  private record DryRun(KeySteps.Selection selection, List<List<Value>> returned) {}
+
+  public static final Position START = new Position(0, 0, 0);
+
+  /** A dry run can repeat all earlier steps, so this allows 1,000 statements that each need one. */
+  private static final int MAX_DRY_RUN_STEP_COUNT = 500_500;
+
+  private static final long MAX_STEP_BYTES = 16 << 20;
+
+  /** How much larger expressions are in memory than encoded. */
+  private static final int STEP_MEMORY_FACTOR = 8;
+
+  private static final int INSERT_STEP_BYTES = 96;
+
+  /** The log client sends the expressions of consecutive equal upserts once. */
+  private static final int REPEATED_UPSERT_BYTES = 8;
+
+  private final Services services;
+  private final MemoryPool.Reservation memory;
+  private final RowBuffer rows = new RowBuffer();
+  private final DeferredOutcomes outcomes = new DeferredOutcomes(this);
+  private Relation.@Nullable Table table;
+  private String boundName = "";
+  private @Nullable WriteId writeId;
+
+  /** One for each statement; null unless the table has a primary key. */
+  private @Nullable KeySteps steps;
+
+  /** An implicit transaction records the outcome of every statement with its write id. */
+  private boolean isImplicit;
+
+  /** Whether a query has read the writes. Its result is wrong if they turn out to be a repeat. */
+  private boolean isRead;
+
+  private int statementCount;
+  private int committedCount;
+  private long byteCount;
+  private long stepBytes;
+  private long dryRunStepCount;
+
+  public PendingWrites(Services services, MemoryPool.Reservation memory, boolean isImplicit) {
+    this.services = services;
+    this.memory = memory;
+    this.isImplicit = isImplicit;
+  }
+
+  public Relation.@Nullable Table getTable() {
+    return table;
+  }
+
+  public @Nullable WriteId getWriteId() {
+    return writeId;
+  }
+
+  public MemoryPool.Reservation getMemory() {
+    return memory;
+  }
+
+  public int getStatementCount() {
+    return statementCount;
+  }
+
+  public void convertToBlock() {
+    isImplicit = false;
+  }
+
+  public void markRead() {
+    isRead = true;
+  }
+
+  /** Starts a write statement. The first one's id covers the transaction. */
+  public void beginStatement(Relation.Table target, @Nullable WriteId statementWriteId) {
+    if (table == null) {
+      table = target;
+      boundName = target.name();
+      writeId = statementWriteId;
+      steps = target.primaryKey().isEmpty() ? null : new KeySteps(target, rows, memory);
+    } else if (table.id() != target.id()) {
+      throw new TermflowException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "a transaction block cannot write to both \""
+              + table.name()
+              + "\" and \""
+              + target.name()
+              + "\" atomically; commit between the writes");
+    } else if (statementWriteId != null) {
+      throw new TermflowException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "a transaction block is one write; set termflow.write_id before its first write statement");
+    }
+    updateDefinition(target);
+  }
+
+  /**
+   * Continues with a newer definition of the table. Columns keep their positions and types, so the
+   * earlier statements count as preceding the schema change.
+   */
+  public void updateDefinition(Relation.Table definition) {
+    if (definition.columns().size() > requireNonNull(table).columns().size()) {
+      rows.addMissingColumns(definition.listMissingValues());
+    }
+    table = definition;
+  }
+
+  public void updateDefinition(CatalogVersion catalog) {
+    if (table != null && catalog.findRelation(table.id()) instanceof Relation.Table current) {
+      updateDefinition(current);
+    }
+  }
+
+  /**
+   * Adds a statement without RETURNING, or a plain insert. Returns the supplier of its row count
+   * and error, or null if it affects all of {@code input} and has no error before the commit.
+   *
+   * @param isInputConstant whether a repeat of the statement has the same number of input rows
+   */
+  public @Nullable LongSupplier addStatement(
+      Mutation withoutRows, List<Batch> input, boolean isInputConstant) {
+    ConflictAction conflict = withoutRows instanceof InsertRows insert ? insert.onConflict() : null;
+    boolean isPlainInsert = withoutRows instanceof InsertRows && conflict == null;
+    boolean affectsAllRows =
+        isPlainInsert
+            || (conflict != null && conflict.filter() == null && !conflict.newValues().isEmpty());
+    boolean isProvisional = ProvisionalIds.isProvisional(requireNonNull(table));
+    if (!affectsAllRows) {
+      checkIsCommitted();
+    }
+    long inputRowCount = addStep(withoutRows, input, affectsAllRows);
+    if (steps != null && isProvisional) {
+      steps.checkKeysAreNew(statementCount - 1);
+    }
+    // An unconditional upsert affects each of its rows, so a block's batch of them needs no dry
+    // run.
+    boolean needsDryRun =
+        steps != null && !isProvisional && (isImplicit || isPlainInsert || !affectsAllRows);
+    boolean isCountConstant = affectsAllRows && isInputConstant;
+    boolean isRecorded = writeId != null && (isImplicit || !isCountConstant);
+    return needsDryRun || isRecorded
+        ? outcomes.addStatement(
+            statementCount - 1,
+            affectsAllRows ? inputRowCount : DeferredOutcomes.UNKNOWN_COUNT,
+            isCountConstant,
+            needsDryRun,
+            isRecorded)
+        : null;
+  }
+
+  /**
+   * Adds an UPDATE, DELETE or upsert, and returns {@code columns} of its rows. The commit requires
+   * the same values.
+   */
+  public ReturnedRows addReturningStatement(
+      Mutation withoutRows, List<Batch> input, List<Integer> columns) {
+    checkIsCommitted();
+    checkOutcomes();
+    Position start = getPosition();
+    long inputRowCount = addStep(new ReturnRows(withoutRows, columns, null), input, false);
+    ReturnedRows returned;
+    try {
+      returned =
+          new ReturnedRows(
+              executeDryRun(statementCount - 1, statementCount, StepReport.NONE, true).returned());
+    } catch (TermflowException failure) {
+      if (!(failure instanceof TransactionLimitException) && !exceedsLogMemory(failure)) {
+        throw failure;
+      }
+      restorePosition(start);
+      throw new TransactionLimitException(failure);
+    }
+    MutationStep request =
+        new MutationStep(
+            new ReturnRows(withoutRows, columns, returned.computeDigest()),
+            inputRowCount,
+            returned.rows().size());
+    requireNonNull(steps).setStep(statementCount - 1, new WriteStep(request, start.rowCount()));
+    return returned;
+  }
+
+  /** Throws the error of the first statement that fails. */
+  public void checkOutcomes() {
+    outcomes.checkOutcomes();
+  }
+
+  /**
+   * Determines the outcomes. Throws only if that exceeds a limit, or the write id cannot be looked
+   * up.
+   */
+  public void resolveOutcomes() {
+    outcomes.resolveOutcomes();
+  }
+
+  /** Throws the error that a commit would report now, without determining any outcome. */
+  public void checkCommit() {
+    WriteCommitter.checkName(services.catalogCache().getCached(), requireNonNull(table), boundName);
+    long latestSequence =
+        writeId == null
+            ? -1
+            : services.cluster().getSequences(table).getOrDefault(writeId.producer(), -1L);
+    if (writeId != null && latestSequence > writeId.sequence()) {
+      throw new TermflowException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "write_id \""
+              + writeId.producer()
+              + ":"
+              + writeId.sequence()
+              + "\" is older than the producer's latest sequence "
+              + latestSequence
+              + " for table \""
+              + table.name()
+              + "\"");
+    }
+    if (steps != null) {
+      try {
+        executeDryRun(0, statementCount, StepReport.NONE, false);
+      } catch (TermflowException failure) {
+        if (!exceedsLogMemory(failure) && findOriginal() == null) {
+          throw failure;
+        }
+      }
+    }
+  }
+
+  /**
+   * Commits the writes to {@code target}, which is the table, or the one created for a provisional
+   * table.
+   */
+  public WriteResult commitWrites(Relation.Table target, String timeZone) {
+    boolean isSingle = isImplicit && statementCount == 1 && !(isRead && writeId != null);
+    if (steps == null && !isSingle) {
+      checkOutcomes();
+    }
+    boolean reportsCounts =
+        steps != null
+            && isImplicit
+            && !isSingle
+            && (writeId != null || outcomes.hasUnknownCounts());
+    List<StatementOutcome> recorded =
+        new ArrayList<>(isSingle || reportsCounts ? List.of() : outcomes.getRecorded());
+    boolean hasNonce = isImplicit && !isSingle && writeId != null;
+    if (hasNonce) {
+      recorded.add(
+          new StatementOutcome(ThreadLocalRandom.current().nextLong(Long.MAX_VALUE), null));
+    }
+    KeySteps.Selection selection =
+        steps == null ? null : steps.selectAll(statementCount, !hasNonce);
+    Mutation mutation;
+    if (!reportsCounts && recorded.isEmpty() && !hasChangedRows()) {
+      mutation = new InsertRows(rows.listAllRows(), null, timeZone);
+    } else {
+      mutation =
+          new MutationSequence(
+              rows.listAllRows(),
+              selection != null
+                  ? selection.requests()
+                  : List.of(
+                      new MutationStep(
+                          new InsertRows(List.of(), null, timeZone),
+                          rows.getRowCount(),
+                          rows.getRowCount())),
+              recorded,
+              reportsCounts ? StepReport.ROW_COUNTS : StepReport.NONE);
+    }
+    WriteResult result;
+    try {
+      result =
+          ProvisionalIds.isProvisional(requireNonNull(table))
+              ? services.cluster().write(target, mutation, writeId)
+              : WriteCommitter.commitWrite(services, target, boundName, mutation, writeId);
+    } catch (TermflowException failure) {
+      if (!exceedsLogMemory(failure)) {
+        throw failure;
+      }
+      return commitInParts();
+    }
+    if (hasNonce) {
+      checkIsNotRepeat(recorded.getLast());
+    }
+    outcomes.completeOutcomes(
+        reportsCounts
+            ? parseRowCounts(requireNonNull(selection), requireNonNull(result.returned()).rows())
+            : isSingle ? Map.of(0, result.rowCount()) : Map.of());
+    return result;
+  }
+
+  /**
+   * Returns whether the statements of an implicit transaction may fit in the log leader's memory
+   * one by one, but not together.
+   */
+  boolean exceedsLogMemory(TermflowException failure) {
+    return isImplicit
+        && steps != null
+        && statementCount > 1
+        && failure.getSqlState() == SqlState.OUT_OF_MEMORY;
+  }
+
+  public boolean hasCommittedInParts() {
+    return committedCount > 0;
+  }
+
+  /**
+   * Commits consecutive statements together, and halves their number until they fit. The write id
+   * belongs to the first statement.
+   */
+  private WriteResult commitInParts() {
+    Map<Integer, Long> rowCounts = new HashMap<>();
+    int partLength = statementCount / 2;
+    while (true) {
+      WriteId partId = committedCount == 0 ? writeId : null;
+      int end = partId != null ? 1 : Math.min(statementCount, committedCount + partLength);
+      KeySteps.Selection part = requireNonNull(steps).selectRange(committedCount, end);
+      try {
+        WriteResult result =
+            WriteCommitter.commitWrite(
+                services,
+                requireNonNull(table),
+                boundName,
+                new MutationSequence(
+                    part.rows(), part.requests(), List.of(), StepReport.ROW_COUNTS),
+                partId);
+        List<List<Value>> report = requireNonNull(result.returned()).rows();
+        // The original of a repeat can have been a single statement, which stores no report.
+        rowCounts.putAll(
+            report.isEmpty() ? Map.of(0, result.rowCount()) : parseRowCounts(part, report));
+        committedCount = end;
+        if (end == statementCount) {
+          outcomes.completeOutcomes(rowCounts);
+          return result;
+        }
+      } catch (TermflowException failure) {
+        if (!exceedsLogMemory(failure) || end - committedCount == 1) {
+          throw committedCount == 0
+              ? failure
+              : UnknownOutcomes.createError(
+                  "the first "
+                      + committedCount
+                      + " statements on table \""
+                      + boundName
+                      + "\" were applied, and a later one failed",
+                  failure);
+        }
+        partLength = (end - committedCount) / 2;
+      }
+    }
+  }
+
+  /**
+   * The log discards a repeat as a whole, although the write id belongs only to the first
+   * statement. If another write with the id has committed since it was looked up, the stored
+   * outcomes lack {@code nonce}.
+   */
+  private void checkIsNotRepeat(StatementOutcome nonce) {
+    ProducerPosition stored;
+    try {
+      stored = findOriginal();
+      if (stored == null) {
+        throw new TermflowException(SqlState.WRITE_CONFLICT, "its producer has continued");
+      }
+    } catch (TermflowException failure) {
+      throw UnknownOutcomes.createError(
+          "the write to table \"" + boundName + "\" may have been discarded as a repeat", failure);
+    }
+    if (!stored.outcomes().contains(nonce)) {
+      throw new TermflowException(
+          SqlState.WRITE_CONFLICT,
+          "a concurrent write to table \"" + boundName + "\" had the same termflow.write_id");
+    }
+  }
+
+  /** Returns whether an UPDATE, DELETE or upsert is pending. */
+  public boolean hasChangedRows() {
+    return steps != null && !steps.hasOnlyPlainInserts();
+  }
+
+  /**
+   * Returns the rows that a query on the table sees in addition to the stored ones, unless {@link
+   * #hasChangedRows}.
+   */
+  public List<Batch> getAppendedRows() {
+    return rows.listAllRows();
+  }
+
+  /**
+   * Returns a function that removes the stored rows whose key, in {@code keyColumns}, is that of a
+   * row appended so far. A cursor can call it after later statements, which it ignores.
+   */
+  public UnaryOperator<Batch> createAppendedKeyFilter(List<Integer> keyColumns) {
+    KeySteps keySteps = steps;
+    int stepCount = statementCount;
+    if (keySteps == null) {
+      return UnaryOperator.identity();
+    }
+    SortedKeys sortedKeys = new SortedKeys(requireNonNull(table), rows.listAllRows());
+    return stored -> {
+      Batch keys = stored.selectColumns(keyColumns);
+      int[] indexed = keySteps.findOtherKeys(keys, stepCount);
+      int[] kept = indexed != null ? indexed : sortedKeys.findOtherKeys(keys);
+      return stored.gather(kept, kept.length);
+    };
+  }
+
+  /**
+   * Returns the rows of each of {@code scans} after the writes, from one dry run of a DELETE. From
+   * now on, the commit requires that the statements which this read depends on write the same rows.
+   */
+  public Map<ScanSpec, List<Batch>> readRows(
+      List<ScanSpec> scans, MemoryPool.Reservation statementMemory) {
+    checkIsCommitted();
+    KeySteps keySteps = requireNonNull(steps);
+    List<Expression> filters =
+        scans.stream().map(ScanSpec::filter).filter(Objects::nonNull).toList();
+    Mutation read =
+        new ReturnRows(
+            new DeleteRows(
+                filters.size() < scans.size() ? null : Expressions.joinDisjuncts(filters),
+                scans.getFirst().timeZone()),
+            List.of(),
+            null,
+            List.of(),
+            scans);
+    keySteps.addStep(
+        new WriteStep(new MutationStep(read, 0, CheckedMutation.DRY_RUN), rows.getRowCount()));
+    try {
+      DryRun dryRun = executeDryRun(statementCount, statementCount + 1, StepReport.DIGESTS, true);
+      List<Integer> stepIndexes = dryRun.selection().stepIndexes();
+      int rowCount = dryRun.returned().size() - stepIndexes.size();
+      for (int index = 0; index < stepIndexes.size(); index++) {
+        int stepIndex = stepIndexes.get(index);
+        if (stepIndex != KeySteps.NO_STEP && !keySteps.getStep(stepIndex).isPlainInsert()) {
+          keySteps.setStep(
+              stepIndex,
+              keySteps
+                  .getStep(stepIndex)
+                  .withDigest(dryRun.returned().get(rowCount + index).getFirst().getString()));
+        }
+      }
+      Map<ScanSpec, List<Batch>> batchesByScan = new HashMap<>();
+      int position = 0;
+      for (int scanIndex = 0; scanIndex < scans.size(); scanIndex++) {
+        List<List<Value>> scanRows = new ArrayList<>();
+        while (position < rowCount
+            && dryRun.returned().get(position).getFirst().getLong() == scanIndex) {
+          List<Value> row = dryRun.returned().get(position++);
+          scanRows.add(row.subList(1, row.size()));
+        }
+        ScanSpec scan = scans.get(scanIndex);
+        List<Batch> batches =
+            new ReturnedRows(scanRows)
+                .toBatches(
+                    scan.columns().stream()
+                        .map(requireNonNull(table).getColumnTypes()::get)
+                        .toList());
+        batches.forEach(batch -> statementMemory.reserveBytes(batch.estimateBytes()));
+        batchesByScan.put(scan, batches);
+      }
+      return batchesByScan;
+    } catch (TermflowException failure) {
+      throw failure.getSqlState() == SqlState.PROGRAM_LIMIT_EXCEEDED
+              || failure.getSqlState() == SqlState.OUT_OF_MEMORY
+          ? new TransactionLimitException(failure)
+          : failure;
+    } finally {
+      keySteps.truncateSteps(statementCount);
+    }
+  }
+
+  public Position getPosition() {
+    return new Position(statementCount, rows.getRowCount(), byteCount);
+  }
+
+  public void restorePosition(Position position) {
+    outcomes.discardUnresolved();
+    statementCount = position.statementCount();
+    byteCount = position.byteCount();
+    if (statementCount == 0) {
+      if (steps != null) {
+        steps.releaseIndex();
+      }
+      table = null;
+      writeId = null;
+      steps = null;
+    } else if (steps != null) {
+      steps.truncateSteps(statementCount);
+    }
+    rows.truncateRows(position.rowCount());
+  }
+
+  /**
+   * Returns whether this repeats a write to a table without a primary key, whose rows {@code
+   * ranges} already contain.
+   */
+  public boolean isOriginalWithin(List<PartitionRange> ranges) {
+    Relation.Table target = requireNonNull(table);
+    if (steps != null || ProvisionalIds.isProvisional(target) || findOriginal() == null) {
+      return false;
+    }
+    // A repeat changes nothing, and reports the original's position.
+    WriteResult original =
+        services.cluster().write(target, new RecordWriteId(0, List.of()), writeId);
+    PartitionRange range = PartitionRange.findRange(ranges, target.id(), original.partition());
+    return range != null && range.endOffset() >= original.endOffset();
+  }
+
+  /** Returns the write that has the same write id, or null. */
+  public @Nullable ProducerPosition findOriginal() {
+    WriteId id = writeId;
+    if (id == null) {
+      return null;
+    }
+    // The original of a block that creates the table has created the one with that name.
+    Relation stored =
+        ProvisionalIds.isProvisional(requireNonNull(table))
+            ? services.catalogCache().getCached().findRelation(table.name())
+            : table;
+    return stored instanceof Relation.Table storedTable
+        ? services
+            .cluster()
+            .getPositions(List.of(storedTable), new Cancellation())
+            .producers()
+            .stream()
+            .filter(
+                position ->
+                    position.producer().equals(id.producer())
+                        && position.sequence() == id.sequence())
+            .findFirst()
+            .orElse(null)
+        : null;
+  }
+
+  /**
+   * Returns the row counts of the steps {@code [start, end)}, by step, except those of some plain
+   * inserts.
+   */
+  Map<Integer, Long> predictRowCounts(int start, int end) {
+    KeySteps keySteps = requireNonNull(steps);
+    boolean hasChange =
+        IntStream.range(start, end)
+            .anyMatch(stepIndex -> !keySteps.getStep(stepIndex).isPlainInsert());
+    DryRun dryRun = executeDryRun(start, end, StepReport.ROW_COUNTS, hasChange && !isImplicit);
+    return parseRowCounts(dryRun.selection(), dryRun.returned());
+  }
+
+  /** Makes the commit require the row count that a statement has reported. */
+  void expectRowCount(int stepIndex, long rowCount) {
+    if (steps != null && steps.getStep(stepIndex).request().expectedRowCount() < 0) {
+      steps.setStep(stepIndex, steps.getStep(stepIndex).withRowCount(rowCount));
+    }
+  }
+
+  private static Map<Integer, Long> parseRowCounts(
+      KeySteps.Selection selection, List<List<Value>> report) {
+    Map<Integer, Long> rowCounts = new HashMap<>();
+    for (int index = 0; index < selection.stepIndexes().size(); index++) {
+      rowCounts.put(selection.stepIndexes().get(index), report.get(index).getFirst().getLong());
+    }
+    return rowCounts;
+  }
+
+  private void checkIsCommitted() {
+    if (ProvisionalIds.isProvisional(requireNonNull(table))) {
+      throw new TermflowException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "the result of this statement depends on table \""
+              + table.name()
+              + "\", whose creation is not committed; commit first");
+    }
+  }
+
+  /**
+   * Runs the steps {@code [start, end)} after the earlier ones. With {@code isLimited}, its size
+   * counts against the transaction's limit.
+   */
+  private DryRun executeDryRun(int start, int end, StepReport report, boolean isLimited) {
+    KeySteps keySteps = requireNonNull(steps);
+    KeySteps.Selection byKey = keySteps.selectByKey(start, end);
+    // A digest covers a whole step.
+    if (byKey != null && !(report == StepReport.DIGESTS && byKey.hasPartialChange())) {
+      try {
+        return executeSelection(byKey, report, isLimited);
+      } catch (TermflowException failure) {
+        if (!byKey.hasRestrictedScan() || !failure.getSqlState().isDataError()) {
+          throw failure;
+        }
+      }
+    }
+    return executeSelection(keySteps.selectAll(end, true), report, isLimited);
+  }
+
+  private DryRun executeSelection(
+      KeySteps.Selection selection, StepReport report, boolean isLimited) {
+    if (isLimited) {
+      dryRunStepCount += selection.requests().size();
+      checkLimit(
+          dryRunStepCount,
+          MAX_DRY_RUN_STEP_COUNT,
+          "statements in dry runs, of which each UPDATE, DELETE or conditional upsert needs one with all earlier writes");
+    }
+    Mutation sequence =
+        new MutationSequence(selection.rows(), selection.requests(), List.of(), report);
+    WriteResult result =
+        services
+            .cluster()
+            .write(
+                requireNonNull(table),
+                new CheckedMutation(sequence, CheckedMutation.DRY_RUN),
+                null);
+    return new DryRun(selection, requireNonNull(result.returned()).rows());
+  }
+
+  private static void checkLimit(long count, long limit, String unit) {
+    if (count > limit) {
+      throw new TransactionLimitException(
+          new TermflowException(
+              SqlState.PROGRAM_LIMIT_EXCEEDED,
+              "transaction block exceeds the limit of "
+                  + limit
+                  + " "
+                  + unit
+                  + "; commit more often"));
+    }
+  }
+
+  /** Returns the number of input rows. If it exceeds a limit, nothing is added. */
+  private long addStep(Mutation withoutRows, List<Batch> input, boolean affectsAllRows) {
+    boolean isPlainInsert = withoutRows instanceof InsertRows insert && insert.onConflict() == null;
+    boolean repeatsUpsert =
+        steps != null
+            && statementCount > 0
+            && withoutRows.isSameUpsert(steps.getStep(statementCount - 1).request().mutation());
+    long encodedBytes =
+        isPlainInsert
+            ? 0
+            : repeatsUpsert
+                ? REPEATED_UPSERT_BYTES
+                : RecordCodec.encode(Mutation.class, withoutRows).length;
+    long inputBytes = input.stream().mapToLong(Batch::estimateBytes).sum();
+    checkLimit(
+        stepBytes + encodedBytes,
+        MAX_STEP_BYTES,
+        "bytes of UPDATE, DELETE and ON CONFLICT expressions");
+    try {
+      WriteCommitter.checkWriteSize(requireNonNull(table), byteCount + inputBytes);
+      reserveBytes(
+          MemoryPool.WRITTEN_ROW_COPY_COUNT * inputBytes
+              + STEP_MEMORY_FACTOR * encodedBytes
+              + (steps == null ? 0 : INSERT_STEP_BYTES));
+    } catch (TermflowException excess) {
+      throw new TransactionLimitException(excess);
+    }
+    stepBytes += encodedBytes;
+    byteCount += inputBytes;
+    statementCount++;
+    long rowOffset = rows.getRowCount();
+    input.forEach(rows::addBatch);
+    long inputRowCount = rows.getRowCount() - rowOffset;
+    if (steps != null) {
+      // Equal upserts share one instance, because only that one is reserved.
+      steps.addStep(
+          new WriteStep(
+              new MutationStep(
+                  repeatsUpsert
+                      ? steps.getStep(statementCount - 2).request().mutation()
+                      : withoutRows,
+                  inputRowCount,
+                  affectsAllRows ? inputRowCount : CheckedMutation.DRY_RUN),
+              rowOffset));
+    }
+    return inputRowCount;
+  }
+
+  private void reserveBytes(long addedBytes) {
+    if (steps != null && memory.getReservedBytes() + addedBytes > memory.getLimitBytes()) {
+      steps.releaseIndex();
+    }
+    memory.reserveBytes(addedBytes);
+  }
+}

@@ -1,0 +1,73 @@
+package io.termflow.sql.planner;
+
+import io.termflow.core.batch.Value;
+import io.termflow.core.type.DataType;
+import io.termflow.core.type.TypeKind;
+import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.plan.Expression.Call;
+import io.termflow.dataflow.plan.Expression.Literal;
+import io.termflow.dataflow.value.TimeZones;
+import io.termflow.dataflow.value.ZoneHistory;
+import io.termflow.sql.analysis.Columns;
+import io.termflow.sql.analysis.PlanDefect;
+import io.termflow.sql.analysis.PlannerContext;
+import io.termflow.sql.analysis.Plans;
+import io.termflow.sql.logical.LogicalPlan;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Finds the defects of stored plans that only resolved calls, including implicit casts, reveal. */
+final class CallDefects {
+  /** A square was always rounded correctly. */
+  private static final Expression TWO =
+      new Literal(Value.of(Double.doubleToLongBits(2)), DataType.DOUBLE);
+
+  private CallDefects() {}
+
+  static void recordDefects(LogicalPlan root, PlannerContext context) {
+    Plans.visitNodes(
+        root,
+        node ->
+            Plans.getExpressions(node)
+                .forEach(
+                    expression ->
+                        Expressions.visitNodes(
+                            expression,
+                            part -> {
+                              if (part instanceof Call call) {
+                                if (call.name().startsWith(Expressions.ROUNDED_PREFIX)
+                                    && !(call.name().equals(Expressions.ROUNDED_POWER)
+                                        && context
+                                            .foldConstants(call.arguments().getLast())
+                                            .equals(TWO))) {
+                                  context.avoidedDefects().add(PlanDefect.LAST_BIT);
+                                }
+                                if (readsChangedZone(call, context)) {
+                                  context.avoidedDefects().add(PlanDefect.ZONE_HISTORY);
+                                }
+                              }
+                            })));
+  }
+
+  private static boolean readsChangedZone(Call call, PlannerContext context) {
+    List<Expression> arguments = call.arguments();
+    boolean isZoneFirst = call.name().equals("timezone");
+    if (isZoneFirst
+        || (call.name().equals("date_trunc") && arguments.size() == 3)
+        || (call.name().equals("make_timestamptz") && arguments.size() == 7)) {
+      Expression name =
+          context.foldConstants(isZoneFirst ? arguments.getFirst() : arguments.getLast());
+      return name.type().kind() != TypeKind.INTERVAL
+          && (!(name instanceof Literal(Value.BytesValue text, _))
+              || (TimeZones.findZone(text.getString()) instanceof ZoneId zone
+                  && ZoneHistory.differsFromRuntime(zone)));
+    }
+    return !Expressions.isComparison(call.name())
+        && !(Columns.readsNone(call) && Expressions.containsNow(call))
+        && Stream.concat(Stream.of(call), arguments.stream())
+            .anyMatch(value -> value.type().getElementType().kind() == TypeKind.TIMESTAMPTZ)
+        && ZoneHistory.differsFromRuntime(context.zone());
+  }
+}
