@@ -1,7 +1,7 @@
 # Bugs by id
 
 Each file names who found the bug, its cause, its fix and its test. An open one is fixed in part or not at all;
-the [README](../README.md#known-issues) says what remains.
+the [known issues](../docs/known-issues.md) says what remains.
 
 ## Lost data
 
