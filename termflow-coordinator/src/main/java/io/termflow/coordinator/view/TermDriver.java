@@ -321,6 +321,7 @@ final class TermDriver {
                       commitMicros =
                           Math.max(0, context.loop().getWallMicros() - proposal.startMicros());
                       standbys.handleCommit(initialView.viewId(), sentPolicies);
+                      logCommit(proposal);
                       logResetEnd(proposal, eventMicros);
                       failures = proposal.failures();
                       services
@@ -377,6 +378,19 @@ final class TermDriver {
             "the view's state of %s exceeds its state_limit of %s"
                 .formatted(ByteSizes.formatSize(stateBytes), ByteSizes.formatSize(limitBytes)),
             null);
+  }
+
+  /** {@code bin/termflow-phases} reads this line. */
+  private void logCommit(TermAction.ProposeCommit proposal) {
+    if (LOGGER.isDebugEnabled()) {
+      LOGGER.debug(
+          "view {} term {} epoch {}: barrier {}, committed {}",
+          initialView.viewId(),
+          getTerm(),
+          proposal.commit().epoch(),
+          proposal.startMicros(),
+          proposal.startMicros() + commitMicros);
+    }
   }
 
   private void logResetEnd(TermAction.ProposeCommit proposal, long proposalMicros) {

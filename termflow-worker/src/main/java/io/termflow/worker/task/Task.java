@@ -51,6 +51,7 @@ final class Task implements Scheduler.Job {
   private final JobEvaluator evaluator;
   private final Scheduler.Usage usage = new Scheduler.Usage();
   private final RecoveryTimeline timeline;
+  private final @Nullable EpochTrace trace;
   private final SourceReader sources;
   private final EpochRowLimit rowLimit = new EpochRowLimit();
   private final ViewSourceReader viewSources;
@@ -82,7 +83,8 @@ final class Task implements Scheduler.Job {
     this.onSliceEnd = onSliceEnd;
     committedEpoch = deployment.restoredEpoch() == null ? 0 : deployment.restoredEpoch().epoch();
     lastBarrierEpoch = committedEpoch;
-    Runnable wake = () -> services.scheduler().wakeJob(this);
+    trace = EpochTrace.createIfEnabled(services.loop());
+    Runnable wake = this::wakeTask;
     evaluator = new JobEvaluator(services, this);
     channels = new TaskChannels(deployment.task(), wake);
     state = stateSupplier.apply(channels);
@@ -145,6 +147,13 @@ final class Task implements Scheduler.Job {
             MemoryShares.getMinimumMemoryBytes(deployment.estimateStateBytes()),
             mode instanceof RestoreMode.NewView);
     wake.run();
+  }
+
+  private void wakeTask() {
+    if (trace != null) {
+      trace.handleWake();
+    }
+    services.scheduler().wakeJob(this);
   }
 
   Deploy getDeployment() {
@@ -267,7 +276,13 @@ final class Task implements Scheduler.Job {
   @Override
   public boolean runStep() {
     try {
+      if (trace != null) {
+        trace.beginActivity(EpochTrace.Activity.COMPUTING);
+      }
       boolean hasProgressed = !isStopped && advanceTask();
+      if (trace != null) {
+        trace.beginActivity(hasProgressed ? EpochTrace.Activity.AWAITING_THREAD : classifyWait());
+      }
       stepCount += hasProgressed ? 1 : 0;
       return hasProgressed;
     } catch (OutOfMemoryError _) {
@@ -291,6 +306,15 @@ final class Task implements Scheduler.Job {
       }
       return false;
     }
+  }
+
+  private EpochTrace.Activity classifyWait() {
+    if (sources.isFetching() || viewSources.isFetching()) {
+      return EpochTrace.Activity.AWAITING_INPUT;
+    }
+    return runningBarrier != null && channels.findAwaitedExchange() != null && sources.hasFedEpoch()
+        ? EpochTrace.Activity.AWAITING_EXCHANGE
+        : EpochTrace.Activity.AWAITING_OTHER;
   }
 
   @Override
@@ -433,6 +457,9 @@ final class Task implements Scheduler.Job {
       return false;
     }
     runningBarrier = barrier;
+    if (trace != null) {
+      trace.beginEpoch();
+    }
     evaluator.attachProgram(state.getProgram());
     rowLimit.raiseLimit(barrier.minRowLimit());
     sources.beginEpoch(barrier.input(), rowLimit.beginEpoch(services.loop().getMonotonicMillis()));
@@ -460,6 +487,7 @@ final class Task implements Scheduler.Job {
     long epochBusyMicros = busyMicros + evaluator.takeBusyMicros();
     busyMicros = 0;
     rowLimit.finishEpoch(barrier.epoch(), sources.getFetchedRowCount(), epochBusyMicros);
+    EpochTrace.Span span = trace == null ? null : trace.finishEpoch();
     checkpoints.writeDelta(
         delta,
         measureCheckpointBytes(program),
@@ -477,6 +505,9 @@ final class Task implements Scheduler.Job {
                   hasBacklog,
                   failures);
           timeline.recordAcknowledgement(acknowledgement);
+          if (trace != null && span != null) {
+            trace.logEpoch(span, acknowledgement);
+          }
           if (!hasBacklog) {
             memory.recordCatchUp();
           }
