@@ -21,6 +21,9 @@
     <module>termflow-log</module>
     <module>termflow-worker</module>
     <module>termflow-coordinator</module>
+    <module>termflow-connector</module>
+    <module>termflow-formats</module>
+    <module>termflow-connector-kafka</module>
     <module>termflow-frontend</module>
     <module>termflow-cli</module>
     <module>termflow-benchmark</module>

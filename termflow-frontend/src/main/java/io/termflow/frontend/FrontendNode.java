@@ -1,10 +1,12 @@
 package io.termflow.frontend;
 
 import io.termflow.client.node.NodeSession;
+import io.termflow.connector.kafka.KafkaService;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.frontend.cluster.ClusterGateway;
-import io.termflow.frontend.kafka.KafkaService;
+import io.termflow.frontend.cluster.GatewayContext;
+import io.termflow.frontend.metrics.KafkaMetrics;
 import io.termflow.frontend.monitoring.MonitoringServer;
 import io.termflow.frontend.replacement.ViewRepair;
 import io.termflow.frontend.security.ClientSecurity;
@@ -43,7 +45,7 @@ public final class FrontendNode {
             new ClusterGateway(environment, RemoteLogClient::new),
             environment.getMemoryBudget(),
             ClientSecurity.load(environment.getConfig()));
-    KafkaService kafka = new KafkaService(services.cluster());
+    KafkaService kafka = new KafkaService(new GatewayContext(services.cluster()));
     AtomicBoolean isServing = new AtomicBoolean();
     Address httpAddress = environment.getConfig().httpAddress();
     if (httpAddress != null) {
@@ -54,7 +56,7 @@ public final class FrontendNode {
           services,
           isServing::get,
           metrics -> {
-            kafka.collectMetrics(metrics);
+            KafkaMetrics.collectMetrics(kafka.listStatuses(), metrics);
             services.resultCache().collectMetrics(metrics);
           });
     }

@@ -3,6 +3,8 @@ package io.termflow.frontend.backup;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.client.read.EpochClient;
+import io.termflow.connector.kafka.KafkaError;
+import io.termflow.connector.kafka.TopicIdentity;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
@@ -10,8 +12,6 @@ import io.termflow.frontend.backup.BackupFormat.MessageType;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.cluster.ClusterGateway;
 import io.termflow.frontend.cluster.RowRetainer;
-import io.termflow.frontend.kafka.KafkaError;
-import io.termflow.frontend.kafka.TopicIdentity;
 import io.termflow.frontend.query.BatchSource;
 import io.termflow.frontend.query.TableSource;
 import io.termflow.frontend.session.ClientChannel;

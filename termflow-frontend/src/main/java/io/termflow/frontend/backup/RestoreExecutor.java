@@ -2,18 +2,18 @@ package io.termflow.frontend.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import io.termflow.connector.kafka.KafkaError;
+import io.termflow.connector.kafka.KafkaService;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.LongVector;
 import io.termflow.core.codec.RecordCodec;
 import io.termflow.core.type.DataType;
+import io.termflow.formats.CopyStream;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.cluster.ClusterGateway;
 import io.termflow.frontend.cluster.ViewWaiter;
-import io.termflow.frontend.copy.CopyStream;
-import io.termflow.frontend.kafka.KafkaError;
-import io.termflow.frontend.kafka.KafkaService;
 import io.termflow.frontend.memory.MemoryPool;
 import io.termflow.frontend.session.Execution;
 import io.termflow.frontend.session.Session;

@@ -3,6 +3,7 @@ package io.termflow.frontend.executor;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.client.read.EpochClient;
+import io.termflow.connector.kafka.KafkaService;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Value;
@@ -13,8 +14,8 @@ import io.termflow.dataflow.plan.Expression;
 import io.termflow.frontend.backup.BackupProcedures;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.cluster.ClusterGateway;
+import io.termflow.frontend.cluster.GatewayContext;
 import io.termflow.frontend.cluster.ViewWaiter;
-import io.termflow.frontend.kafka.KafkaService;
 import io.termflow.frontend.replacement.ViewReplacement;
 import io.termflow.frontend.session.Execution;
 import io.termflow.frontend.session.Session;
@@ -152,7 +153,7 @@ final class CatalogExecutor {
                 .getCurrent(execution.cancellation)
                 .findRelation(create.table().name())
             == null) {
-      kafka = KafkaService.resolveSource(cluster, kafka);
+      kafka = KafkaService.resolveSource(new GatewayContext(cluster), kafka);
     }
     createRelation(create.table().withKafka(kafka), 0, create.isIfNotExists());
     return Result.fromTag("CREATE TABLE");

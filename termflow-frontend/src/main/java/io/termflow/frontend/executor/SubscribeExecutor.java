@@ -13,7 +13,7 @@ import io.termflow.core.type.DataType;
 import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.dataflow.result.NetChanges;
 import io.termflow.dataflow.state.Partitioner;
-import io.termflow.frontend.copy.CopyEncoder;
+import io.termflow.formats.CopyEncoder;
 import io.termflow.frontend.replacement.ViewRepair;
 import io.termflow.frontend.security.Privileges;
 import io.termflow.frontend.service.DefectiveViews;

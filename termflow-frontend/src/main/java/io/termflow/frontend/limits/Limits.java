@@ -1,5 +1,7 @@
 package io.termflow.frontend.limits;
 
+import io.termflow.formats.InputLimits;
+
 /** The limits on what one client can send or hold. docs/clients.md lists them. */
 public final class Limits {
   public static final int MAX_CONNECTIONS = 1000;
@@ -9,10 +11,7 @@ public final class Limits {
   /** Applies to every message except CopyData, so to statement text and to parameter values. */
   public static final int MAX_MESSAGE_BYTES = 16 << 20;
 
-  public static final int MAX_COPY_ROW_BYTES = 16 << 20;
-
-  /** The decoded size of one atomic write; it must fit in one message to a log server. */
-  public static final long MAX_WRITE_BYTES = 192L << 20;
+  public static final long MAX_WRITE_BYTES = InputLimits.MAX_WRITE_BYTES;
 
   /** For how long a client may accept no output while a result is being sent. */
   public static final int SEND_TIMEOUT_MILLIS = 60_000;

@@ -7,6 +7,7 @@ import io.termflow.core.batch.Batch;
 import io.termflow.core.budget.Budget;
 import io.termflow.core.budget.CancellationScope;
 import io.termflow.core.budget.TemporaryMemory;
+import io.termflow.formats.InputLimits;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -14,8 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class MemoryPool {
   private static final String CONSUMER = "statements";
 
-  /** Parsed rows are in arrays of up to twice their size, and are held with their encoding. */
-  public static final int WRITTEN_ROW_COPY_COUNT = 3;
+  public static final int WRITTEN_ROW_COPY_COUNT = InputLimits.WRITTEN_ROW_COPY_COUNT;
 
   private final Budget budget;
 

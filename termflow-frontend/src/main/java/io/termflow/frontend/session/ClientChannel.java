@@ -2,7 +2,7 @@ package io.termflow.frontend.session;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.codec.ByteWriter;
-import io.termflow.frontend.copy.CopyInput;
+import io.termflow.formats.CopyInput;
 import java.util.function.Consumer;
 
 /** What a statement exchanges with its client before it has a result. */

@@ -3,10 +3,10 @@ package io.termflow.frontend.system;
 import static io.termflow.frontend.system.SystemTable.createRow;
 import static io.termflow.frontend.system.SystemTable.define;
 
+import io.termflow.connector.kafka.KafkaService;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
-import io.termflow.frontend.kafka.KafkaService;
 import io.termflow.frontend.query.BatchSource;
 import io.termflow.protocol.message.KafkaMessage.ReaderStatus;
 import io.termflow.protocol.model.Relation;

@@ -1,10 +1,10 @@
 package io.termflow.frontend.system;
 
+import io.termflow.connector.kafka.KafkaService;
 import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.cluster.ClusterGateway;
-import io.termflow.frontend.kafka.KafkaError;
-import io.termflow.frontend.kafka.KafkaService;
+import io.termflow.frontend.cluster.GatewayContext;
 import io.termflow.frontend.memory.MemoryPool;
 import io.termflow.frontend.query.BatchSource;
 import io.termflow.protocol.message.MembershipMessage.ClusterStatus;
@@ -91,10 +91,10 @@ public final class SystemSnapshot {
   }
 
   List<KafkaService.PlacedReader> getKafkaReaders() {
-    return KafkaService.listReaders(cluster, cancellation);
+    return KafkaService.listReaders(new GatewayContext(cluster, cancellation));
   }
 
   BatchSource openKafkaErrors(Relation.Table table) {
-    return KafkaError.openLatest(cluster, cancellation, memory, table);
+    return KafkaErrorSource.openLatest(cluster, cancellation, memory, table);
   }
 }

@@ -6,7 +6,7 @@ import io.termflow.core.batch.Batch;
 import io.termflow.core.codec.ByteWriter;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.value.ValueFormat;
-import io.termflow.frontend.copy.RowEncoder;
+import io.termflow.formats.RowEncoder;
 import io.termflow.frontend.statement.ResultColumn;
 import io.termflow.frontend.statement.ResultTypeChangedException;
 import io.termflow.frontend.system.PostgresTypes;

@@ -3,7 +3,7 @@ package io.termflow.frontend.wire;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.codec.ByteWriter;
-import io.termflow.frontend.copy.CopyInput;
+import io.termflow.formats.CopyInput;
 import io.termflow.frontend.session.ClientChannel;
 import java.util.function.Consumer;
 

@@ -1,0 +1,218 @@
+package io.termflow.connector.kafka;
+
+import io.termflow.connector.ConnectorContext;
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.protocol.message.KafkaMessage.GetKafkaReaders;
+import io.termflow.protocol.message.KafkaMessage.GetKafkaTables;
+import io.termflow.protocol.message.KafkaMessage.KafkaReaders;
+import io.termflow.protocol.message.KafkaMessage.KafkaTables;
+import io.termflow.protocol.message.KafkaMessage.ReaderState;
+import io.termflow.protocol.message.KafkaMessage.ReaderStatus;
+import io.termflow.protocol.message.MembershipMessage.NodeInfo;
+import io.termflow.protocol.message.Message;
+import io.termflow.protocol.message.Request;
+import io.termflow.protocol.model.KafkaSource;
+import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.runtime.Connection;
+import io.termflow.protocol.runtime.NodeConfig;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs this frontend's share of the Kafka readers. Every frontend derives the assignment from the
+ * live frontends by itself; two that disagree for a moment are harmless (see {@link
+ * PartitionWriter}).
+ */
+public final class KafkaService implements Connection.Handler {
+  private static final Logger LOGGER = LoggerFactory.getLogger(KafkaService.class);
+  private static final long ASSIGNMENT_INTERVAL_NANOS = 1_000_000_000;
+
+  private record ReaderId(long tableId, int readerIndex) {}
+
+  /** A reader and the frontend that should run it. */
+  public record PlacedReader(String nodeId, ReaderStatus status) {}
+
+  private final ConnectorContext cluster;
+  private final Map<ReaderId, KafkaReader> readers = new ConcurrentHashMap<>();
+  private volatile int assignedReaderCount;
+
+  public KafkaService(ConnectorContext cluster) {
+    this.cluster = cluster;
+  }
+
+  public void start() {
+    Thread.ofPlatform()
+        .daemon()
+        .name("kafka-assignment")
+        .start(
+            () -> {
+              while (true) {
+                try {
+                  assignReaders(cluster.callCoordinator(new GetKafkaTables()));
+                } catch (TermflowException failure) {
+                  LOGGER.debug("the Kafka readers keep their assignment: {}", failure.getMessage());
+                }
+                LockSupport.parkNanos(ASSIGNMENT_INTERVAL_NANOS);
+              }
+            });
+  }
+
+  /**
+   * Adds the topic's id and the offsets of its start. Fails unless this frontend can reach the
+   * topic.
+   */
+  public static KafkaSource resolveSource(ConnectorContext cluster, KafkaSource source) {
+    KafkaSource.Start start = source.start();
+    KafkaConnection connection =
+        new KafkaConnection(
+            source, getConnectionDirectory(cluster.getConfig()), cluster.getMemoryBudget());
+    try (Admin admin = connection.createAdmin()) {
+      TopicDescription topic = connection.describeTopic(admin).join();
+      return source.withResolvedStart(
+          topic.topicId().toString(),
+          start == null
+              ? List.of()
+              : StartOffsets.listOffsets(admin, source.topic(), topic.partitions().size(), start));
+    } catch (RuntimeException failure) {
+      throw new TermflowException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "cannot read Kafka topic \""
+              + source.topic()
+              + "\": "
+              + connection.describeFailure(failure));
+    }
+  }
+
+  /**
+   * Returns the log partition in which a reader continues {@code producer}. Its name is
+   * KIND/TOPIC_ID, followed by /PARTITION unless it concerns the whole topic.
+   */
+  public static int getProducerPartition(Relation.Table table, int groupCount, String producer) {
+    String[] parts = producer.split("/", -1);
+    if (parts.length <= 2) {
+      return table.partitionCount();
+    }
+    int rowPartition = Integer.parseInt(parts[2]) % table.partitionCount();
+    return producer.startsWith(PartitionWriter.ROW_PRODUCER_PREFIX)
+        ? rowPartition
+        : KafkaError.getErrorPartition(table, rowPartition, groupCount);
+  }
+
+  /** Asks the frontends for the status of every reader in the cluster. */
+  public static List<PlacedReader> listReaders(ConnectorContext cluster) {
+    KafkaTables catalog = cluster.callCoordinator(new GetKafkaTables());
+    List<NodeInfo> frontends = catalog.frontends();
+    List<Optional<KafkaReaders>> responses =
+        cluster.callNodes(
+            frontends.stream().map(NodeInfo::address).toList(), _ -> new GetKafkaReaders());
+    List<PlacedReader> placed = new ArrayList<>();
+    forEachReader(
+        catalog,
+        (table, id) -> {
+          int owner = selectFrontend(catalog, id);
+          Optional<KafkaReaders> response = responses.get(owner);
+          placed.add(
+              new PlacedReader(
+                  frontends.get(owner).nodeId(),
+                  response.stream()
+                      .flatMap(present -> present.readers().stream())
+                      .filter(
+                          status ->
+                              status.tableId() == id.tableId()
+                                  && status.readerIndex() == id.readerIndex())
+                      .findFirst()
+                      .orElse(
+                          new ReaderStatus(
+                              table.id(),
+                              table.name(),
+                              id.readerIndex(),
+                              response.isPresent() ? ReaderState.STARTING : ReaderState.UNREACHABLE,
+                              null,
+                              0,
+                              List.of()))));
+        });
+    return placed;
+  }
+
+  @Override
+  public CompletableFuture<? extends Message> handleRequest(
+      Connection connection, Request<?> request) {
+    return request instanceof GetKafkaReaders
+        ? CompletableFuture.completedFuture(new KafkaReaders(listStatuses()))
+        : Connection.Handler.super.handleRequest(connection, request);
+  }
+
+  public List<ReaderStatus> listStatuses() {
+    return readers.values().stream().map(KafkaReader::getStatus).toList();
+  }
+
+  private void assignReaders(KafkaTables catalog) {
+    NodeConfig config = cluster.getConfig();
+    Map<ReaderId, Relation.Table> assigned = new HashMap<>();
+    forEachReader(
+        catalog,
+        (table, id) -> {
+          if (catalog
+              .frontends()
+              .get(selectFrontend(catalog, id))
+              .nodeId()
+              .equals(config.nodeId())) {
+            assigned.put(id, table);
+          }
+        });
+    for (ReaderId id : List.copyOf(readers.keySet())) {
+      if (!assigned.containsKey(id)) {
+        Objects.requireNonNull(readers.remove(id)).stop();
+      }
+    }
+    assignedReaderCount = assigned.size();
+    assigned.forEach(
+        (id, table) ->
+            readers.computeIfAbsent(
+                id,
+                _ -> {
+                  KafkaReader reader =
+                      new KafkaReader(
+                          cluster,
+                          table,
+                          id.readerIndex(),
+                          getConnectionDirectory(config),
+                          () -> assignedReaderCount);
+                  reader.start();
+                  return reader;
+                }));
+  }
+
+  private static void forEachReader(
+      KafkaTables catalog, BiConsumer<Relation.Table, ReaderId> visitor) {
+    for (Relation.Table table :
+        catalog.frontends().isEmpty() ? List.<Relation.Table>of() : catalog.tables()) {
+      for (int index = 0; index < Objects.requireNonNull(table.kafka()).readerCount(); index++) {
+        visitor.accept(table, new ReaderId(table.id(), index));
+      }
+    }
+  }
+
+  private static int selectFrontend(KafkaTables catalog, ReaderId id) {
+    return Math.floorMod(id.tableId() + id.readerIndex(), catalog.frontends().size());
+  }
+
+  private static Path getConnectionDirectory(NodeConfig config) {
+    String directory = System.getenv("TERMFLOW_KAFKA_DIRECTORY");
+    return directory == null ? config.dataDirectory().resolve("kafka") : Path.of(directory);
+  }
+}

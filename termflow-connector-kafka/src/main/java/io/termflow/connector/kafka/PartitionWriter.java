@@ -1,0 +1,488 @@
+package io.termflow.connector.kafka;
+
+import io.termflow.connector.ConnectorContext;
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.Value;
+import io.termflow.protocol.message.LogMessage.CheckedMutation;
+import io.termflow.protocol.message.LogMessage.Continuation;
+import io.termflow.protocol.message.LogMessage.InsertRows;
+import io.termflow.protocol.message.LogMessage.MergeRows;
+import io.termflow.protocol.message.LogMessage.Mutation;
+import io.termflow.protocol.message.LogMessage.MutationSequence;
+import io.termflow.protocol.message.LogMessage.MutationStep;
+import io.termflow.protocol.message.LogMessage.ProducerPosition;
+import io.termflow.protocol.message.LogMessage.TruncateRows;
+import io.termflow.protocol.message.LogMessage.WriteId;
+import io.termflow.protocol.message.LogMessage.WriteResult;
+import io.termflow.protocol.message.Message;
+import io.termflow.protocol.model.KafkaPosition;
+import io.termflow.protocol.model.KafkaPosition.ChangePosition;
+import io.termflow.protocol.model.KafkaSource;
+import io.termflow.protocol.model.Relation;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stores the records of one Kafka partition exactly once. The position is part of the write id of a
+ * log producer, so it commits atomically with the rows, and each write names the one that it
+ * continues: of two readers at one position, the log accepts one. After a failure this writer is
+ * discarded, and the next starts from the stored position.
+ *
+ * <p>Malformed records and gaps are stored before the position passes them. They have producers of
+ * their own, whose sequence is an offset, and new ones once a broker has reused offsets.
+ */
+final class PartitionWriter {
+  /** Limits the writes of a slow partition; a full batch does not wait. */
+  private static final long MIN_WRITE_INTERVAL_NANOS = 20_000_000;
+
+  /** What the log server needs per value while it applies a write to a table with a primary key. */
+  private static final long KEYED_VALUE_BYTES = 64;
+
+  static final String ROW_PRODUCER_PREFIX = "kafka-rows/";
+  private static final String GAP_PRODUCER_PREFIX = "kafka-gaps/";
+
+  private static final String ERROR_PRODUCER_PREFIX = "kafka-errors/";
+
+  final int partition;
+
+  /** Changes together with the added rows. */
+  final ReadPosition position;
+
+  /** The offset at which the table started. */
+  final long startOffset;
+
+  /** The timestamp of the latest record that this session has read, or 0. */
+  long latestRecordMillis;
+
+  private final ConnectorContext cluster;
+  private final Relation.Table table;
+  private final int groupCount;
+  private final String streamName;
+  private final AtomicLong errorCount;
+
+  /** For a table with a primary key: the runs of upserts and deletions in {@code batches}. */
+  private final List<MutationStep> steps = new ArrayList<>();
+
+  /** By the index of the row in {@code batches}. */
+  private final Map<Long, KafkaError> missingRowErrors = new HashMap<>();
+
+  private long changeCount;
+  private List<Batch> batches = new ArrayList<>();
+  private List<KafkaError> errors = new ArrayList<>();
+  private CompletableFuture<?> write = CompletableFuture.completedFuture(Message.DONE);
+  private long writeNanos = System.nanoTime() - MIN_WRITE_INTERVAL_NANOS;
+  private long bufferedBytes;
+  private long writtenBytes;
+
+  private volatile long storedOffset;
+  private CompletableFuture<Long> tableOffset;
+  private long submittedSequence;
+  private @Nullable KafkaPosition submittedPosition;
+  private long submittedErrorOffset;
+  private long reportedGapOffset;
+  private @Nullable ChangePosition reportedTruncate;
+
+  /**
+   * {@code producers} are those of {@link #listProducers}. A topic that is created again has a new
+   * {@code topicId}.
+   */
+  PartitionWriter(
+      ConnectorContext cluster,
+      Relation.Table table,
+      String topicId,
+      int partition,
+      Map<String, ProducerPosition> producers,
+      long initialTableOffset,
+      AtomicLong errorCount) {
+    this.cluster = cluster;
+    this.table = table;
+    this.partition = partition;
+    this.errorCount = errorCount;
+    groupCount = cluster.getLogGroupCount(table);
+    streamName = topicId + "/" + partition;
+    KafkaSource source = Objects.requireNonNull(table.kafka());
+    startOffset =
+        partition < source.startOffsets().size()
+                && TopicIdentity.isOriginalTopic(source, topicId, producers.keySet())
+            ? source.startOffsets().get(partition)
+            : 0;
+    ProducerPosition stored = producers.get(ROW_PRODUCER_PREFIX + streamName);
+    position = new ReadPosition(stored, startOffset);
+    storedOffset = position.offset;
+    tableOffset = CompletableFuture.completedFuture(initialTableOffset);
+    submittedSequence = getSequence(stored);
+    submittedPosition = stored == null ? null : stored.kafkaPosition();
+    submittedErrorOffset = getSequence(producers.get(formatProducer(ERROR_PRODUCER_PREFIX)));
+    reportedGapOffset = getSequence(producers.get(formatProducer(GAP_PRODUCER_PREFIX)));
+  }
+
+  /** Returns the latest write of each producer of the rows and errors of {@code table}, by name. */
+  static Map<String, ProducerPosition> listProducers(
+      ConnectorContext cluster, Relation.Table table) {
+    return cluster
+        .getPositions(List.of(KafkaError.createLogTable(table, cluster.getLogGroupCount(table))))
+        .producers()
+        .stream()
+        .collect(Collectors.toMap(ProducerPosition::producer, producer -> producer));
+  }
+
+  private static long getSequence(@Nullable ProducerPosition producer) {
+    return producer == null ? 0 : producer.sequence();
+  }
+
+  private String formatProducer(String prefix) {
+    return prefix
+        + streamName
+        + (position.truncationCount == 0 ? "" : "/" + position.truncationCount);
+  }
+
+  /** Returns whether the stored position is that of an earlier release, which is only an offset. */
+  boolean hasLegacyPosition() {
+    return hasStoredPosition() && submittedPosition == null;
+  }
+
+  boolean hasStoredPosition() {
+    return submittedSequence > 0;
+  }
+
+  /** Stores a report about the current position, once. */
+  void storePositionError(KafkaError error) {
+    writeErrors(List.of(error), formatProducer("kafka-position/") + "/" + position.offset, 0, 1)
+        .join();
+    errorCount.incrementAndGet();
+  }
+
+  /** Returns the offset after the latest record that was reported as malformed. */
+  long getErrorEndOffset() {
+    return submittedErrorOffset;
+  }
+
+  long getStoredOffset() {
+    return storedOffset;
+  }
+
+  /** Returns the table's end offset after the submitted writes of this partition. */
+  CompletableFuture<Long> getTableOffset() {
+    return tableOffset;
+  }
+
+  long getReadOffset() {
+    return position.offset;
+  }
+
+  long getUnstoredBytes() {
+    return bufferedBytes + (write.isDone() ? 0 : writtenBytes);
+  }
+
+  boolean hasUnsubmittedRecords() {
+    return !position.createSnapshot().equals(submittedPosition);
+  }
+
+  void addError(KafkaError error) {
+    errors.add(error);
+    bufferedBytes += estimateBytes(error);
+  }
+
+  /**
+   * Reports a record's order with {@code truncate}. A record that is read again can be below {@code
+   * submittedErrorOffset}, so the first of those is stored by a producer for that truncate.
+   */
+  void reportOrderError(ChangePosition truncate, KafkaError error) {
+    if (Objects.requireNonNull(error.endOffset()) > submittedErrorOffset) {
+      addError(error);
+    } else if (!truncate.equals(reportedTruncate)) {
+      String producer =
+          formatProducer("kafka-order/") + "/" + truncate.logOffset() + "/" + truncate.timeMillis();
+      try {
+        writeErrors(List.of(error), producer, 0, 1).join();
+      } catch (TermflowException failure) {
+        // A failure of the log must end the session, and not mark the record as malformed.
+        throw new CompletionException(failure);
+      }
+      errorCount.incrementAndGet();
+      reportedTruncate = truncate;
+    }
+  }
+
+  /**
+   * Sets what the next row of a table with a primary key does. {@code missingRowError} is reported
+   * if that needs a stored row, and there is none.
+   */
+  void addChange(MergeRows change, @Nullable KafkaError missingRowError) {
+    boolean continuesStep = !steps.isEmpty() && steps.getLast().mutation().equals(change);
+    long rowCount = continuesStep ? steps.removeLast().inputRowCount() + 1 : 1;
+    steps.add(new MutationStep(change, rowCount, -1));
+    if (missingRowError != null) {
+      missingRowErrors.put(changeCount, missingRowError);
+      bufferedBytes += estimateBytes(missingRowError);
+    }
+    changeCount++;
+  }
+
+  /**
+   * Adds the rows of the records up to {@code nextOffset}, which also passes transaction markers
+   * and aborted records. Their errors and changes must have been added.
+   */
+  void addRows(Batch rows, long nextOffset) {
+    batches.add(rows);
+    bufferedBytes += rows.estimateBytes();
+    if (!table.primaryKey().isEmpty()) {
+      bufferedBytes += KEYED_VALUE_BYTES * rows.rowCount() * (rows.columns().size() + 2);
+    }
+    position.offset = nextOffset;
+  }
+
+  /** Adds an upsert of {@code row}, which is stored with the next record. */
+  void addUpsert(List<Value> row) {
+    addChange(MergeRows.STORE, null);
+    addRows(Batch.fromRows(table.getColumnTypes(), List.of(row)), position.offset);
+  }
+
+  KafkaError createError(
+      KafkaError.Kind kind, ConsumerRecord<ByteBuffer, ByteBuffer> record, String message) {
+    return new KafkaError(
+        kind,
+        partition,
+        record.offset(),
+        record.offset() + 1,
+        message,
+        KafkaError.formatValue(record.value() == null ? record.key() : record.value()),
+        cluster.getWallMicros());
+  }
+
+  long getChangeCount() {
+    return changeCount;
+  }
+
+  /**
+   * Waits for the submitted changes, and returns the others without their last run of deletions.
+   */
+  MutationSequence getChangesBeforeDeletions() {
+    write.join();
+    boolean endsWithDeletions =
+        !steps.isEmpty() && steps.getLast().mutation().equals(MergeRows.DELETE);
+    return new MutationSequence(
+        batches, steps.subList(0, steps.size() - (endsWithDeletions ? 1 : 0)));
+  }
+
+  /** Deletes all rows for the next record. The earlier records must be stored. */
+  void truncateTable() {
+    position.offset++;
+    position.clearKeyChanges();
+    cluster.startWrite(table, new TruncateRows(), createRowWriteId()).join();
+
+    storedOffset = position.offset;
+  }
+
+  /**
+   * Starts a write if one is due and none is in progress. Throws the failure of the previous one.
+   */
+  void submitIfDue() {
+    if (write.isDone()) {
+      write.join();
+      if (bufferedBytes >= 1 << 20 || System.nanoTime() - writeNanos >= MIN_WRITE_INTERVAL_NANOS) {
+        submitRecords();
+      }
+    }
+  }
+
+  /** Blocks until every added record is stored. */
+  void storeRecords() {
+    write.join();
+    submitRecords();
+    write.join();
+  }
+
+  /** Stores the report of a gap, and then the position {@code gap.endOffset()}. */
+  void storeGap(KafkaError gap) {
+    storeRecords();
+    long nextOffset = Objects.requireNonNull(gap.endOffset());
+    if (nextOffset > reportedGapOffset) {
+      writeErrors(List.of(gap), formatProducer(GAP_PRODUCER_PREFIX), reportedGapOffset, nextOffset)
+          .join();
+      errorCount.incrementAndGet();
+      reportedGapOffset = nextOffset;
+    }
+    position.offset = nextOffset;
+    storeRecords();
+  }
+
+  /**
+   * Stores the report of a truncation, once per position, and then the position {@code
+   * truncation.firstOffset()}, from which the broker uses its offsets again.
+   */
+  void storeTruncation(KafkaError truncation) {
+    storeRecords();
+    writeErrors(
+            List.of(truncation), formatProducer("kafka-truncation/") + "/" + position.offset, 0, 1)
+        .join();
+    errorCount.incrementAndGet();
+    position.rewindTo(Objects.requireNonNull(truncation.firstOffset()));
+    position.truncationCount++;
+    submittedErrorOffset = 0;
+    reportedGapOffset = 0;
+    storeRecords();
+  }
+
+  /**
+   * Reports, once, that the records to read again after a truncate event are deleted up to {@code
+   * endOffset}.
+   */
+  void storeRewindGap(long endOffset) {
+    var gap =
+        new KafkaError(
+            KafkaError.Kind.GAP,
+            partition,
+            position.rewindOffset,
+            endOffset,
+            "Kafka deleted these offsets before the table read them again after a truncate event, so it can lack the changes that followed that event",
+            null,
+            cluster.getWallMicros());
+    writeErrors(List.of(gap), formatProducer("kafka-rewind/") + "/" + submittedSequence, 0, 1)
+        .join();
+    errorCount.incrementAndGet();
+  }
+
+  /** Stores reports about the whole topic as the only write of {@code producer}. */
+  static void storeTopicErrors(
+      ConnectorContext cluster, Relation.Table table, List<KafkaError> errors, String producer) {
+    writeErrors(
+            cluster,
+            table,
+            1,
+            errors,
+            new WriteId(producer, 1, new Continuation(0, table.partitionCount())))
+        .join();
+  }
+
+  /**
+   * {@code producer} must not also write rows, because their partition can move to another log
+   * group.
+   */
+  private CompletableFuture<WriteResult> writeErrors(
+      List<KafkaError> reports, String producer, long previousSequence, long sequence) {
+    int errorPartition =
+        KafkaError.getErrorPartition(table, partition % table.partitionCount(), groupCount);
+    return writeErrors(
+        cluster,
+        table,
+        groupCount,
+        reports,
+        new WriteId(producer, sequence, new Continuation(previousSequence, errorPartition)));
+  }
+
+  private static CompletableFuture<WriteResult> writeErrors(
+      ConnectorContext cluster,
+      Relation.Table table,
+      int groupCount,
+      List<KafkaError> errors,
+      WriteId writeId) {
+    return cluster.startWrite(
+        KafkaError.createLogTable(table, groupCount),
+        new InsertRows(List.of(KafkaError.createBatch(errors)), null, "UTC"),
+        writeId);
+  }
+
+  private static long estimateBytes(KafkaError error) {
+    return 2L * (error.message().length() + Objects.requireNonNullElse(error.value(), "").length())
+        + 256;
+  }
+
+  /** Returns the id of the write that stores the current position. */
+  private WriteId createRowWriteId() {
+    submittedPosition = position.createSnapshot();
+    var continuation =
+        new Continuation(submittedSequence, partition % table.partitionCount(), submittedPosition);
+    return new WriteId(ROW_PRODUCER_PREFIX + streamName, ++submittedSequence, continuation);
+  }
+
+  /** Only this partition changes its keys, so a dry run finds the rows that the write will skip. */
+  private void addMissingRowErrors(Mutation mutation) {
+    WriteResult dryRun =
+        cluster
+            .startWrite(table, new CheckedMutation(mutation, CheckedMutation.DRY_RUN), null)
+            .join();
+    List<List<Value>> skipped = Objects.requireNonNull(dryRun.returned()).rows();
+    // If another reader has advanced the position, the dry run saw later rows, and this one must
+    // stop.
+    if (!skipped.isEmpty()
+        && cluster.getSequences(table).getOrDefault(ROW_PRODUCER_PREFIX + streamName, 0L)
+            != submittedSequence) {
+      throw new TermflowException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "another reader has continued partition " + partition + " from offset " + storedOffset);
+    }
+    skipped.forEach(
+        index ->
+            errors.add(Objects.requireNonNull(missingRowErrors.get(index.getFirst().getLong()))));
+  }
+
+  private void submitRecords() {
+    if (!hasUnsubmittedRecords()) {
+      return;
+    }
+    Mutation mutation =
+        table.primaryKey().isEmpty()
+            ? new InsertRows(batches, null, "UTC")
+            : new MutationSequence(batches, List.copyOf(steps));
+    if (!missingRowErrors.isEmpty()) {
+      addMissingRowErrors(mutation);
+    }
+    errors.sort(Comparator.comparing(error -> Objects.requireNonNull(error.endOffset())));
+    errors.removeIf(error -> Objects.requireNonNull(error.endOffset()) <= submittedErrorOffset);
+    CompletableFuture<?> errorsStored = CompletableFuture.completedFuture(Message.DONE);
+    if (!errors.isEmpty() && position.offset > submittedErrorOffset) {
+      // The report of a gap can end after a truncate event, beyond the records that were decoded.
+      long errorOffset =
+          Math.min(position.offset, Objects.requireNonNull(errors.getLast().endOffset()));
+      errorsStored =
+          writeErrors(
+                  errors, formatProducer(ERROR_PRODUCER_PREFIX), submittedErrorOffset, errorOffset)
+              .thenAccept(result -> errorCount.addAndGet(result.rowCount()));
+      submittedErrorOffset = errorOffset;
+      errors = new ArrayList<>();
+    }
+    WriteId writeId = createRowWriteId();
+    long offset = position.offset;
+    tableOffset =
+        errorsStored
+            .thenCompose(_ -> cluster.startWrite(table, mutation, writeId))
+            .thenApply(
+                result -> {
+                  storedOffset = offset;
+                  return result.endOffset();
+                });
+    write = tableOffset;
+    writeNanos = System.nanoTime();
+    writtenBytes = bufferedBytes;
+    bufferedBytes = 0;
+    steps.clear();
+    missingRowErrors.clear();
+    changeCount = 0;
+    batches = new ArrayList<>();
+  }
+
+  /** Reports {@code record}, whose row's stored values are reused, if they can be outdated. */
+  void reportCompactedValues(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
+    if (record.offset() < position.compactedEndOffset) {
+      addError(
+          createError(
+              KafkaError.Kind.UNVERIFIED,
+              record,
+              "the update omits unchanged large values, and compaction may have removed the event that changed them, so the row can have outdated ones; set REPLICA IDENTITY FULL on the source table"));
+    }
+  }
+}

@@ -1,0 +1,190 @@
+package io.termflow.connector.kafka;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.dataflow.value.Utf8;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.net.MalformedURLException;
+import java.net.SocketTimeoutException;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.apache.avro.AvroRuntimeException;
+import org.apache.avro.NameValidator;
+import org.apache.avro.Schema;
+import org.apache.kafka.common.KafkaException;
+import org.jspecify.annotations.Nullable;
+
+/** Fetches Avro schemas from a registry with Confluent's REST interface, for one reader. */
+final class SchemaRegistry {
+  private static final int TIMEOUT_MILLIS = 10_000;
+  private static final int MAX_RESPONSE_BYTES = 1 << 20;
+  private static final int MAX_CACHED_COUNT = 64;
+  private static final int MAX_REFERENCE_COUNT = 256;
+  private static final int SCHEMA_NOT_FOUND = 40403;
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  /** With an "@" after the authority, a part of a password would be parsed as the host or port. */
+  private static final Pattern URL_PATTERN = Pattern.compile("(?i)https?://([^/?#@]*@)?[^@]*");
+
+  /** The registry did not respond to the request of {@code path} in time. */
+  static final class RequestTimeoutException extends KafkaException {
+    private static final long serialVersionUID = 1;
+
+    final String path;
+
+    RequestTimeoutException(String path, SocketTimeoutException cause) {
+      super(formatFailure(path), cause);
+      this.path = path;
+    }
+  }
+
+  private final String url;
+  private final @Nullable String userInfo;
+  private final LinkedHashMap<Integer, Schema> schemas = new LinkedHashMap<>();
+  private final SchemaTimeout timeout;
+  private Map<String, JsonNode> prefetchedResponses = new HashMap<>();
+
+  SchemaRegistry(String url, @Nullable String userInfo, SchemaTimeout timeout) {
+    checkUrl(url);
+    this.timeout = timeout;
+    this.url = url.replaceFirst("/$", "");
+    this.userInfo = userInfo;
+  }
+
+  /** The error omits {@code url} and the parser's message, because they can contain a password. */
+  private static void checkUrl(String url) {
+    try {
+      var _ = new URI(url).toURL();
+      if (URL_PATTERN.matcher(url).matches()) {
+        return;
+      }
+    } catch (URISyntaxException | MalformedURLException | IllegalArgumentException _) {
+      // Reported below.
+    }
+    throw new TermflowException(
+        SqlState.CONFIG_FILE_ERROR,
+        "the schema registry's URL is not a valid HTTP URL; credentials belong in basic.auth.user.info");
+  }
+
+  /**
+   * Only an unknown id or an invalid schema is a {@link TermflowException}; an outage must not skip
+   * the record.
+   */
+  Schema getSchema(int schemaId) {
+    if (schemas.size() > MAX_CACHED_COUNT) {
+      schemas.pollFirstEntry();
+    }
+    return schemas.computeIfAbsent(schemaId, this::fetchSchema);
+  }
+
+  /** Adds the response of {@code path} to the prefetched ones. Throws only on a timeout. */
+  void prefetchResponse(String path) {
+    try {
+      prefetchedResponses.put(url + path, fetchResponse(path));
+    } catch (RequestTimeoutException failure) {
+      throw failure;
+    } catch (KafkaException | TermflowException _) {
+      // getSchema reports this failure, if a record still needs the schema.
+    }
+  }
+
+  /** Uses and extends {@code responses}, by URL, which later sessions of the reader share. */
+  void setPrefetchedResponses(Map<String, JsonNode> responses) {
+    prefetchedResponses = responses;
+  }
+
+  private Schema fetchSchema(int schemaId) {
+    try {
+      Schema.Parser parser =
+          new Schema.Parser(NameValidator.NO_VALIDATION).setValidateDefaults(false);
+      return parseSchema("/schemas/ids/" + schemaId, parser, new HashSet<>());
+    } catch (AvroRuntimeException failure) {
+      throw new TermflowException(
+          SqlState.INVALID_BINARY_REPRESENTATION,
+          "schema " + schemaId + " is not a valid Avro schema: " + failure.getMessage());
+    }
+  }
+
+  /** Parses the schemas that the one at {@code path} refers to, and then that one. */
+  private Schema parseSchema(String path, Schema.Parser parser, Set<String> visitedPaths) {
+    JsonNode response =
+        Objects.requireNonNullElseGet(
+            prefetchedResponses.get(url + path),
+            () -> timeout.waitForResult(path, () -> fetchResponse(path)));
+    if (prefetchedResponses.size() < MAX_CACHED_COUNT) {
+      prefetchedResponses.put(url + path, response);
+    }
+    if (visitedPaths.size() > MAX_REFERENCE_COUNT) {
+      throw new AvroRuntimeException("it has more than " + MAX_REFERENCE_COUNT + " references");
+    }
+    String type = response.path("schemaType").asText("AVRO");
+    if (!type.equals("AVRO")) {
+      throw new AvroRuntimeException("its type is " + type);
+    }
+    for (JsonNode reference : response.path("references")) {
+      String subject =
+          URLEncoder.encode(reference.path("subject").asText(), StandardCharsets.UTF_8)
+              .replace("+", "%20");
+      String referencePath =
+          "/subjects/" + subject + "/versions/" + reference.path("version").asInt();
+      if (visitedPaths.add(referencePath)) {
+        parseSchema(referencePath, parser, visitedPaths);
+      }
+    }
+    return parser.parse(response.path("schema").asText());
+  }
+
+  private JsonNode fetchResponse(String path) {
+    try {
+      var request = (HttpURLConnection) URI.create(url + path).toURL().openConnection();
+      request.setConnectTimeout(TIMEOUT_MILLIS);
+      request.setReadTimeout(TIMEOUT_MILLIS);
+      request.setInstanceFollowRedirects(false);
+      request.setRequestProperty("Accept", "application/json");
+      if (userInfo != null) {
+        request.setRequestProperty(
+            "Authorization", "Basic " + Base64.getEncoder().encodeToString(Utf8.encode(userInfo)));
+      }
+      int status = request.getResponseCode();
+      try (InputStream body =
+          status == HttpURLConnection.HTTP_OK
+              ? request.getInputStream()
+              : request.getErrorStream()) {
+        if (body != null
+            && (status == HttpURLConnection.HTTP_OK
+                || status == HttpURLConnection.HTTP_NOT_FOUND)) {
+          JsonNode response = JSON.readTree(body.readNBytes(MAX_RESPONSE_BYTES));
+          if (response.path("error_code").asInt() == SCHEMA_NOT_FOUND) {
+            throw new TermflowException(
+                SqlState.UNDEFINED_OBJECT, "the schema registry has no schema " + path);
+          } else if (response.has("schema")) {
+            return response;
+          }
+        }
+        throw new IOException("HTTP status " + status);
+      }
+    } catch (SocketTimeoutException failure) {
+      throw new RequestTimeoutException(path, failure);
+    } catch (IOException failure) {
+      throw new KafkaException(formatFailure(path), failure);
+    }
+  }
+
+  private static String formatFailure(String path) {
+    return "cannot read " + path + " from the schema registry";
+  }
+}

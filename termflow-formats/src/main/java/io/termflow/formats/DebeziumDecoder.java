@@ -1,0 +1,431 @@
+package io.termflow.formats;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.DecimalNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import com.fasterxml.jackson.databind.node.NullNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import com.fasterxml.jackson.databind.util.RawValue;
+import io.termflow.core.TermflowException;
+import io.termflow.core.batch.Value;
+import io.termflow.core.type.TypeKind;
+import io.termflow.dataflow.value.Utf8;
+import io.termflow.protocol.message.LogMessage.MergeRows;
+import io.termflow.protocol.model.KafkaPosition.ChangePosition;
+import io.termflow.protocol.model.Relation;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.time.DateTimeException;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Reads Debezium's change events, and converts their encodings of values to SQL's text formats. */
+final class DebeziumDecoder {
+  /** Stands for a large value that an UPDATE has not changed, and that PostgreSQL does not log. */
+  private static final String UNAVAILABLE = "__debezium_unavailable_value";
+
+  private static final Set<String> UNAVAILABLE_TEXTS =
+      Set.of(
+          UNAVAILABLE,
+          "{\"" + UNAVAILABLE + "\":\"" + UNAVAILABLE + "\"}",
+          Base64.getEncoder().encodeToString(Utf8.encode(UNAVAILABLE)),
+          formatBytes(Utf8.encode(UNAVAILABLE)),
+          UUID.nameUUIDFromBytes(Utf8.encode(UNAVAILABLE)).toString());
+
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  /**
+   * The placeholder in an array of integers, and in one of dates after the conversion from Avro.
+   */
+  private static final Set<JsonNode> UNAVAILABLE_ARRAYS =
+      Set.of(
+          JSON.valueToTree(UNAVAILABLE.chars().toArray()),
+          JSON.valueToTree(UNAVAILABLE.chars().mapToObj(TemporalNumbers::formatDate).toList()));
+
+  private static final Pattern BINLOG_NUMBER = Pattern.compile("\\.(\\d{1,8})$");
+
+  /** MySQL's is UUID:SEQUENCE or UUID:TAG:SEQUENCE, and MariaDB's is DOMAIN-SERVER-SEQUENCE. */
+  private static final Pattern GTID = Pattern.compile("(.+)[:-](\\d{1,18})");
+
+  private final Relation.Table table;
+  private final RecordDecoder rows;
+  private final Map<String, Integer> columnsByName = new HashMap<>();
+
+  DebeziumDecoder(Relation.Table table, RecordDecoder rows) {
+    this.table = table;
+    this.rows = rows;
+    table
+        .listVisiblePositions()
+        .forEach(column -> columnsByName.put(table.columns().get(column).name(), column));
+  }
+
+  /** A change event; {@code schema} is missing unless the record is JSON with its schema. */
+  record Event(String operation, JsonNode payload, JsonNode schema) {
+    boolean isTruncate() {
+      return operation.equals("t");
+    }
+
+    boolean isDeletion() {
+      return operation.equals("d");
+    }
+
+    /** Returns the name of the member that has the event's key. */
+    String getRowMember() {
+      return isDeletion() ? "before" : "after";
+    }
+
+    JsonNode getRowSchema() {
+      return mapFields(schema).getOrDefault(getRowMember(), MissingNode.getInstance());
+    }
+
+    /** Reads the log positions of the connectors for PostgreSQL, Oracle, MySQL and MariaDB. */
+    ChangePosition getPosition() {
+      JsonNode source = payload.path("source");
+      long logOffset = source.path(source.hasNonNull("lsn") ? "lsn" : "scn").asLong(-1);
+      long timeMillis = source.path("ts_ms").asLong();
+      Matcher binlog = BINLOG_NUMBER.matcher(source.path("file").asText());
+      boolean hasBinlogPosition = binlog.find() && source.hasNonNull("pos");
+      if (operation.equals("r")
+          && (timeMillis == 0 || (source.has("file") && !hasBinlogPosition))) {
+        // Only the time at which the connector read the row orders such a MySQL snapshot.
+        timeMillis = Math.max(timeMillis, payload.path("ts_ms").asLong());
+      }
+      long latestTimeMillis = timeMillis;
+      if (hasBinlogPosition) {
+        logOffset =
+            (Long.parseLong(binlog.group(1)) << ChangePosition.BINLOG_OFFSET_BITS)
+                + source.path("pos").asLong();
+        // A binlog has the start of a statement, which committed before the connector read it.
+        latestTimeMillis = Math.max(timeMillis, payload.path("ts_ms").asLong());
+      }
+      Matcher gtid = GTID.matcher(source.path("gtid").asText());
+      boolean hasGtid = gtid.matches();
+      return new ChangePosition(
+          logOffset < 0 ? ChangePosition.NO_OFFSET : logOffset,
+          timeMillis,
+          latestTimeMillis,
+          source.path("server_id").asLong(),
+          hasGtid ? gtid.group(1).hashCode() : 0,
+          hasGtid ? Long.parseLong(gtid.group(2)) : 0);
+    }
+  }
+
+  static Event parseEvent(byte[] text) {
+    JsonNode record = parseRecord(text);
+    JsonNode payload = getPayload(record);
+    String operation = getMember(payload, "op").asText();
+    if (!Set.of("c", "r", "u", "d", "t").contains(operation)) {
+      throw TermflowException.createUnsupported("a Debezium operation other than c, r, u, d and t");
+    }
+    return new Event(operation, payload, record.path("schema"));
+  }
+
+  /** Adds the row of an event that is no truncate. See {@link ChangeDecoder#appendRecord}. */
+  MergeRows appendEvent(Event event, Supplier<@Nullable List<Value>> previousRow) {
+    List<Integer> unavailable = new ArrayList<>();
+    byte[] row = convertEvent(event, unavailable);
+    if (event.isDeletion()) {
+      rows.appendKey(row);
+      return MergeRows.DELETE;
+    }
+    if (!unavailable.isEmpty() && event.operation().equals("c")) {
+      List<Value> omittedValues = previousRow.get();
+      if (omittedValues != null) {
+        rows.appendFields(row, 0, row.length, unavailable, omittedValues);
+        return MergeRows.STORE;
+      }
+    }
+    rows.appendFields(
+        row,
+        0,
+        row.length,
+        unavailable.stream().filter(column -> !table.primaryKey().contains(column)).toList(),
+        null);
+    return new MergeRows(false, unavailable);
+  }
+
+  /** Returns the JSON of the key columns in {@code member}, or null unless it has all of them. */
+  @Nullable String findKey(Event event, String member) {
+    JsonNode row = event.payload().path(member);
+    ObjectNode key = JSON.createObjectNode();
+    for (Map.Entry<String, JsonNode> field : row.properties()) {
+      if (isKeyColumn(field.getKey())
+          && !field.getValue().isNull()
+          && !isUnavailable(field.getValue())) {
+        key.set(field.getKey(), field.getValue());
+      }
+    }
+    return key.size() < table.primaryKey().size() ? null : key.toString();
+  }
+
+  boolean isKeyColumn(String member) {
+    return table.primaryKey().contains(JsonRecordSplitter.findColumn(columnsByName, member));
+  }
+
+  /** Returns whether {@code event} is an update that changes the table's key. */
+  boolean isKeyUpdate(Event event) {
+    return event.operation().equals("u")
+        && findKey(event, "before") instanceof String oldKey
+        && (hasNullKey(event, "after")
+            || (findKey(event, "after") instanceof String newKey && !oldKey.equals(newKey)));
+  }
+
+  /**
+   * Returns whether a key column is NULL in {@code member}, so that the table cannot have that row.
+   */
+  boolean hasNullKey(Event event, String member) {
+    return event.payload().path(member).properties().stream()
+            .anyMatch(field -> field.getValue().isNull() && isKeyColumn(field.getKey()))
+        && findKey(event, member) == null;
+  }
+
+  /** Adds a row that has only the key before {@code event}. */
+  void appendOldKey(Event event) {
+    rows.appendKey(
+        convertEvent(new Event("d", event.payload(), event.schema()), new ArrayList<>()));
+  }
+
+  /** Returns the key of a deletion, or the new row. See {@link #convertRow}. */
+  byte[] convertEvent(Event event, List<Integer> unavailable) {
+    return convertMember(event, event.getRowMember(), event.isDeletion(), unavailable);
+  }
+
+  byte[] convertMember(Event event, String member, boolean isKeyOnly, List<Integer> unavailable) {
+    return convertRow(
+        getMember(event.payload(), member),
+        mapFields(event.schema()).getOrDefault(member, MissingNode.getInstance()),
+        isKeyOnly,
+        unavailable);
+  }
+
+  byte[] convertKey(byte[] text) {
+    return convertKey(text, MissingNode.getInstance(), Map.of());
+  }
+
+  /**
+   * Converts a header like the row of its event: with {@code rowSchema} unless it has its own, and
+   * after the formatting that a {@link JsonConverter} applies to {@code fieldTypes}.
+   */
+  byte[] convertKey(
+      byte[] text, JsonNode rowSchema, Map<String, JsonConverter.FieldType> fieldTypes) {
+    JsonNode record = parseRecord(text);
+    JsonNode key = getPayload(record);
+    for (Map.Entry<String, JsonNode> field : key.properties()) {
+      JsonConverter.FieldType type = fieldTypes.get(field.getKey());
+      if (type == null) {
+        continue;
+      }
+      if (field.getValue().isTextual() && type.scale() instanceof Integer scale) {
+        field.setValue(
+            convertDecimal(field.getValue(), JSON.createObjectNode().put("scale", scale)));
+      } else if (field.getValue().isIntegralNumber()
+          && TemporalNumbers.formatNumber(type.name(), field.getValue().asLong())
+              instanceof String formatted) {
+        field.setValue(TextNode.valueOf(formatted));
+      }
+    }
+    return convertRow(
+        key,
+        record.path("payload").isObject() && record.has("schema")
+            ? record.path("schema")
+            : rowSchema,
+        true,
+        new ArrayList<>());
+  }
+
+  /**
+   * Adds the columns whose value is a placeholder to {@code unavailable}. {@code isKeyOnly} omits
+   * the other columns, which a delete event fills with arbitrary values.
+   */
+  private byte[] convertRow(
+      JsonNode row, JsonNode schema, boolean isKeyOnly, List<Integer> unavailable) {
+    Map<String, JsonNode> fields = mapFields(schema);
+    ObjectNode converted = JSON.createObjectNode();
+    for (Map.Entry<String, JsonNode> member : row.properties()) {
+      String name = member.getKey();
+      int column = JsonRecordSplitter.findColumn(columnsByName, name);
+      if (column < 0 || (isKeyOnly && !table.primaryKey().contains(column))) {
+        continue;
+      }
+      if (isUnavailable(member.getValue())) {
+        unavailable.add(column);
+      } else {
+        try {
+          converted.set(
+              name,
+              convertValue(
+                  member.getValue(),
+                  fields.getOrDefault(name, MissingNode.getInstance()),
+                  table.columns().get(column).type().kind()));
+        } catch (IllegalArgumentException
+            | ArithmeticException
+            | DateTimeException
+            | TermflowException failure) {
+          throw RowSplitter.createFormatError("column \"" + name + "\": " + failure.getMessage());
+        }
+      }
+    }
+    return Utf8.encode(converted.toString());
+  }
+
+  /** {@code schema} is missing unless the record is JSON with its schema. */
+  private static JsonNode convertValue(JsonNode value, JsonNode schema, TypeKind kind) {
+    String typeName = schema.path("name").asText();
+    if (value.isNull()) {
+      return value;
+    }
+    if (value.isArray() && kind.isArray()) {
+      ArrayNode elements = JSON.createArrayNode();
+      value.forEach(
+          element ->
+              elements.add(convertValue(element, schema.path("items"), kind.getElementKind())));
+      return elements;
+    }
+    if (value.isIntegralNumber() && value.canConvertToLong()) {
+      String text = formatInteger(value.asLong(), typeName, kind);
+      return text == null ? value : TextNode.valueOf(text);
+    }
+    if (value.isTextual() && typeName.equals("org.apache.kafka.connect.data.Decimal")) {
+      return convertDecimal(value, schema.path("parameters"));
+    }
+    if (typeName.equals("io.debezium.data.VariableScaleDecimal")
+        || (kind == TypeKind.NUMERIC && value.has("scale"))) {
+      return convertDecimal(value.path("value"), value);
+    }
+    if (kind == TypeKind.BYTEA) {
+      if (!schema.isMissingNode() && !schema.path("type").asText().equals("bytes")) {
+        throw RowSplitter.createFormatError("a bytea value needs binary.handling.mode=bytes");
+      }
+      return TextNode.valueOf(formatBytes(decodeBytes(value)));
+    }
+    if (value.isTextual() && (kind == TypeKind.TIMESTAMPTZ || kind == TypeKind.TIMESTAMP)) {
+      return TextNode.valueOf(TemporalNumbers.convertIsoYear(value.asText()));
+    }
+    return value;
+  }
+
+  /** Returns null for a number that {@link RecordDecoder} interprets. */
+  private static @Nullable String formatInteger(long value, String typeName, TypeKind kind) {
+    String text = TemporalNumbers.formatNumber(typeName, value);
+    if (text == null && kind == TypeKind.TIME) {
+      throw RowSplitter.createFormatError(
+          "the unit of the time " + value + " is unknown; enable the converter's schemas");
+    }
+    return switch (kind) {
+      case DATE, TIME -> text;
+      case TIMESTAMP, TIMESTAMPTZ ->
+          text != null ? text : TemporalNumbers.findInfiniteTimestamp(value);
+      case INTERVAL -> text != null ? text : TemporalNumbers.formatDuration(value);
+      default -> null;
+    };
+  }
+
+  private static JsonNode convertDecimal(JsonNode unscaled, JsonNode parameters) {
+    return DecimalNode.valueOf(
+        new BigDecimal(
+            new BigInteger(decodeBytes(unscaled)),
+            Integer.parseInt(parameters.path("scale").asText())));
+  }
+
+  /** Bytes are base64 in JSON, and hexadecimal after the conversion from Avro. */
+  private static byte[] decodeBytes(JsonNode value) {
+    String text = value.asText();
+    return text.startsWith("\\x")
+        ? HexFormat.of().parseHex(text.substring(2))
+        : Base64.getDecoder().decode(text);
+  }
+
+  private static String formatBytes(byte[] bytes) {
+    return "\\x" + HexFormat.of().formatHex(bytes);
+  }
+
+  private static boolean isUnavailable(JsonNode value) {
+    JsonNode scalar = value.isArray() && value.size() == 1 ? value.path(0) : value;
+    return scalar.isTextual()
+        ? UNAVAILABLE_TEXTS.contains(scalar.asText())
+        : UNAVAILABLE_ARRAYS.contains(value) || (scalar.size() == 1 && scalar.has(UNAVAILABLE));
+  }
+
+  private static Map<String, JsonNode> mapFields(JsonNode structSchema) {
+    Map<String, JsonNode> fields = new HashMap<>();
+    structSchema.path("fields").forEach(field -> fields.put(field.path("field").asText(), field));
+    return fields;
+  }
+
+  private static JsonNode getPayload(JsonNode record) {
+    return record.path("payload").isObject() ? record.path("payload") : record;
+  }
+
+  private static JsonNode getMember(JsonNode event, String name) {
+    if (!event.hasNonNull(name)) {
+      throw RowSplitter.createFormatError("the Debezium event has no member \"" + name + "\"");
+    }
+    return event.path(name);
+  }
+
+  static JsonNode parseRecord(byte[] text) {
+    Utf8.validate(text, 0, text.length);
+    try (JsonParser parser = JSON.createParser(Utf8.decode(text, 0, text.length))) {
+      JsonNode record = parser.nextToken() == null ? MissingNode.getInstance() : readNode(parser);
+      if (parser.nextToken() != null) {
+        throw RowSplitter.createFormatError("invalid JSON: more data follows the event");
+      }
+      return record;
+    } catch (IOException failure) {
+      throw RowSplitter.createFormatError(
+          "invalid JSON: "
+              + (failure instanceof JsonProcessingException syntax
+                  ? syntax.getOriginalMessage()
+                  : failure.toString()));
+    }
+  }
+
+  /** Keeps the text of each fraction, because a double rounds it and a BigDecimal has no -0. */
+  private static JsonNode readNode(JsonParser parser) throws IOException {
+    switch (parser.currentToken()) {
+      case START_OBJECT -> {
+        ObjectNode object = JSON.createObjectNode();
+        while (parser.nextValue() != JsonToken.END_OBJECT) {
+          object.set(parser.currentName(), readNode(parser));
+        }
+        return object;
+      }
+      case START_ARRAY -> {
+        ArrayNode array = JSON.createArrayNode();
+        while (parser.nextToken() != JsonToken.END_ARRAY) {
+          array.add(readNode(parser));
+        }
+        return array;
+      }
+      case VALUE_NUMBER_FLOAT -> {
+        return JSON.getNodeFactory().rawValueNode(new RawValue(parser.getText()));
+      }
+      case VALUE_STRING -> {
+        return TextNode.valueOf(parser.getText());
+      }
+      case VALUE_NULL -> {
+        return NullNode.getInstance();
+      }
+      default -> {
+        return JSON.readTree(parser);
+      }
+    }
+  }
+}

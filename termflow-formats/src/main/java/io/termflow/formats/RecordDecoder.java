@@ -1,0 +1,253 @@
+package io.termflow.formats;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.BytesVectorBuilder;
+import io.termflow.core.batch.Value;
+import io.termflow.core.batch.VectorBuilder;
+import io.termflow.core.type.DataType;
+import io.termflow.dataflow.value.ArrayText;
+import io.termflow.dataflow.value.JsonText;
+import io.termflow.dataflow.value.Limits;
+import io.termflow.dataflow.value.Utf8;
+import io.termflow.dataflow.value.ValueFormat;
+import io.termflow.protocol.model.KafkaSource;
+import io.termflow.protocol.model.Relation;
+import java.nio.ByteBuffer;
+import java.time.ZoneId;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decodes messages, one row each, into batches. A malformed message leaves the other rows intact.
+ */
+public final class RecordDecoder {
+  private final Relation.Table table;
+  private final KafkaSource source;
+  private final RecordSplitter splitter;
+  private final ValueFormat[] valueFormats;
+  private final DataType[] types;
+
+  /** An integer column converts from its batch's first number such as 80.0 on. */
+  private final boolean[] convertsNumbers;
+
+  private final boolean[] isNotNull;
+  private final boolean[] isArray;
+  private final VectorBuilder[] builders;
+
+  /** Builders cannot remove a value, so a row that fails halfway is completed and dropped later. */
+  private final BitSet rejectedRows = new BitSet();
+
+  private boolean hasAmbiguousUnit;
+
+  /** The part of {@link #estimateDecodedBytes} that is not in the current batch. */
+  private long finishedBytes;
+
+  public RecordDecoder(Relation.Table table, KafkaSource source) {
+    this.table = table;
+    this.source = source;
+    List<Relation.ColumnDefinition> columns = table.columns();
+    splitter =
+        source.format() != KafkaSource.Format.CSV
+            ? new JsonRecordSplitter(columns, source.isDebezium())
+            : CsvRecordSplitter.create((byte) source.delimiter(), columns.size());
+    valueFormats = new ValueFormat[columns.size()];
+    types = table.getColumnTypes().toArray(DataType[]::new);
+    convertsNumbers = new boolean[columns.size()];
+    isNotNull = new boolean[columns.size()];
+    isArray = new boolean[columns.size()];
+    builders = new VectorBuilder[columns.size()];
+    for (int column = 0; column < columns.size(); column++) {
+      valueFormats[column] =
+          ValueFormat.create(columns.get(column).type(), ZoneId.of(source.timeZone()));
+      isNotNull[column] = columns.get(column).isNotNull();
+      isArray[column] = types[column].kind().isArray();
+    }
+  }
+
+  public void beginBatch(int expectedRowCount) {
+    Arrays.setAll(
+        builders,
+        column -> VectorBuilder.create(table.columns().get(column).type(), expectedRowCount));
+    rejectedRows.clear();
+    for (int column = 0; column < types.length; column++) {
+      convertsNumbers[column] = JsonNumbers.isTemporal(types[column]);
+    }
+  }
+
+  /**
+   * Adds a row, or fails with a {@link TermflowException} that says what is wrong with the record.
+   */
+  public void appendRecord(byte[] data, int start, int end) {
+    appendFields(data, start, end, List.of(), null);
+  }
+
+  /**
+   * Returns the size of the current batch, and of the batches and error messages since {@link
+   * #resetDecodedBytes}. It includes rejected rows, whose values stay in their batch's
+   * dictionaries.
+   */
+  public long estimateDecodedBytes() {
+    long byteCount =
+        finishedBytes + (long) Long.BYTES * builders.length * builders[0].getRowCount();
+    for (VectorBuilder builder : builders) {
+      if (builder instanceof BytesVectorBuilder bytes) {
+        byteCount += bytes.getDataLength();
+      }
+    }
+    return byteCount;
+  }
+
+  public void resetDecodedBytes() {
+    finishedBytes = 0;
+  }
+
+  /** Returns the text of {@code column} in the latest record, or null. */
+  @Nullable ByteBuffer getLatestField(int column) {
+    int start = splitter.fieldStarts[column];
+    return start == RowSplitter.NULL_FIELD
+        ? null
+        : ByteBuffer.wrap(splitter.fieldData, start, splitter.fieldEnds[column] - start);
+  }
+
+  /** Returns whether the unit of a timestamp was guessed since the previous call. */
+  public boolean pollAmbiguousUnit() {
+    boolean result = hasAmbiguousUnit;
+    hasAmbiguousUnit = false;
+    return result;
+  }
+
+  boolean isLatestFieldNumber(int column) {
+    return splitter.isNumber[column];
+  }
+
+  /** Returns the primary key of {@code record}, and discards the current batch. */
+  List<Value> decodeKey(byte[] record) {
+    beginBatch(1);
+    appendKey(record);
+    return finishBatch().selectColumns(table.primaryKey()).getRow(0);
+  }
+
+  /** Adds a row that has only the primary key of {@code record}. */
+  void appendKey(byte[] record) {
+    appendFields(
+        record,
+        0,
+        record.length,
+        IntStream.range(0, types.length)
+            .boxed()
+            .filter(column -> !table.primaryKey().contains(column))
+            .toList(),
+        null);
+  }
+
+  /**
+   * Adds a row in which {@code omittedColumns} are those of the row {@code omittedValues}, or NULL.
+   */
+  void appendFields(
+      byte[] data,
+      int start,
+      int end,
+      List<Integer> omittedColumns,
+      @Nullable List<Value> omittedValues) {
+    boolean isPartial = !omittedColumns.isEmpty();
+    splitter.splitRecord(data, start, end);
+    if (end - start > Limits.MAX_VALUE_LENGTH) {
+      Limits.checkValueLength(
+          IntStream.range(0, builders.length)
+              .filter(column -> splitter.fieldStarts[column] != RowSplitter.NULL_FIELD)
+              .mapToLong(column -> splitter.fieldEnds[column] - splitter.fieldStarts[column])
+              .max()
+              .orElse(0));
+    }
+
+    int column = 0;
+    try {
+      for (; column < builders.length; column++) {
+        int fieldStart = splitter.fieldStarts[column];
+        if (isPartial && omittedColumns.contains(column)) {
+          builders[column].appendValue(
+              omittedValues == null ? Value.NULL : omittedValues.get(column));
+        } else if (fieldStart != RowSplitter.NULL_FIELD) {
+          appendField(column, fieldStart, splitter.fieldEnds[column]);
+        } else if (isNotNull[column]) {
+          throw new TermflowException(
+              SqlState.NOT_NULL_VIOLATION,
+              "a missing or null value violates the not-null constraint");
+        } else {
+          builders[column].appendNull();
+        }
+      }
+    } catch (RuntimeException | StackOverflowError thrown) {
+      rejectedRows.set(builders[column].getRowCount());
+      Arrays.stream(builders, column, builders.length).forEach(VectorBuilder::appendNull);
+      TermflowException failure = TermflowException.from(thrown);
+      String message =
+          "column \"" + table.columns().get(column).name() + "\": " + failure.getMessage();
+      finishedBytes += message.length();
+      throw new TermflowException(failure.getSqlState(), message);
+    }
+  }
+
+  private void appendField(int column, int start, int end) {
+    byte[] data = splitter.fieldData;
+    boolean isJsonArray = isArray[column] && end > start && data[end - 1] == ']';
+    if (isJsonArray || (convertsNumbers[column] && splitter.isNumber[column])) {
+      String json = Utf8.decode(data, start, end);
+      byte[] text =
+          Utf8.encode(
+              isJsonArray
+                  ? convertArray(types[column].getElementType(), json)
+                  : JsonNumbers.convertNumber(
+                      types[column], json, source, () -> hasAmbiguousUnit = true));
+      valueFormats[column].parseText(text, 0, text.length, builders[column]);
+      return;
+    }
+    try {
+      valueFormats[column].parseText(data, start, end, builders[column]);
+    } catch (TermflowException failure) {
+      if (!splitter.isNumber[column] || !JsonNumbers.isInteger(types[column])) {
+        throw failure;
+      }
+      convertsNumbers[column] = true;
+      appendField(column, start, end);
+    }
+  }
+
+  /** Returns the array literal with the elements of a JSON array. */
+  private String convertArray(DataType elementType, String json) {
+    StringJoiner literal = new StringJoiner(",", "{", "}");
+    for (JsonText.Child child : JsonText.listChildren(json)) {
+      String text = JsonText.unquoteValue(child.text());
+      if (text != null && !source.isDebezium() && JsonRecordSplitter.isDocumentType(elementType)) {
+        text = child.text();
+      } else if (JsonText.getTypeName(child.text()).equals("number")
+          && (JsonNumbers.isInteger(elementType) || JsonNumbers.isTemporal(elementType))) {
+        text =
+            JsonNumbers.convertNumber(
+                elementType, child.text(), source, () -> hasAmbiguousUnit = true);
+      }
+      literal.add(text == null ? "NULL" : ArrayText.quoteElement(text));
+    }
+    return literal.toString();
+  }
+
+  public Batch finishBatch() {
+    // The latest record's array can be a whole fetch response.
+    splitter.fieldData = new byte[0];
+    finishedBytes = estimateDecodedBytes();
+    int rowCount = builders[0].getRowCount();
+    Batch batch =
+        new Batch(rowCount, Arrays.stream(builders).map(VectorBuilder::build).toList(), null);
+    if (rejectedRows.isEmpty()) {
+      return batch;
+    }
+    int[] rows = IntStream.range(0, rowCount).filter(row -> !rejectedRows.get(row)).toArray();
+    return batch.gather(rows, rows.length);
+  }
+}

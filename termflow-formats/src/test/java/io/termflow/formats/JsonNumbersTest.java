@@ -1,0 +1,24 @@
+package io.termflow.formats;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.termflow.core.type.DataType;
+import io.termflow.protocol.model.KafkaSource;
+import org.junit.jupiter.api.Test;
+
+final class JsonNumbersTest {
+  @Test
+  void storedTableWithoutAUnitStillReadsDigitsAsADate() {
+    assertEquals("20270102", convertTimestamp(0));
+    assertEquals("1970-01-01T05:37:50.102Z", convertTimestamp(1_000_000));
+  }
+
+  private static String convertTimestamp(long unitNanos) {
+    return JsonNumbers.convertNumber(
+        DataType.TIMESTAMPTZ,
+        "20270102",
+        new KafkaSource(
+            null, null, null, null, 0, 0, null, false, null, null, unitNanos, null, null),
+        () -> {});
+  }
+}
