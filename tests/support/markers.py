@@ -1,0 +1,16 @@
+"""Implements the markers open_bug and on_request."""
+
+import pytest
+
+
+def pytest_addoption(parser: pytest.Parser) -> None:
+    parser.addoption("--on-request", action="store_true", help="also run the tests with the marker on_request")
+
+
+def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item]) -> None:
+    for item in items:
+        if marker := item.get_closest_marker("open_bug"):
+            reason = "open bug " + ", ".join(marker.args)
+            item.add_marker(pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True))
+        if (marker := item.get_closest_marker("on_request")) and not config.getoption("--on-request"):
+            item.add_marker(pytest.mark.skip(reason=f"needs --on-request: {marker.args[0]}"))
