@@ -76,7 +76,7 @@ final class SettingDefinitions {
                   "max_connections", String.valueOf(Limits.MAX_CONNECTIONS), false, null),
               new Definition("max_identifier_length", "63", false, null),
               new Definition("max_index_keys", "32", false, null),
-              new Definition("search_path", "public", false, ANY),
+              new Definition("search_path", "public", false, SearchPath::validatePath),
               new Definition("server_encoding", "UTF8", true, null),
               new Definition("server_version", "15.0", true, null),
               new Definition("server_version_num", "150000", false, null),

@@ -7,6 +7,7 @@ import static io.termflow.sql.parser.NameBuilder.hasText;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.dataflow.function.Identifiers;
 import io.termflow.protocol.model.AccessLevel;
 import io.termflow.sql.ast.UtilityStatement;
 import io.termflow.sql.ast.UtilityStatement.AlterRole;
@@ -63,6 +64,7 @@ final class UtilityBuilder {
         String value =
             set.optionValue().stream()
                 .map(OptionValueContext::getText)
+                .map(text -> name.equals("search_path") ? Identifiers.quoteIfNeeded(text) : text)
                 .collect(Collectors.joining(", "));
         if (set.interval != null) {
           value = "INTERVAL '" + applyZoneFields(value, set.intervalFields()) + "'";

@@ -183,7 +183,7 @@ class StatementBindingTest {
   void normalizesUtilityStatements() {
     Map.of(
             "SET Search_Path TO a, \"B\"",
-            new SetVariable("search_path", "a, B", false),
+            new SetVariable("search_path", "a, \"B\"", false),
             "SET LOCAL TIME ZONE DEFAULT",
             new SetVariable("timezone", null, true),
             "SET extra_float_digits = -3",
