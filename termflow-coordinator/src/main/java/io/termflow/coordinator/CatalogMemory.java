@@ -1,7 +1,7 @@
 package io.termflow.coordinator;
+import io.termflow.protocol.catalog.RelationCatalog;
 
 import io.termflow.coordinator.state.NodeTable;
-import io.termflow.coordinator.state.RelationCatalog;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.budget.Budget;

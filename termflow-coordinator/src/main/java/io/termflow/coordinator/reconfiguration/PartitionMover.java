@@ -1,11 +1,11 @@
 package io.termflow.coordinator.reconfiguration;
+import io.termflow.protocol.catalog.RelationCatalog;
 
 import io.termflow.coordinator.state.Change;
 import io.termflow.coordinator.state.LeaderLoggers;
 import io.termflow.coordinator.state.LogLayout;
 import io.termflow.coordinator.state.PartitionMove;
 import io.termflow.coordinator.state.Proposer;
-import io.termflow.coordinator.state.RelationCatalog;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.protocol.message.MembershipMessage.CheckPartitionCopy;

@@ -1,4 +1,5 @@
 package io.termflow.coordinator.state;
+import io.termflow.protocol.catalog.RelationCatalog;
 
 import static java.util.Objects.requireNonNull;
 
@@ -412,25 +413,15 @@ public final class ClusterState {
         }
         return relationId;
       }
-      case DropRelations(List<Long> relationIds, boolean isCascade) ->
-          removeViews(catalog.dropRelations(relationIds, isCascade), wallMicros);
-      case CatalogMessage.PublishTables publication ->
-          removeViews(catalog.publishTables(publication), wallMicros);
-      case CatalogMessage.AlterSchema alteration -> {
+      case DropRelations _, CatalogMessage.PublishTables _ ->
+          removeViews(catalog.applyChange(change), wallMicros);
+case CatalogMessage.AlterSchema alteration -> {
         String oldName = catalog.getRelation(alteration.relationId()).name();
-        Set<Long> droppedIds = catalog.alterSchema(alteration);
+        Set<Long> droppedIds = catalog.applyChange(alteration);
         resets.renameView(oldName, alteration.name());
         removeViews(droppedIds, wallMicros);
       }
       case CatalogMessage.ReplaceViews replacement -> replaceViews(replacement, wallMicros);
-      case SetRetention(long tableId, long retentionMillis) ->
-          catalog.setRetention(tableId, retentionMillis);
-      case CatalogMessage.SetPartitionCount(long tableId, int partitionCount) ->
-          catalog.setPartitionCount(tableId, partitionCount);
-      case ReplacePlainView(long viewId, Relation.PlainView view) ->
-          catalog.replacePlainView(viewId, view);
-      case AttachKafkaSource(long tableId, KafkaSource source) ->
-          catalog.attachKafkaSource(tableId, source);
       case SetParallelism(long viewId, int parallelism) -> {
         checkParallelism(parallelism);
         resetView(
@@ -438,15 +429,14 @@ public final class ClusterState {
             describeParallelismChange(parallelism),
             wallMicros);
       }
-      case CatalogMessage.SetErrorPolicy(long viewId, boolean skipsFailingRows) -> {
-        catalog.setErrorPolicy(viewId, skipsFailingRows);
+      case CatalogMessage.SetErrorPolicy(long viewId, _) -> { catalog.applyChange(change);
         applyErrorPolicy(viewId, wallMicros);
       }
       case ResetView(long viewId) ->
           resetView(getView(viewId), "requested by ALTER MATERIALIZED VIEW", wallMicros);
       case SetDraining(String target, boolean isDraining) -> nodes.setDraining(target, isDraining);
       case Rebalance _ -> isRebalancing = true;
-      case CatalogMessage.RoleChange roleChange -> catalog.changeRoles(roleChange);
+      case SetRetention _, CatalogMessage.SetPartitionCount _, ReplacePlainView _, AttachKafkaSource _, CatalogMessage.RoleChange _ -> catalog.applyChange(change);
     }
     return 0;
   }

@@ -1,4 +1,5 @@
 package io.termflow.coordinator.state;
+import io.termflow.protocol.catalog.RelationCatalog;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;

@@ -1,4 +1,5 @@
 package io.termflow.coordinator.state;
+import io.termflow.protocol.catalog.RelationCatalog;
 
 import static java.util.Objects.requireNonNull;
 

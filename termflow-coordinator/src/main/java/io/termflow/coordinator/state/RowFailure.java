@@ -1,4 +1,5 @@
 package io.termflow.coordinator.state;
+import io.termflow.protocol.catalog.RelationCatalog;
 
 import io.termflow.coordinator.state.RetainedEpochs.PinnedEpoch;
 import io.termflow.dataflow.failure.FailedRow;

@@ -1,4 +1,5 @@
 package io.termflow.coordinator.view;
+import io.termflow.protocol.catalog.RelationCatalog;
 
 import static java.util.Objects.requireNonNull;
 
@@ -10,7 +11,6 @@ import io.termflow.coordinator.state.LeaderLoggers;
 import io.termflow.coordinator.state.Member;
 import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.NodeTable;
-import io.termflow.coordinator.state.RelationCatalog;
 import io.termflow.coordinator.state.RowFailure;
 import io.termflow.coordinator.state.ViewInputs;
 import io.termflow.coordinator.state.ViewRecord;

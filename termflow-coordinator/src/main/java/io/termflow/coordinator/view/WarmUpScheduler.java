@@ -1,4 +1,5 @@
 package io.termflow.coordinator.view;
+import io.termflow.protocol.catalog.RelationCatalog;
 
 import static java.util.Objects.requireNonNull;
 
@@ -6,7 +7,6 @@ import io.termflow.coordinator.context.LeaderContext;
 import io.termflow.coordinator.state.Member;
 import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.NodeTable;
-import io.termflow.coordinator.state.RelationCatalog;
 import io.termflow.coordinator.state.ViewRecord;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.protocol.message.TaskMessage.Deploy;

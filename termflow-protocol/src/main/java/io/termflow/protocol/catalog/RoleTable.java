@@ -1,4 +1,4 @@
-package io.termflow.coordinator.state;
+package io.termflow.protocol.catalog;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;

@@ -1,4 +1,4 @@
-package io.termflow.coordinator.state;
+package io.termflow.protocol.catalog;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
@@ -28,9 +28,13 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The replicated tables, views and roles. A method that throws has changed nothing. */
+/**
+ * The tables, views and roles, with the rules for changing them. The coordinators replicate one
+ * instance, and a transaction stages its definitions in one of its own. A method that throws has
+ * changed nothing.
+ */
 public final class RelationCatalog {
-  record Image(
+  public record Image(
       long version,
       long lastRelationId,
       List<Relation> relations,
@@ -38,7 +42,7 @@ public final class RelationCatalog {
       @Added Map<Long, ReplacedPlan> replacedPlans) {}
 
   /** Workers need it to load a pinned epoch of a replaced view from its checkpoint. */
-  record ReplacedPlan(DataflowPlan plan, long expiryMicros) {}
+  public record ReplacedPlan(DataflowPlan plan, long expiryMicros) {}
 
   private final Map<Long, Relation> relations = new TreeMap<>();
   private final Map<Long, ReplacedPlan> replacedPlans = new TreeMap<>();
@@ -70,7 +74,7 @@ public final class RelationCatalog {
     return selectTables(relations.values().stream());
   }
 
-  Map<Long, Relation.View> getViewsById() {
+  public Map<Long, Relation.View> getViewsById() {
     Map<Long, Relation.View> views = new TreeMap<>();
     for (Relation relation : relations.values()) {
       if (relation instanceof Relation.View view) {
@@ -122,7 +126,7 @@ public final class RelationCatalog {
         .toList();
   }
 
-  static List<Long> listInputIds(Relation relation) {
+  public static List<Long> listInputIds(Relation relation) {
     return relation instanceof Relation.View view
         ? view.plan().sources().stream().map(DataflowPlan.Source::relationId).distinct().toList()
         : List.of();
@@ -144,19 +148,63 @@ public final class RelationCatalog {
     }
   }
 
-  @Nullable Relation findRelation(String name) {
+  public @Nullable Relation findRelation(String name) {
     return relations.values().stream()
         .filter(relation -> relation.name().equals(name))
         .findFirst()
         .orElse(null);
   }
 
-  void checkSchemas(List<InputBinding> expectedSchemas) {
+  public void checkSchemas(List<InputBinding> expectedSchemas) {
     expectedSchemas.forEach(schema -> schema.checkUnchanged(relations.get(schema.relationId())));
   }
 
+  /**
+   * Applies the part of {@code change} that concerns the catalog. Returns the ids of the relations
+   * that it removes.
+   */
+  public Set<Long> applyChange(CatalogMessage.CatalogChange change) {
+    switch (change) {
+      case CatalogMessage.CreateRelation create -> createRelation(create.relation());
+      case CatalogMessage.DropRelations(List<Long> relationIds, boolean isCascade) -> {
+        return dropRelations(relationIds, isCascade);
+      }
+      case CatalogMessage.PublishTables publication -> {
+        return publishTables(publication);
+      }
+      case CatalogMessage.AlterSchema alteration -> {
+        return alterSchema(alteration);
+      }
+      // Only a coordinator knows the epochs of the replaced views; it calls replaceViews itself.
+      case ReplaceViews replacement -> {
+        replaceViews(
+            replacement,
+            view -> new Predecessor(view.getFirstViewId(), view.getEpochOffset(), 0, List.of()),
+            0);
+        return replacement.replacementIds().keySet();
+      }
+      case CatalogMessage.ReplacePlainView(long viewId, Relation.PlainView view) -> {
+        replacePlainView(viewId, view);
+        return Set.of(viewId);
+      }
+      case CatalogMessage.SetRetention(long tableId, long retentionMillis) ->
+          setRetention(tableId, retentionMillis);
+      case CatalogMessage.SetPartitionCount(long tableId, int partitionCount) ->
+          setPartitionCount(tableId, partitionCount);
+      case CatalogMessage.AttachKafkaSource(long tableId, KafkaSource source) ->
+          attachKafkaSource(tableId, source);
+      case CatalogMessage.SetErrorPolicy(long viewId, boolean skipsFailingRows) ->
+          setErrorPolicy(viewId, skipsFailingRows);
+      case CatalogMessage.RoleChange roleChange -> changeRoles(roleChange);
+      case CatalogMessage.SetParallelism(long viewId, _) -> getView(viewId);
+      case CatalogMessage.ResetView(long viewId) -> getView(viewId);
+      case CatalogMessage.SetDraining _, CatalogMessage.Rebalance _ -> {}
+    }
+    return Set.of();
+  }
+
   /** The dependents keep the names that their queries use. Returns the ids of the dropped views. */
-  Set<Long> alterSchema(CatalogMessage.AlterSchema change) {
+  private Set<Long> alterSchema(CatalogMessage.AlterSchema change) {
     Relation relation = getRelation(change.relationId());
     if (version != change.expectedVersion()) {
       throw createConflict(relation);
@@ -193,7 +241,7 @@ public final class RelationCatalog {
   }
 
   /** Returns the ids of the dropped relations. */
-  Set<Long> publishTables(CatalogMessage.PublishTables change) {
+  private Set<Long> publishTables(CatalogMessage.PublishTables change) {
     for (Relation.Table table : change.tables()) {
       Relation existing = findRelation(table.name());
       if (existing != null && !change.droppedIds().contains(existing.id())) {
@@ -226,7 +274,7 @@ public final class RelationCatalog {
   }
 
   /** Every dependent of a replaced view must be replaced too. */
-  void replaceViews(
+  public void replaceViews(
       ReplaceViews change, Function<Relation.View, Predecessor> describeView, long wallMicros) {
     Map<Long, Long> replacementIds = change.replacementIds();
     checkReplacements(replacementIds);
@@ -318,7 +366,7 @@ public final class RelationCatalog {
         "could not change \"" + relation.name() + "\" due to a concurrent change of the catalog");
   }
 
-  long createRelation(Relation template) {
+  public long createRelation(Relation template) {
     checkNameIsFree(template.name());
     for (long inputId : template.listDependencyIds()) {
       getRelation(inputId);
@@ -334,7 +382,7 @@ public final class RelationCatalog {
   }
 
   /** Dependents are refused, because a relation's id must stay above those of its inputs. */
-  void replacePlainView(long viewId, Relation.PlainView view) {
+  private void replacePlainView(long viewId, Relation.PlainView view) {
     Relation replaced = getRelation(viewId);
     view.inputIds().forEach(this::getRelation);
     for (Relation relation : Stream.concat(relations.values().stream(), Stream.of(view)).toList()) {
@@ -351,11 +399,11 @@ public final class RelationCatalog {
     createRelation(view.withComments(replaced.comment(), replaced.columns()));
   }
 
-  void setRetention(long tableId, long retentionMillis) {
+  private void setRetention(long tableId, long retentionMillis) {
     putRelation(getTable(tableId).withRetention(retentionMillis));
   }
 
-  void setPartitionCount(long tableId, int partitionCount) {
+  private void setPartitionCount(long tableId, int partitionCount) {
     Relation.Table table = getTable(tableId);
     if (partitionCount != table.partitionCount()
         && (!table.primaryKey().isEmpty() || table.kafka() != null)) {
@@ -375,12 +423,12 @@ public final class RelationCatalog {
         .collect(Collectors.toMap(Relation.Table::id, Relation.Table::partitionCount));
   }
 
-  void setErrorPolicy(long viewId, boolean skipsFailingRows) {
+  private void setErrorPolicy(long viewId, boolean skipsFailingRows) {
     putRelation(getView(viewId).withErrorPolicy(skipsFailingRows));
   }
 
   /** Takes a version of its own, so a frontend that has just created the view downloads it. */
-  void setEpochOffset(long viewId, long epochOffset) {
+  public void setEpochOffset(long viewId, long epochOffset) {
     Relation.View view = getView(viewId);
     Predecessor previous =
         Objects.requireNonNullElse(view.predecessor(), new Predecessor(viewId, 0, 0, List.of()));
@@ -390,7 +438,7 @@ public final class RelationCatalog {
                 previous.firstViewId(), epochOffset, previous.timeMicros(), previous.offsets())));
   }
 
-  void attachKafkaSource(long tableId, KafkaSource source) {
+  private void attachKafkaSource(long tableId, KafkaSource source) {
     putRelation(getTable(tableId).withKafka(source));
   }
 
@@ -403,7 +451,7 @@ public final class RelationCatalog {
   }
 
   /** Returns the ids of all dropped relations. */
-  Set<Long> dropRelations(List<Long> relationIds, boolean isCascade) {
+  private Set<Long> dropRelations(List<Long> relationIds, boolean isCascade) {
     Set<Long> droppedIds = new TreeSet<>();
     relationIds.forEach(id -> droppedIds.add(getRelation(id).id()));
     // A view's id is above those of its inputs, so one ascending pass finds all dependents.
@@ -432,16 +480,16 @@ public final class RelationCatalog {
     version++;
   }
 
-  void changeRoles(CatalogMessage.RoleChange change) {
+  private void changeRoles(CatalogMessage.RoleChange change) {
     roles.applyChange(change, version);
     version++;
   }
 
-  Image createImage() {
+  public Image createImage() {
     return new Image(version, lastRelationId, listRelations(), listRoles(), replacedPlans);
   }
 
-  void loadImage(Image image) {
+  public void loadImage(Image image) {
     image.relations().forEach(this::putRelation);
     roles.loadRoles(image.roles());
     replacedPlans.putAll(image.replacedPlans());
