@@ -1,5 +1,4 @@
 package io.termflow.coordinator;
-import io.termflow.protocol.catalog.RelationCatalog;
 
 import io.termflow.coordinator.state.NodeTable;
 import io.termflow.core.SqlState;
@@ -8,6 +7,7 @@ import io.termflow.core.budget.Budget;
 import io.termflow.core.budget.ByteSizes;
 import io.termflow.core.budget.Reservation;
 import io.termflow.core.codec.RecordCodec;
+import io.termflow.protocol.catalog.RelationCatalog;
 import io.termflow.protocol.message.CatalogMessage.AddRole;
 import io.termflow.protocol.message.CatalogMessage.AlterSchema;
 import io.termflow.protocol.message.CatalogMessage.AttachKafkaSource;

@@ -1,5 +1,4 @@
 package io.termflow.coordinator;
-import io.termflow.protocol.catalog.RelationCatalog;
 
 import static java.util.Objects.requireNonNull;
 
@@ -18,6 +17,7 @@ import io.termflow.coordinator.view.ViewRegistry;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.logclient.RemoteLogClient;
+import io.termflow.protocol.catalog.RelationCatalog;
 import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.message.CatalogMessage.AwaitOffsets;
 import io.termflow.protocol.message.CatalogMessage.CatalogChanged;

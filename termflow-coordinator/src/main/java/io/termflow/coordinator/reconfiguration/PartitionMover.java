@@ -1,5 +1,4 @@
 package io.termflow.coordinator.reconfiguration;
-import io.termflow.protocol.catalog.RelationCatalog;
 
 import io.termflow.coordinator.state.Change;
 import io.termflow.coordinator.state.LeaderLoggers;
@@ -8,6 +7,7 @@ import io.termflow.coordinator.state.PartitionMove;
 import io.termflow.coordinator.state.Proposer;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.protocol.catalog.RelationCatalog;
 import io.termflow.protocol.message.MembershipMessage.CheckPartitionCopy;
 import io.termflow.protocol.message.ReconfigurationMessage.AdoptPartition;
 import io.termflow.protocol.message.ReconfigurationMessage.CopyPartition;

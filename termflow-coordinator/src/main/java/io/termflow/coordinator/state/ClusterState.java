@@ -1,5 +1,4 @@
 package io.termflow.coordinator.state;
-import io.termflow.protocol.catalog.RelationCatalog;
 
 import static java.util.Objects.requireNonNull;
 
@@ -8,6 +7,7 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.codec.DiskFormat;
 import io.termflow.core.schema.Added;
+import io.termflow.protocol.catalog.RelationCatalog;
 import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.message.CatalogMessage.AttachKafkaSource;
 import io.termflow.protocol.message.CatalogMessage.CatalogChange;
@@ -26,7 +26,6 @@ import io.termflow.protocol.message.MembershipMessage.ResetOutcome;
 import io.termflow.protocol.message.MembershipMessage.ResetStatus;
 import io.termflow.protocol.message.StatusMessage.ClusterHistory;
 import io.termflow.protocol.model.CommittedEpoch;
-import io.termflow.protocol.model.KafkaSource;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Predecessor;
 import io.termflow.protocol.model.Relation;
@@ -415,7 +414,7 @@ public final class ClusterState {
       }
       case DropRelations _, CatalogMessage.PublishTables _ ->
           removeViews(catalog.applyChange(change), wallMicros);
-case CatalogMessage.AlterSchema alteration -> {
+      case CatalogMessage.AlterSchema alteration -> {
         String oldName = catalog.getRelation(alteration.relationId()).name();
         Set<Long> droppedIds = catalog.applyChange(alteration);
         resets.renameView(oldName, alteration.name());
@@ -429,14 +428,20 @@ case CatalogMessage.AlterSchema alteration -> {
             describeParallelismChange(parallelism),
             wallMicros);
       }
-      case CatalogMessage.SetErrorPolicy(long viewId, _) -> { catalog.applyChange(change);
+      case CatalogMessage.SetErrorPolicy(long viewId, _) -> {
+        catalog.applyChange(change);
         applyErrorPolicy(viewId, wallMicros);
       }
       case ResetView(long viewId) ->
           resetView(getView(viewId), "requested by ALTER MATERIALIZED VIEW", wallMicros);
       case SetDraining(String target, boolean isDraining) -> nodes.setDraining(target, isDraining);
       case Rebalance _ -> isRebalancing = true;
-      case SetRetention _, CatalogMessage.SetPartitionCount _, ReplacePlainView _, AttachKafkaSource _, CatalogMessage.RoleChange _ -> catalog.applyChange(change);
+      case SetRetention _,
+          CatalogMessage.SetPartitionCount _,
+          ReplacePlainView _,
+          AttachKafkaSource _,
+          CatalogMessage.RoleChange _ ->
+          catalog.applyChange(change);
     }
     return 0;
   }

@@ -1,6 +1,6 @@
 package io.termflow.coordinator.state;
-import io.termflow.protocol.catalog.RelationCatalog;
 
+import io.termflow.protocol.catalog.RelationCatalog;
 import io.termflow.protocol.model.Predecessor;
 import io.termflow.protocol.model.Relation;
 import java.util.LinkedHashMap;

@@ -1,9 +1,9 @@
 package io.termflow.coordinator.state;
-import io.termflow.protocol.catalog.RelationCatalog;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.schema.Added;
+import io.termflow.protocol.catalog.RelationCatalog;
 import io.termflow.protocol.message.MembershipMessage.LogAssignment;
 import io.termflow.protocol.message.MembershipMessage.LogServers;
 import io.termflow.protocol.message.MembershipMessage.TableGroups;

@@ -1,11 +1,11 @@
 package io.termflow.coordinator.state;
-import io.termflow.protocol.catalog.RelationCatalog;
 
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.schema.Added;
+import io.termflow.protocol.catalog.RelationCatalog;
 import io.termflow.protocol.message.MembershipMessage.NodeInfo;
 import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.Checkpoint;

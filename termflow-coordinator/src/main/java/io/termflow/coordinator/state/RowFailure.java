@@ -1,9 +1,9 @@
 package io.termflow.coordinator.state;
-import io.termflow.protocol.catalog.RelationCatalog;
 
 import io.termflow.coordinator.state.RetainedEpochs.PinnedEpoch;
 import io.termflow.dataflow.failure.FailedRow;
 import io.termflow.dataflow.operator.RowDescriber;
+import io.termflow.protocol.catalog.RelationCatalog;
 import io.termflow.protocol.model.Relation;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package io.termflow.coordinator.state;
-import io.termflow.protocol.catalog.RelationCatalog;
 
 import io.termflow.core.SqlState;
+import io.termflow.protocol.catalog.RelationCatalog;
 import io.termflow.protocol.model.EpochStep;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;

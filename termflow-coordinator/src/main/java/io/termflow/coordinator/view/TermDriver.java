@@ -1,5 +1,4 @@
 package io.termflow.coordinator.view;
-import io.termflow.protocol.catalog.RelationCatalog;
 
 import static java.util.Objects.requireNonNull;
 
@@ -17,6 +16,7 @@ import io.termflow.coordinator.state.ViewRecord;
 import io.termflow.core.SqlState;
 import io.termflow.core.budget.ByteSizes;
 import io.termflow.dataflow.failure.FailureReport;
+import io.termflow.protocol.catalog.RelationCatalog;
 import io.termflow.protocol.message.MembershipMessage.ResetStatus;
 import io.termflow.protocol.message.StatusMessage.OpenBarrier;
 import io.termflow.protocol.message.StatusMessage.ViewProgress;

@@ -1,5 +1,4 @@
 package io.termflow.coordinator.view;
-import io.termflow.protocol.catalog.RelationCatalog;
 
 import static java.util.Objects.requireNonNull;
 
@@ -9,6 +8,7 @@ import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.NodeTable;
 import io.termflow.coordinator.state.ViewRecord;
 import io.termflow.dataflow.plan.PlanNode;
+import io.termflow.protocol.catalog.RelationCatalog;
 import io.termflow.protocol.message.TaskMessage.Deploy;
 import io.termflow.protocol.message.TaskMessage.HolderPolicy;
 import io.termflow.protocol.message.TaskMessage.TaskId;
