@@ -53,6 +53,7 @@ final class DiskFormatTest {
       truncatedInput.writeRoundAndResume();
       if (name.equals("single")) {
         client.execute("DROP TABLE events, labels, truncated_events, divisors CASCADE");
+        fixture.readCatalogObjects().dropObjects(client);
         assertEquals(
             0, Fixture.runCommand(new RestoreCommand(), directory.resolve("backup"), cluster));
         checkContentAndWrite(fixture, client);

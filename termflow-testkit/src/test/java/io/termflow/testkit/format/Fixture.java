@@ -41,6 +41,10 @@ final class Fixture {
     return releaseDirectory.resolve("data.zip");
   }
 
+  CatalogObjects readCatalogObjects() throws IOException {
+    return new CatalogObjects(releaseDirectory);
+  }
+
   static List<Path> listReleaseDirectories() throws IOException {
     try (Stream<Path> paths = Files.list(DIRECTORY)) {
       return paths.filter(Files::isDirectory).sorted().toList();
@@ -108,6 +112,7 @@ final class Fixture {
             "SELECT n, (n + least(n, %1$d)) %% 4, 'name ' || (n * least(n, %1$d)) %% 7 FROM generate_series(%1$d - 2, %1$d + 9) AS n"
                 .formatted(roundCount - 1)),
         queryLines(client, "TABLE labels"));
+    readCatalogObjects().checkObjects(client);
     for (View view : listViews()) {
       List<String> expected = queryLines(client, view.query());
       assertFalse(expected.isEmpty(), view.name());

@@ -94,6 +94,7 @@ public final class FixtureWriter {
             ClusterLayout.create(Fixture.getSize(name), Ports.findFreeRange(1), false));
     try (var client = new SqlClient(cluster.getLayout().getSqlAddresses(), 0)) {
       Fixture.createTables(client);
+      fixture.readCatalogObjects().createObjects(client);
       StringBuilder plans = new StringBuilder();
       for (Fixture.View view : fixture.listViews()) {
         String definition = "CREATE MATERIALIZED VIEW " + view.name() + " AS " + view.query();
