@@ -1,4 +1,4 @@
-# WRONG-71: `COPY ... ENCODING` maps a few East Asian characters to other code points (open)
+# WRONG-71: `COPY ... ENCODING` maps a few East Asian characters to other code points
 
 An independent tester of the clients found it.
 
@@ -19,4 +19,15 @@ An independent tester of the clients found it.
 **Rejected.** Every charset of JDK 25 was compared with PostgreSQL's conversions. None matches `EUC_JP`, `GB18030` or `BIG5`.
 `x-mswin-936` matches `GBK`, but decodes `A2E3` as U+E76C. That is the euro sign today, also in the output of `COPY TO`, so such files would silently change.
 
-**Test.** `reproductions/clients/copy_encoding_maps_other_code_points.py` is an expected failure.
+**Fix.** `PostgresCharset` delegates to the nearest JDK charset, except for the inputs in `encoding-overrides.txt`. `EncodingOverrideGenerator` writes
+that file by converting every sequence and code point with PostgreSQL 15 (49 s). An encoding without overrides uses the JDK's charset directly.
+PostgreSQL's aliases now take precedence over Java's: `Shift_JIS` was another charset than `SJIS`. `LATIN6` and `LATIN8` came almost free.
+
+Complete tables would not depend on the JDK, but have about 180,000 entries. The overrides have 10,852 lines, of which `EUC_TW` takes 10,462: PostgreSQL
+has an older edition of its standard. The test notices a JDK whose tables change.
+
+**Cost.** Sequences that only the JDK accepted are now refused: the user-defined areas of `GBK`, its euro sign `A2E3`, and about half of `JOHAB`, which
+PostgreSQL writes but does not read. Java's names `CP936` and `x-Johab` still accept them.
+
+**Tests.** `EncodingsTest` compares a checksum of all conversions of 37 encodings, in both directions, with PostgreSQL's. Supplementary code points were
+sent to PostgreSQL only if the JDK encodes them; the others fail. Also `reproductions/clients/copy_encoding_maps_other_code_points.py`.

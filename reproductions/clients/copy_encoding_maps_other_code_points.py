@@ -1,4 +1,3 @@
-# Expected failure: WRONG-71
 """Exits 1 if COPY with ENCODING stores another character than PostgreSQL. --control copies a common ideograph."""
 import sys
 from harness import *

@@ -149,7 +149,9 @@ public final class CopyEncoder {
     if (!encoder.encode(CharBuffer.wrap(line), encoded, false).isUnderflow()) {
       throw new TermflowException(
           SqlState.CHARACTER_NOT_IN_REPERTOIRE,
-          "row has a character with no equivalent in encoding \"" + encoder.charset() + "\"");
+          "row has a character with no equivalent in encoding \""
+              + encoder.charset().displayName()
+              + "\"");
     }
     output.truncate(start);
     output.writeRaw(encoded.array(), 0, encoded.position());

@@ -4,33 +4,27 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
-import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The names that the ENCODING option accepts. */
 final class Encodings {
+  private static final Set<String> UTF_8_NAMES = Set.of("UTF8", "UNICODE", "SQLASCII");
+  private static final Map<PostgresEncoding, Charset> CHARSETS = new ConcurrentHashMap<>();
+
   private Encodings() {}
 
   /** Accepts PostgreSQL's names of encodings, and Java's; null stands for UTF-8. */
   static Charset findEncoding(@Nullable String name) {
-    if (name == null) {
+    if (name == null || UTF_8_NAMES.contains(PostgresEncoding.normalizeName(name))) {
       return StandardCharsets.UTF_8;
     }
-    String normalized = name.toUpperCase(Locale.ROOT).replaceAll("[-_]", "");
-    String javaName =
-        switch (normalized) {
-          case "UTF8", "UNICODE", "SQLASCII" -> "UTF-8";
-          case "ISO88595", "ISO88596", "ISO88597", "ISO88598" ->
-              "ISO-8859-" + normalized.substring(7);
-          case "UHC" -> "x-windows-949";
-          case "LATIN7" -> "ISO-8859-13";
-          case "WIN866" -> "IBM866";
-          case "KOI8R" -> "KOI8-R";
-          case "KOI8U" -> "KOI8-U";
-          case "SJIS" -> "windows-31j";
-          default -> normalized.matches("WIN\\d+") ? "windows-" + normalized.substring(3) : name;
-        };
-    Charset encoding = Charset.forName(javaName, null);
+    if (PostgresEncoding.findEncoding(name) instanceof PostgresEncoding postgresEncoding) {
+      return CHARSETS.computeIfAbsent(postgresEncoding, PostgresCharset::createCharset);
+    }
+    Charset encoding = Charset.forName(name, null);
     if (encoding == null || !encoding.canEncode()) {
       throw new TermflowException(
           SqlState.INVALID_PARAMETER_VALUE,

@@ -36,7 +36,7 @@ final class TranscodingInput implements CopyInput {
         throw new TermflowException(
             SqlState.CHARACTER_NOT_IN_REPERTOIRE,
             "invalid byte sequence for encoding \"%s\": 0x%02x"
-                .formatted(decoder.charset(), encoded.get(encoded.position())));
+                .formatted(decoder.charset().displayName(), encoded.get(encoded.position())));
       }
       if (isSourceEnded) {
         return -1;
