@@ -43,8 +43,8 @@ def find_difference(termflow: psycopg.Connection, postgres: psycopg.Connection, 
     return f"suspended views: {suspended}" if suspended else None
 
 
-with (exit_on_setup_failure(), PostgresServer(POSTGRES_PORT), Cluster("sql", TERMFLOW_PORT, workers=2) as cluster,
-      cluster.connect() as termflow, connect_to_port(POSTGRES_PORT) as postgres):
+with (exit_on_setup_failure(), PostgresServer(POSTGRES_PORT) as server, Cluster("sql", TERMFLOW_PORT, workers=2) as cluster,
+      cluster.connect() as termflow, connect_to_port(server.port) as postgres):
     termflow.execute("SET statement_timeout = '60s'")
     difference_count = 0
     for statement in read_statements(Path(sys.argv[1])):

@@ -33,7 +33,7 @@ def output_directory(request: pytest.FixtureRequest) -> Path:
     directory = request.config.rootpath / "target/tests" / re.sub(r"[^\w.-]+", "_", request.node.nodeid)[:200]
     shutil.rmtree(directory, ignore_errors=True)
     directory.mkdir(parents=True)
-    print(f"The nodes' logs are in {directory}")
+    print(f"The logs are in {directory}")
     return directory
 
 
@@ -44,20 +44,29 @@ def copy_logs(cluster: LocalCluster | NodeCluster, output_directory: Path) -> No
 
 
 @pytest.fixture(scope="session")
-def shared_clusters() -> Iterator[list[LocalCluster]]:
-    """Contains the shared cluster while one is running."""
-    clusters: list[LocalCluster] = []
+def shared_clusters() -> Iterator[dict[int, LocalCluster]]:
+    """The running shared clusters, by worker count."""
+    clusters: dict[int, LocalCluster] = {}
     yield clusters
-    for cluster in clusters:
+    for cluster in clusters.values():
         cluster.__exit__()
 
 
 @pytest.fixture
-def cluster(shared_clusters: list[LocalCluster], output_directory: Path) -> Iterator[LocalCluster]:
+def worker_count() -> int:
+    """The workers of the shared cluster. A module can override this fixture, and a test can parametrize it."""
+    return 2
+
+
+@pytest.fixture
+def cluster(
+    shared_clusters: dict[int, LocalCluster], worker_count: int, output_directory: Path
+) -> Iterator[LocalCluster]:
     """The shared cluster, without relations or roles. A test that damages it fails, and the next gets a new one."""
-    if not shared_clusters:
-        shared_clusters.append(LocalCluster("shared", SHARED_CLUSTER_PORT, workers=2).__enter__())
-    shared_cluster = shared_clusters[0]
+    if worker_count not in shared_clusters:
+        port = SHARED_CLUSTER_PORT + 10 * worker_count
+        shared_clusters[worker_count] = LocalCluster(f"shared-{port}", port, workers=worker_count).__enter__()
+    shared_cluster = shared_clusters[worker_count]
     yield shared_cluster
     copy_logs(shared_cluster, output_directory)
     try:
@@ -65,7 +74,7 @@ def cluster(shared_clusters: list[LocalCluster], output_directory: Path) -> Iter
             raise RuntimeError(f"nodes of the shared cluster have exited: {exited_nodes}")
         shared_cluster.drop_all_objects()
     except BaseException:
-        shared_clusters.pop().__exit__()
+        shared_clusters.pop(worker_count).__exit__()
         raise
 
 
@@ -118,7 +127,8 @@ def start_network_cluster(
         new_cluster = NodeCluster(directory, next(private_ports), **options)
         exit_stack.callback(copy_logs, new_cluster, output_directory)
         new_cluster.install_firewall()
-        return exit_stack.enter_context(new_cluster)
+        exit_stack.enter_context(new_cluster)
+        return new_cluster
 
     return start_node_cluster
 
@@ -167,7 +177,7 @@ def postgres(postgres_server: PostgresServer) -> Iterator[psycopg.Connection]:
 
 def get_release(variable_name: str) -> Path:
     if variable_name not in os.environ:
-        raise RuntimeError(f"{variable_name} must name a built checkout of the release; .ci/run creates one")
+        raise RuntimeError(f"{variable_name} must name a built checkout of the release; tests/run creates one")
     return Path(os.environ[variable_name])
 
 
