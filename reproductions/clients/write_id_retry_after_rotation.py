@@ -1,4 +1,3 @@
-# Expected failure: WRONG-32
 """Exits 1 if a client that lost a response stores its row twice by repeating the write id after a table rotation."""
 from log_support import *
 

@@ -137,7 +137,8 @@ final class PartitionHandoverTest {
     List<LastWrite> writes = new ArrayList<>();
     for (int index = 0; index < 200; index++) {
       var producer = new LogCommand.ProducerKey(TABLE_ID, index + "p".repeat(20_000));
-      writes.add(new LastWrite(producer, 1, new WriteResult(0, 0, 0), null, List.of(), null, null));
+      writes.add(
+          new LastWrite(producer, 1, new WriteResult(0, 0, 0), null, List.of(), null, null, null));
       expectedSequences.put(producer.name(), 1L);
     }
     PartitionDescription sealed =

@@ -45,7 +45,7 @@ class RetainedMemoryTest {
   @Test
   void packsTheOutcomesOfALastWrite() {
     var outcomes = Collections.nCopies(40_000, new StatementOutcome(1, null));
-    var write = new LastWrite(new ProducerKey(1, "a"), 1, null, null, outcomes, null, null);
+    var write = new LastWrite(new ProducerKey(1, "a"), 1, null, null, outcomes, null, null, null);
     assertEquals(PackedOutcomes.class, write.outcomes().getClass());
   }
 

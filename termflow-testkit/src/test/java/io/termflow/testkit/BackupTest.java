@@ -83,6 +83,14 @@ final class BackupTest {
     }
   }
 
+  private static String formatEventInsert(long number) {
+    return "INSERT INTO events (write_number, event_time) SELECT "
+        + number
+        + ", TIMESTAMPTZ '2024-01-01 00:00Z' + n * INTERVAL '1 hour' FROM generate_series(1, "
+        + ROWS_PER_WRITE
+        + ") AS n";
+  }
+
   @Test
   void restoreEqualsOneInstantOfConcurrentWrites() throws Exception {
     source.execute(
@@ -121,12 +129,7 @@ final class BackupTest {
                 while (!isStopped.get()) {
                   int number = writeCount.get() + 1;
                   client.execute("SET termflow.write_id = 'events:" + number + "'");
-                  client.execute(
-                      "INSERT INTO events (write_number, event_time) SELECT "
-                          + number
-                          + ", TIMESTAMPTZ '2024-01-01 00:00Z' + n * INTERVAL '1 hour' FROM generate_series(1, "
-                          + ROWS_PER_WRITE
-                          + ") AS n");
+                  client.execute(formatEventInsert(number));
                   client.execute("UPDATE counters SET write_count = " + number);
                   writeCount.set(number);
                 }
@@ -158,8 +161,14 @@ final class BackupTest {
     // The saved write id is that of the last saved write, so only its retry is skipped.
     target.execute("SET termflow.write_id = 'events:" + eventWriteCount + "'");
     try (var retry = target.getConnection().createStatement()) {
+      assertEquals(ROWS_PER_WRITE, retry.executeUpdate(formatEventInsert(eventWriteCount)));
+      retry.execute("SET termflow.write_id = 'events:" + eventWriteCount + "'");
       assertEquals(
-          ROWS_PER_WRITE, retry.executeUpdate("INSERT INTO events (write_number) VALUES (-1)"));
+          "22023",
+          assertThrows(
+                  SQLException.class,
+                  () -> retry.executeUpdate("INSERT INTO events (write_number) VALUES (-1)"))
+              .getSQLState());
     }
     target.execute("SET termflow.write_id = 'events:" + (eventWriteCount + 1) + "'");
     // The target repeats the later writes with the restored defaults, and must then equal the
@@ -175,7 +184,14 @@ final class BackupTest {
               + ") AS w");
     }
     target.execute("SET termflow.write_id = 'samples:7'");
-    target.execute("DELETE FROM samples");
+    target.execute("DELETE FROM samples WHERE b = 3");
+    try (var reuse = target.getConnection().createStatement()) {
+      reuse.execute("SET termflow.write_id = 'samples:7'");
+      assertEquals(
+          "22023",
+          assertThrows(SQLException.class, () -> reuse.execute("DELETE FROM samples"))
+              .getSQLState());
+    }
     target.execute(
         "INSERT INTO counters VALUES (1, "
             + writeCount.get()

@@ -115,7 +115,8 @@ final class PartitionWriterTest {
               writeId.sequence(),
               0,
               List.of(),
-              writeId.getPosition()));
+              writeId.getPosition(),
+              null));
       int rowCount = ((InsertRows) mutation).rows().stream().mapToInt(Batch::rowCount).sum();
       return CompletableFuture.completedFuture(
           new WriteResult(

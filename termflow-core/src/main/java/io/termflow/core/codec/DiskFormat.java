@@ -19,11 +19,11 @@ public enum DiskFormat {
   /** The coordinator's entries and snapshots, which include the plans of the views. */
   COORDINATOR_STATE(3, 5),
   /** The log server's frames, entries and snapshots. */
-  LOG(1, 3),
+  LOG(1, 4),
   CHECKPOINT_SEGMENT(1, 1),
   /** The header of a chunk, and the state tables of every operator. */
   CHECKPOINT_CHUNK(2, 3),
-  BACKUP(2, 4);
+  BACKUP(2, 5);
 
   private final int oldestVersion;
   private final int version;

@@ -18,6 +18,7 @@ import io.termflow.frontend.memory.MemoryPool;
 import io.termflow.frontend.session.Execution;
 import io.termflow.frontend.session.Session;
 import io.termflow.frontend.statement.SessionCatalog;
+import io.termflow.frontend.write.WriteIdScope;
 import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.message.CatalogMessage.AttachKafkaSource;
 import io.termflow.protocol.message.CatalogMessage.CreateRelation;
@@ -209,7 +210,13 @@ final class RestoreExecutor {
     Relation.Table table = getTable(saved.tableId());
     var mutation = new RecordWriteId(saved.rowCount(), saved.outcomes());
     if (table.kafka() == null) {
-      return cluster.startWrite(table, mutation, new WriteId(saved.producer(), saved.sequence()));
+      return cluster.startWrite(
+          table,
+          mutation,
+          new WriteId(
+                  WriteIdScope.translateProducer(saved.producer(), this::getNewId),
+                  saved.sequence())
+              .withDigest(saved.digest()));
     }
     int groupCount = cluster.getLogGroupCount(table);
     return cluster.startWrite(

@@ -17,6 +17,7 @@ import io.termflow.frontend.session.Session;
 import io.termflow.frontend.session.Transaction;
 import io.termflow.frontend.statement.Result;
 import io.termflow.frontend.write.PendingWrites;
+import io.termflow.frontend.write.RequestDigest;
 import io.termflow.frontend.write.TransactionLimitException;
 import io.termflow.frontend.write.WriteCommitter;
 import io.termflow.logclient.EncodedBatches;
@@ -30,6 +31,7 @@ import io.termflow.protocol.message.LogMessage.UpdateRows;
 import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.message.LogMessage.WriteResult;
 import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.WriteDigest;
 import io.termflow.sql.binder.BoundStatement;
 import io.termflow.sql.binder.CopyOptions;
 import java.nio.ByteBuffer;
@@ -46,6 +48,10 @@ final class WriteExecutor {
   private final Execution execution;
   private final Session session;
   private final @Nullable WriteId writeId;
+
+  /** Null unless a write id covers the statement. */
+  private final @Nullable RequestDigest digest;
+
   private final String timeZone;
   private final List<Batch> rows = new ArrayList<>();
   private long rowBytes;
@@ -56,6 +62,13 @@ final class WriteExecutor {
     session = execution.session;
     timeZone = session.getZone().getId();
     writeId = session.getPendingWriteId().takeId();
+    boolean isCovered =
+        writeId != null
+            || (session.transaction == null
+                ? session.implicit.hasWriteIdScope()
+                : session.transaction.writes.getWriteId() != null);
+    digest =
+        isCovered ? RequestDigest.fromStatement(execution.writeText, execution.parameters) : null;
     if (session.transaction != null && session.transaction.writes.getTable() == null) {
       session.getPendingWriteId().checkIdIsNotCleared();
     }
@@ -170,12 +183,11 @@ final class WriteExecutor {
     session.checkWritable("COPY FROM");
     Relation.Table table = copy.table();
     boolean commitsAlone =
-        session.transaction == null
-            && session.implicit.isEmpty()
-            && session.batch.isKnownLastStatement();
+        session.transaction == null && hasNoEarlierWrites() && session.batch.isKnownLastStatement();
     CopyInput input =
-        session.client.beginCopyIn(
-            copy.options().format() == CopyOptions.Format.BINARY, copy.columns().size());
+        addDigest(
+            session.client.beginCopyIn(
+                copy.options().format() == CopyOptions.Format.BINARY, copy.columns().size()));
     CopyDecoder decoder =
         new CopyDecoder(
             table.name(),
@@ -208,6 +220,17 @@ final class WriteExecutor {
     }
     session.lastCopyRowCount = writeMutation(table, new InsertEncodedRows(encodedRows, timeZone));
     return Result.fromTag("COPY " + session.lastCopyRowCount);
+  }
+
+  private CopyInput addDigest(CopyInput input) {
+    RequestDigest dataDigest = digest;
+    return dataDigest == null
+        ? input
+        : (target, offset, maxLength) -> {
+          int length = input.readBytes(target, offset, maxLength);
+          dataDigest.addBytes(target, offset, Math.max(length, 0));
+          return length;
+        };
   }
 
   private void countBatch(Relation.Table table, Batch batch) {
@@ -290,7 +313,12 @@ final class WriteExecutor {
     }
     boolean hasReturning = !execution.plan.binding().statement().returning().isEmpty();
     runEarlyCommit(() -> session.implicit.prepareWrite(table, writeId, hasReturning));
-    return session.implicit.isEmpty() && session.batch.isLastStatement();
+    return hasNoEarlierWrites() && session.batch.isLastStatement();
+  }
+
+  /** The statement needs the implicit transaction also if an earlier write id covers it. */
+  private boolean hasNoEarlierWrites() {
+    return session.implicit.isEmpty() && (writeId != null || !session.implicit.hasWriteIdScope());
   }
 
   private void runEarlyCommit(Runnable commit) {
@@ -307,10 +335,22 @@ final class WriteExecutor {
   }
 
   /**
-   * Passes the transaction's writes to {@code addition}. An implicit transaction that reaches a
+   * Passes the transaction's writes to {@code statement}. An implicit transaction that reaches a
    * limit commits, and another one starts.
    */
-  private Result bufferWrite(Relation.Table table, Function<PendingWrites, Result> addition) {
+  private Result bufferWrite(Relation.Table table, Function<PendingWrites, Result> statement) {
+    Function<PendingWrites, Result> addition =
+        writes -> {
+          if (digest == null || writes.getWriteId() == null) {
+            return statement.apply(writes);
+          }
+          if (!execution.plan.binding().statement().returning().isEmpty()) {
+            writes.prepareReturning();
+          }
+          Result result = statement.apply(writes);
+          writes.recordRequest(digest.getValue(), session.createdTables.containsTable(table));
+          return result;
+        };
     execution.cancellation.throwIfCanceled();
     execution.memory.releaseAll();
     Transaction transaction = session.transaction;
@@ -325,6 +365,7 @@ final class WriteExecutor {
       if (!hasEarlierWrites) {
         throw excess;
       }
+      session.implicit.markIncomplete();
       runEarlyCommit(session.implicit::commitEarly);
       return addition.apply(session.implicit.beginWrite(table, writeId));
     }
@@ -342,8 +383,19 @@ final class WriteExecutor {
 
   private long writeMutation(Relation.Table table, Mutation mutation) {
     execution.cancellation.throwIfCanceled();
+    WriteId id =
+        writeId == null
+            ? null
+            : writeId.withDigest(
+                WriteDigest.fromStatement(Objects.requireNonNull(digest).getValue()));
+    if (id != null && !session.createdTables.containsTable(table)) {
+      session
+          .services
+          .renamedTableWrites()
+          .checkWrite(session.services.catalogCache().getCached(), table, id);
+    }
     WriteResult result =
-        WriteCommitter.commitWrite(session.services, table, table.name(), mutation, writeId);
+        WriteCommitter.commitWrite(session.services, table, table.name(), mutation, id);
     session.getSettings().setLastWrite(result);
     return result.rowCount();
   }

@@ -5,6 +5,7 @@ import io.termflow.dataflow.task.TaskProgram;
 import io.termflow.dataflow.task.TaskPrograms;
 import io.termflow.frontend.cluster.CatalogCache;
 import io.termflow.frontend.cluster.ClusterGateway;
+import io.termflow.frontend.cluster.RenamedTableWrites;
 import io.termflow.frontend.memory.MemoryPool;
 import io.termflow.frontend.read.ResultCache;
 import io.termflow.frontend.security.AccessControl;
@@ -21,7 +22,8 @@ public record Services(
     MemoryPool memoryPool,
     TaskProgram.Factory programs,
     AccessControl accessControl,
-    DefectiveViews defectiveViews) {
+    DefectiveViews defectiveViews,
+    RenamedTableWrites renamedTableWrites) {
   private static final long MAX_CACHE_BYTES = 256 << 20;
 
   /** Creates the services of a frontend without credentials. */
@@ -45,6 +47,7 @@ public record Services(
         new MemoryPool(budget),
         new TaskPrograms(),
         new AccessControl(catalogCache, security),
-        new DefectiveViews());
+        new DefectiveViews(),
+        new RenamedTableWrites(cluster));
   }
 }

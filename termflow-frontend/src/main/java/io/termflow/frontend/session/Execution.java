@@ -44,6 +44,9 @@ public final class Execution {
 
   public final ScannedViews views;
 
+  /** The text of a write statement, for its digest. */
+  public final String writeText;
+
   /** Whether other executions can share {@link #plan}, whose text is then short. */
   public final boolean isPlanShared;
 
@@ -65,6 +68,7 @@ public final class Execution {
         statement.parsed.isCacheable
             && unboundPlan.binding().inlinedIndexes().isEmpty()
             && !plan.binding().usesSessionFunctions();
+    writeText = statement.parsed.writeText;
     this.nowMicros = nowMicros;
     this.memory = memory;
     views = findScannedViews();

@@ -12,6 +12,7 @@ import io.termflow.frontend.settings.Settings;
 import io.termflow.frontend.write.PendingWrites;
 import io.termflow.frontend.write.TransactionLimitException;
 import io.termflow.frontend.write.UnknownOutcomes;
+import io.termflow.frontend.write.WriteIdScope;
 import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.model.Relation;
 import io.termflow.sql.ast.UtilityStatement;
@@ -28,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ImplicitTransaction {
   /** The session's state at the first write. */
-  private record Start(Settings.Savepoint settings, @Nullable WriteId writeId) {}
+  private record Start(
+      Settings.Savepoint settings, @Nullable WriteId writeId, @Nullable WriteIdScope scope) {}
 
   /** Ends the retries of a commit, which would not repeat the running statement. */
   private static final class StaleInputException extends RuntimeException {
@@ -42,6 +44,7 @@ public final class ImplicitTransaction {
 
   private MemoryPool.@Nullable Reservation memory;
   private @Nullable Start start;
+  private @Nullable WriteIdScope scope;
   private @Nullable Long startMicros;
   private boolean hasCommittedEarly;
   private boolean hasDependentStatement;
@@ -66,25 +69,21 @@ public final class ImplicitTransaction {
     return writesByTable.isEmpty();
   }
 
+  /** Returns whether an earlier statement's write id covers the next write. */
+  public boolean hasWriteIdScope() {
+    return scope != null;
+  }
+
   @Nullable PendingWrites findWrites(long tableId) {
     return writesByTable.get(tableId);
   }
 
   /**
-   * Commits the earlier writes if a statement on {@code table} cannot be part of the same write. A
-   * write id belongs to one statement, so the following ones share its write only if it is not a
-   * repeat.
+   * Commits the earlier writes if a statement on {@code table} cannot be part of the same write.
    */
   public void prepareWrite(Relation.Table table, @Nullable WriteId writeId, boolean hasReturning) {
     PendingWrites writes = findWrites(table.id());
-    if (writes == null) {
-      return;
-    }
-    if (writes.getStatementCount() == 1 && writes.findOriginal() != null) {
-      // The commit would report the row count of all statements of the original.
-      writes.checkOutcomes();
-      commitEarly();
-    } else if (writeId != null || (writes.getWriteId() != null && hasReturning)) {
+    if (writes != null && (writeId != null || (writes.hasClientWriteId() && hasReturning))) {
       commitEarly();
     }
   }
@@ -109,24 +108,22 @@ public final class ImplicitTransaction {
     try {
       writesByTable.values().forEach(PendingWrites::resolveOutcomes);
     } catch (TransactionLimitException excess) {
+      markIncomplete();
       commitWrites();
       hasCommittedEarly = true;
     }
   }
 
-  /** The rows of a repeat are already stored, so a query cannot add them to the table's. */
+  /** Precedes a commit that a limit forces, and that a retry can reach at another statement. */
+  public void markIncomplete() {
+    writesByTable.values().forEach(PendingWrites::markIncomplete);
+  }
+
   public void prepareRead(List<Relation> relations) {
     for (Relation relation : relations) {
       PendingWrites writes = findWrites(relation.id());
-      if (writes == null) {
-        continue;
-      }
-      if (writes.findOriginal() == null) {
+      if (writes != null) {
         writes.markRead();
-      } else {
-        // The commit would report the row count of all statements of the original.
-        writes.checkOutcomes();
-        commitEarly();
       }
     }
   }
@@ -138,14 +135,21 @@ public final class ImplicitTransaction {
   public PendingWrites beginWrite(Relation.Table table, @Nullable WriteId writeId) {
     if (memory == null) {
       memory = session.createReservation();
-      start = new Start(session.getSettings().createSavepoint(), writeId);
+      start = new Start(session.getSettings().createSavepoint(), writeId, scope);
     }
     PendingWrites writes = findWrites(table.id());
     if (writes == null) {
       writes = new PendingWrites(session.services, memory, true);
     }
     writesByTable.putLast(table.id(), writes);
-    writes.beginStatement(table, writeId);
+    if (writeId == null && scope != null && writes.getTable() == null) {
+      writes.beginWithDerivedId(table, scope.deriveId());
+    } else {
+      writes.beginStatement(table, writeId);
+    }
+    if (writeId != null) {
+      scope = new WriteIdScope(writeId, table.id(), 0);
+    }
     return writes;
   }
 
@@ -178,6 +182,7 @@ public final class ImplicitTransaction {
 
   /** Follows a COMMIT, after which the client expects all earlier writes to be stored. */
   public void recordExplicitCommit() {
+    scope = null;
     hasCommittedEarly = false;
   }
 
@@ -235,6 +240,9 @@ public final class ImplicitTransaction {
       hasCommittedEarly |= writes.hasCommittedInParts();
     }
     discardWrites();
+    if (scope != null && !tableWrites.isEmpty()) {
+      scope = scope.countCommit();
+    }
     if (!session.isInTransaction() && !tableWrites.isEmpty()) {
       session.getSettings().beginTransaction();
     }
@@ -251,6 +259,7 @@ public final class ImplicitTransaction {
     discardWrites();
     session.getSettings().restoreSavepoint(first.settings());
     session.getPendingWriteId().restoreId(first.writeId());
+    scope = first.scope();
   }
 
   /** Returns the error for the client. Any error but 40003 would mean that no write is stored. */
@@ -268,6 +277,7 @@ public final class ImplicitTransaction {
   }
 
   void finishBatch() {
+    scope = null;
     clearStartTime();
     hasCommittedEarly = false;
   }

@@ -20,6 +20,7 @@ import io.termflow.frontend.statement.ResultColumns;
 import io.termflow.frontend.statement.ResultTypeChangedException;
 import io.termflow.frontend.statement.StatementCache;
 import io.termflow.frontend.statement.StatementPlan;
+import io.termflow.frontend.write.CreatedTables;
 import io.termflow.frontend.write.PendingWriteId;
 import io.termflow.frontend.write.PendingWrites;
 import io.termflow.frontend.write.UnknownOutcomes;
@@ -43,6 +44,7 @@ public final class Session implements AutoCloseable {
   /** A connection's COPY statements tend to have similar sizes. */
   public long lastCopyRowCount;
 
+  public final CreatedTables createdTables = new CreatedTables();
   public final StatementBatch batch;
   public final ImplicitTransaction implicit = new ImplicitTransaction(this);
 
@@ -161,6 +163,7 @@ public final class Session implements AutoCloseable {
     if (transaction == null) {
       settings.finishTransaction(true);
       pendingWriteId.finishTransaction(true);
+      createdTables.finishTransaction(services.catalogCache());
     }
   }
 
@@ -171,7 +174,10 @@ public final class Session implements AutoCloseable {
   public @Nullable PendingWrites findPendingWrites(Relation.Table table) {
     PendingWrites writes =
         transaction != null ? transaction.writes : implicit.findWrites(table.id());
-    if (writes == null || writes.getTable() == null || writes.getTable().id() != table.id()) {
+    if (writes == null
+        || writes.getTable() == null
+        || writes.getTable().id() != table.id()
+        || writes.isReadAsRepeat()) {
       return null;
     }
     writes.updateDefinition(table);
@@ -355,6 +361,9 @@ public final class Session implements AutoCloseable {
         return skipped;
       }
       finishEarlierWrites(node, execution.plan.binding().statement());
+      if (execution.plan.binding().statement() instanceof BoundStatement.CreateTable create) {
+        createdTables.recordStatement(create.table().name(), execution.plan.catalog());
+      }
       try {
         return UnknownOutcomes.applyStatement(
             node,

@@ -250,7 +250,7 @@ public final class Transaction implements AutoCloseable {
               session
                   .services
                   .cluster()
-                  .write(original, new RecordWriteId(0, List.of()), writes.getWriteId()));
+                  .write(original, new RecordWriteId(0, List.of()), writes.getWriteIdWithDigest()));
       return;
     }
     UnknownOutcomes.applyStatement(

@@ -91,11 +91,7 @@ public final class PreparedStatement {
   }
 
   public boolean isWrite() {
-    StatementNode node = parsed.node;
-    return node instanceof StatementNode.Insert
-        || node instanceof StatementNode.Update
-        || node instanceof StatementNode.Delete
-        || node instanceof StatementNode.CopyFrom;
+    return !parsed.writeText.isEmpty();
   }
 
   public boolean readsClientData() {

@@ -22,12 +22,22 @@ public final class StatementCache {
     /** Null for an empty query string. */
     public final @Nullable StatementNode node;
 
+    /** The text of an INSERT, UPDATE, DELETE or COPY FROM; empty for any other statement. */
+    public final String writeText;
+
     public final boolean isCacheable;
 
     public volatile @Nullable StatementPlan latestPlan;
 
-    private ParsedStatement(@Nullable StatementNode node, String sql) {
+    private ParsedStatement(@Nullable StatementNode node, String text, String sql) {
       this.node = node;
+      writeText =
+          node instanceof StatementNode.Insert
+                  || node instanceof StatementNode.Update
+                  || node instanceof StatementNode.Delete
+                  || node instanceof StatementNode.CopyFrom
+              ? text
+              : "";
       isCacheable = sql.length() <= MAX_SQL_LENGTH;
     }
   }
@@ -95,18 +105,21 @@ public final class StatementCache {
     if (statements != null) {
       return statements;
     }
-    List<StatementNode> nodes = SqlParser.parseStatements(ClientQueries.rewriteQuery(sql));
+    List<SqlParser.SourceStatement> script = SqlParser.parseScript(ClientQueries.rewriteQuery(sql));
+    List<StatementNode> nodes = script.stream().map(SqlParser.SourceStatement::node).toList();
     statements =
         nodes.isEmpty()
-            ? List.of(new ParsedStatement(null, sql))
-            : nodes.stream().map(node -> new ParsedStatement(node, sql)).toList();
+            ? List.of(new ParsedStatement(null, "", sql))
+            : script.stream()
+                .map(source -> new ParsedStatement(source.node(), source.text(), sql))
+                .toList();
     // SET termflow.write_id is never repeated, and would evict the statements that are.
     // A statement about a role can contain a password.
     if (sql.length() <= MAX_SQL_LENGTH
         && nodes.stream().noneMatch(UtilityStatement.RoleStatement.class::isInstance)
         && !(statements.getFirst().node instanceof UtilityStatement.SetVariable)) {
       storeStatements(
-          sql, statements, ENTRY_BYTES + 2L * sql.length() + HeapSizes.estimateBytes(nodes));
+          sql, statements, ENTRY_BYTES + 4L * sql.length() + HeapSizes.estimateBytes(nodes));
     }
     return statements;
   }

@@ -66,6 +66,9 @@ final class DeferredOutcomes {
 
   private @Nullable TermflowException firstFailure;
 
+  /** The last step whose outcome was taken from the original of a repeat, or -1. */
+  private int lastRepeatedStep = -1;
+
   DeferredOutcomes(PendingWrites writes) {
     this.writes = writes;
   }
@@ -87,6 +90,10 @@ final class DeferredOutcomes {
 
   List<StatementOutcome> getRecorded() {
     return List.copyOf(recorded);
+  }
+
+  int getLastRepeatedStep() {
+    return lastRepeatedStep;
   }
 
   boolean hasUnknownCounts() {
@@ -192,6 +199,7 @@ final class DeferredOutcomes {
   private void recordOutcome(Outcome outcome, @Nullable ProducerPosition original) {
     long number = outcome.isRecorded ? 0 : ++unrecordedCount;
     if (original != null) {
+      lastRepeatedStep = outcome.stepIndex;
       StatementOutcome reported = original.getOutcome(recorded.size());
       SqlState error =
           outcome.isRecorded || reported.rowCount() == number ? reported.error() : null;

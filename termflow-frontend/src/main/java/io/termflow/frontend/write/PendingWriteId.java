@@ -84,7 +84,7 @@ public final class PendingWriteId {
   }
 
   public String formatValue() {
-    return writeId == null ? "" : writeId.producer() + ":" + writeId.sequence();
+    return writeId == null ? "" : writeId.formatValue();
   }
 
   public void handleSavepoint() {

@@ -31,6 +31,7 @@ import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.message.LogMessage.WriteResult;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.WriteDigest;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -45,11 +46,11 @@ import org.jspecify.annotations.Nullable;
 /** The writes of a transaction to one table, which commit as one mutation. */
 public final class PendingWrites {
   /** What a savepoint restores. */
-  public record Position(int statementCount, long rowCount, long byteCount) {}
+  public record Position(int statementCount, long rowCount, long byteCount, long digest) {}
 
   private record DryRun(KeySteps.Selection selection, List<List<Value>> returned) {}
 
-  public static final Position START = new Position(0, 0, 0);
+  public static final Position START = new Position(0, 0, 0, 0);
 
   /** A dry run can repeat all earlier steps, so this allows 1,000 statements that each need one. */
   private static final int MAX_DRY_RUN_STEP_COUNT = 500_500;
@@ -81,6 +82,17 @@ public final class PendingWrites {
   /** Whether a query has read the writes. Its result is wrong if they turn out to be a repeat. */
   private boolean isRead;
 
+  /** Whether {@link #writeId} comes from a {@link WriteIdScope}. */
+  private boolean isIdDerived;
+
+  private boolean isReadAsRepeat;
+  private boolean isIncomplete;
+  private boolean isTableCreatedBySession;
+
+  /** The {@link RequestDigest} of all statements. */
+  private long digest;
+
+  private Position firstStatementEnd = START;
   private int statementCount;
   private int committedCount;
   private long byteCount;
@@ -101,6 +113,39 @@ public final class PendingWrites {
     return writeId;
   }
 
+  public boolean hasClientWriteId() {
+    return writeId != null && !isIdDerived;
+  }
+
+  /** Returns the id to commit with, which identifies the statements so far. */
+  public @Nullable WriteId getWriteIdWithDigest() {
+    return writeId == null ? null : writeId.withDigest(getDigest());
+  }
+
+  private WriteDigest getDigest() {
+    // A block stores its outcomes in another layout, so it never repeats several implicit
+    // statements.
+    return new WriteDigest(
+        isImplicit || statementCount == 1 ? digest : ~digest,
+        firstStatementEnd.digest(),
+        isImplicit && !isIncomplete);
+  }
+
+  /** Follows the addition of each statement, if the transaction has a write id. */
+  public void recordRequest(long requestDigest, boolean isCreatedBySession) {
+    isTableCreatedBySession = isCreatedBySession;
+    digest =
+        statementCount == 1 ? requestDigest : RequestDigest.combineValues(digest, requestDigest);
+    if (statementCount == 1) {
+      firstStatementEnd = getPosition();
+    }
+  }
+
+  /** Records that the batch has more writes to the table, which a limit separates from these. */
+  public void markIncomplete() {
+    isIncomplete = true;
+  }
+
   public MemoryPool.Reservation getMemory() {
     return memory;
   }
@@ -114,7 +159,29 @@ public final class PendingWrites {
   }
 
   public void markRead() {
+    if (!isRead) {
+      isReadAsRepeat = findOriginal() != null;
+    }
     isRead = true;
+  }
+
+  /** The rows of a repeat are already stored, so a query must not add them to the table's. */
+  public boolean isReadAsRepeat() {
+    return isReadAsRepeat;
+  }
+
+  /** Precedes a statement with RETURNING, whose values a repeat would not store. */
+  public void prepareReturning() {
+    markRead();
+    if (isReadAsRepeat) {
+      throw TermflowException.createUnsupported(
+          "RETURNING in the repeat of a query or pipeline with termflow.write_id");
+    }
+  }
+
+  public void beginWithDerivedId(Relation.Table target, WriteId derivedId) {
+    beginStatement(target, derivedId);
+    isIdDerived = true;
   }
 
   /** Starts a write statement. The first one's id covers the transaction. */
@@ -258,6 +325,10 @@ public final class PendingWrites {
               + table.name()
               + "\"");
     }
+    checkRenamedTables();
+    if (findOriginal() instanceof ProducerPosition original) {
+      var _ = countRepeatedStatements(original);
+    }
     if (steps != null) {
       try {
         executeDryRun(0, statementCount, StepReport.NONE, false);
@@ -275,6 +346,11 @@ public final class PendingWrites {
    */
   public WriteResult commitWrites(Relation.Table target, String timeZone) {
     boolean isSingle = isImplicit && statementCount == 1 && !(isRead && writeId != null);
+    checkRenamedTables();
+    boolean comparesStatements = isImplicit && writeId != null && (!isSingle || isIdDerived);
+    if (comparesStatements && findOriginal() instanceof ProducerPosition original) {
+      return commitRepeat(original, timeZone);
+    }
     if (steps == null && !isSingle) {
       checkOutcomes();
     }
@@ -313,13 +389,19 @@ public final class PendingWrites {
     try {
       result =
           ProvisionalIds.isProvisional(requireNonNull(table))
-              ? services.cluster().write(target, mutation, writeId)
-              : WriteCommitter.commitWrite(services, target, boundName, mutation, writeId);
+              ? services.cluster().write(target, mutation, getWriteIdWithDigest())
+              : WriteCommitter.commitWrite(
+                  services, target, boundName, mutation, getWriteIdWithDigest());
     } catch (TermflowException failure) {
+      if (comparesStatements
+          && failure.getSqlState() == SqlState.INVALID_PARAMETER_VALUE
+          && findOriginal() != null) {
+        throw createConcurrentRepeatError();
+      }
       if (!exceedsLogMemory(failure)) {
         throw failure;
       }
-      return commitInParts();
+      return commitInParts(statementCount / 2, new HashMap<>());
     }
     if (hasNonce) {
       checkIsNotRepeat(recorded.getLast());
@@ -329,6 +411,72 @@ public final class PendingWrites {
             ? parseRowCounts(requireNonNull(selection), requireNonNull(result.returned()).rows())
             : isSingle ? Map.of(0, result.rowCount()) : Map.of());
     return result;
+  }
+
+  private void checkRenamedTables() {
+    WriteId id = getWriteIdWithDigest();
+    if (id != null && !isTableCreatedBySession) {
+      services
+          .renamedTableWrites()
+          .checkWrite(services.catalogCache().getCached(), requireNonNull(table), id);
+    }
+  }
+
+  /**
+   * Returns how many of the first statements {@code original} has applied: all, or only the one
+   * that consumed the client's id. Throws if the others cannot be applied as a new write.
+   */
+  private int countRepeatedStatements(ProducerPosition original) {
+    WriteDigest own = getDigest();
+    WriteDigest stored = original.digest();
+    if (stored == null
+        ? !isImplicit || statementCount == 1
+        : isIdDerived ? own.value() == stored.value() : own.isRepeatOf(stored)) {
+      return statementCount;
+    }
+    int repeatedCount = isIdDerived ? 0 : 1;
+    boolean isOriginalCompatible =
+        stored == null
+            || (stored.isDivisible() && (isIdDerived || stored.firstValue() == own.firstValue()));
+    if (!isOriginalCompatible
+        || !own.isDivisible()
+        || isRead
+        || outcomes.getLastRepeatedStep() >= repeatedCount) {
+      throw requireNonNull(writeId).createReuseError(boundName);
+    }
+    return repeatedCount;
+  }
+
+  /** Commits the statements of an implicit transaction that {@code original} has not applied. */
+  private WriteResult commitRepeat(ProducerPosition original, String timeZone) {
+    if (isRead && !isReadAsRepeat) {
+      throw createConcurrentRepeatError();
+    }
+    Relation.Table target = requireNonNull(table);
+    int repeatedCount = countRepeatedStatements(original);
+    Map<Integer, Long> rowCounts = new HashMap<>();
+    for (int index = 0; index < repeatedCount; index++) {
+      rowCounts.put(index, original.getOutcome(index).rowCount());
+    }
+    Mutation mutation = new RecordWriteId(0, List.of());
+    if (repeatedCount < statementCount) {
+      writeId = null;
+      if (steps != null) {
+        committedCount = repeatedCount;
+        return commitInParts(statementCount, rowCounts);
+      }
+      long startOffset = repeatedCount == 0 ? 0 : firstStatementEnd.rowCount();
+      mutation = new InsertRows(rows.listRows(startOffset, rows.getRowCount()), null, timeZone);
+    }
+    WriteResult result = WriteCommitter.commitWrite(services, target, boundName, mutation, writeId);
+    outcomes.completeOutcomes(rowCounts);
+    return result;
+  }
+
+  private TermflowException createConcurrentRepeatError() {
+    return new TermflowException(
+        SqlState.WRITE_CONFLICT,
+        "a concurrent write to table \"" + boundName + "\" had the same termflow.write_id");
   }
 
   /**
@@ -348,13 +496,16 @@ public final class PendingWrites {
 
   /**
    * Commits consecutive statements together, and halves their number until they fit. The write id
-   * belongs to the first statement.
+   * goes with the first statement, and a retry cannot know how many followed it. It is therefore
+   * stored with a digest that no retry has.
    */
-  private WriteResult commitInParts() {
-    Map<Integer, Long> rowCounts = new HashMap<>();
-    int partLength = statementCount / 2;
+  private WriteResult commitInParts(int maxPartLength, Map<Integer, Long> rowCounts) {
+    int partLength = maxPartLength;
     while (true) {
-      WriteId partId = committedCount == 0 ? writeId : null;
+      WriteId partId =
+          committedCount == 0 && writeId != null
+              ? writeId.withDigest(new WriteDigest(digest + 1, 0, false))
+              : null;
       int end = partId != null ? 1 : Math.min(statementCount, committedCount + partLength);
       KeySteps.Selection part = requireNonNull(steps).selectRange(committedCount, end);
       try {
@@ -366,10 +517,7 @@ public final class PendingWrites {
                 new MutationSequence(
                     part.rows(), part.requests(), List.of(), StepReport.ROW_COUNTS),
                 partId);
-        List<List<Value>> report = requireNonNull(result.returned()).rows();
-        // The original of a repeat can have been a single statement, which stores no report.
-        rowCounts.putAll(
-            report.isEmpty() ? Map.of(0, result.rowCount()) : parseRowCounts(part, report));
+        rowCounts.putAll(parseRowCounts(part, requireNonNull(result.returned()).rows()));
         committedCount = end;
         if (end == statementCount) {
           outcomes.completeOutcomes(rowCounts);
@@ -393,9 +541,9 @@ public final class PendingWrites {
   }
 
   /**
-   * The log discards a repeat as a whole, although the write id belongs only to the first
-   * statement. If another write with the id has committed since it was looked up, the stored
-   * outcomes lack {@code nonce}.
+   * A query of this transaction can have read the rows of a concurrent original, besides its own.
+   * If another write with the id has committed since it was looked up, the stored outcomes lack
+   * {@code nonce}.
    */
   private void checkIsNotRepeat(StatementOutcome nonce) {
     ProducerPosition stored;
@@ -409,9 +557,7 @@ public final class PendingWrites {
           "the write to table \"" + boundName + "\" may have been discarded as a repeat", failure);
     }
     if (!stored.outcomes().contains(nonce)) {
-      throw new TermflowException(
-          SqlState.WRITE_CONFLICT,
-          "a concurrent write to table \"" + boundName + "\" had the same termflow.write_id");
+      throw createConcurrentRepeatError();
     }
   }
 
@@ -513,13 +659,14 @@ public final class PendingWrites {
   }
 
   public Position getPosition() {
-    return new Position(statementCount, rows.getRowCount(), byteCount);
+    return new Position(statementCount, rows.getRowCount(), byteCount, digest);
   }
 
   public void restorePosition(Position position) {
     outcomes.discardUnresolved();
     statementCount = position.statementCount();
     byteCount = position.byteCount();
+    digest = position.digest();
     if (statementCount == 0) {
       if (steps != null) {
         steps.releaseIndex();

@@ -72,7 +72,7 @@ final class BackupFormatTest {
             new BackupRecord.SavedKafkaErrors(
                 1, Batch.fromRows(List.of(DataType.TEXT), List.of(List.of(Value.of("GAP"))))),
             new BackupRecord.SavedProducers(
-                List.of(new ProducerPosition(1, "loader", 7, 2, List.of(), null))),
+                List.of(new ProducerPosition(1, "loader", 7, 2, List.of(), null, null))),
             new BackupRecord.SavedView(
                 "notes",
                 columns,

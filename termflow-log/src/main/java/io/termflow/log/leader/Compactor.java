@@ -156,6 +156,7 @@ final class Compactor {
                         new byte[0],
                         blocks,
                         List.of(),
+                        null,
                         null)))
         .handle(
             (_, failure) -> {

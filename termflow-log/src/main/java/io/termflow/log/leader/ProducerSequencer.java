@@ -123,7 +123,8 @@ final class ProducerSequencer {
                     null,
                     handover.outcomes(),
                     handover.owner(),
-                    null)))
+                    null,
+                    handover.digest())))
         .thenApply(
             done -> {
               if (!isKnown(producer, handover) && !state.isDropped(partition.tableId())) {

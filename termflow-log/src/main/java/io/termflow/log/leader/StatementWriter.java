@@ -28,6 +28,7 @@ import io.termflow.protocol.message.LogMessage.WriteStatement;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Message.Done;
 import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.WriteDigest;
 import io.termflow.protocol.runtime.EventLoop;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -241,6 +242,11 @@ final class StatementWriter {
     if (!Objects.equals(last.kafkaPosition(), writeId.getPosition())) {
       checkContinuation(statement);
     }
+    if (writeId.digest() instanceof WriteDigest digest
+        && last.digest() instanceof WriteDigest original
+        && !digest.isRepeatOf(original)) {
+      throw writeId.createReuseError(table.name());
+    }
     WriteResult result = requireNonNull(last.result());
     Mutation mutation = statement.request().mutation();
     if (mutation.storesRowCounts()) {
@@ -317,6 +323,7 @@ final class StatementWriter {
                     null,
                     refusal,
                     List.of(),
+                    null,
                     null,
                     null)))
         .thenCompose(_ -> CompletableFuture.failedFuture(failure));
@@ -482,7 +489,8 @@ final class StatementWriter {
                 payload,
                 blocks,
                 listOutcomes(request, outcome),
-                request.writeId().getPosition())));
+                request.writeId().getPosition(),
+                request.writeId().digest())));
   }
 
   /** The counts of a report are stored for a generated id too, because the response can be lost. */

@@ -6,6 +6,7 @@ import io.termflow.log.storage.PartitionId;
 import io.termflow.protocol.message.LogMessage.BlockAddress;
 import io.termflow.protocol.message.LogMessage.StatementOutcome;
 import io.termflow.protocol.model.KafkaPosition;
+import io.termflow.protocol.model.WriteDigest;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +52,8 @@ public sealed interface LogCommand {
       byte[] lastPiece,
       @Added List<BlockAddress> blocks,
       @Added List<StatementOutcome> outcomes,
-      @Added @Nullable KafkaPosition kafkaPosition)
+      @Added @Nullable KafkaPosition kafkaPosition,
+      @Added @Nullable WriteDigest digest)
       implements LogCommand {
     public long countBlockRows() {
       return blocks.stream().mapToLong(BlockAddress::rowCount).sum();

@@ -328,7 +328,8 @@ public final class LogState {
               null,
               commit.outcomes(),
               producers.getOwner(commit.producer()),
-              commit.kafkaPosition()));
+              commit.kafkaPosition(),
+              commit.digest()));
     }
   }
 

@@ -11,6 +11,7 @@ import io.termflow.protocol.message.LogMessage.StatementOutcome;
 import io.termflow.protocol.message.LogMessage.WriteResult;
 import io.termflow.protocol.message.PackedOutcomes;
 import io.termflow.protocol.model.KafkaPosition;
+import io.termflow.protocol.model.WriteDigest;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -36,7 +37,8 @@ public final class ProducerTable {
       @Nullable Refusal refusal,
       @Added List<StatementOutcome> outcomes,
       @Added @Nullable ProducerOwner owner,
-      @Added @Nullable KafkaPosition kafkaPosition) {
+      @Added @Nullable KafkaPosition kafkaPosition,
+      @Added @Nullable WriteDigest digest) {
     public LastWrite {
       outcomes = PackedOutcomes.packOutcomes(outcomes);
     }
@@ -46,13 +48,14 @@ public final class ProducerTable {
     }
 
     public LastWrite withOwner(ProducerOwner newOwner) {
-      return new LastWrite(producer, sequence, result, refusal, outcomes, newOwner, kafkaPosition);
+      return new LastWrite(
+          producer, sequence, result, refusal, outcomes, newOwner, kafkaPosition, digest);
     }
 
     public @Nullable ProducerHandover toHandover() {
       return owner == null
           ? null
-          : new ProducerHandover(owner, sequence, Objects.requireNonNull(result), outcomes);
+          : new ProducerHandover(owner, sequence, Objects.requireNonNull(result), outcomes, digest);
     }
   }
 
@@ -86,7 +89,8 @@ public final class ProducerTable {
                     write.sequence(),
                     Objects.requireNonNull(write.result()).rowCount(),
                     write.outcomes(),
-                    write.kafkaPosition()))
+                    write.kafkaPosition(),
+                    write.digest()))
         .toList();
   }
 

@@ -33,7 +33,7 @@ final class BlockAllocatorTest {
     var producer = new LogCommand.ProducerKey(1, "p");
     state.commitStatement(
         new LogCommand.CommitStatement(
-            1, partition, producer, 1, 0, -1, new byte[0], blocks, List.of(), null),
+            1, partition, producer, 1, 0, -1, new byte[0], blocks, List.of(), null, null),
         List.of(),
         0);
     assertEquals(blocks.size(), state.getRowFiles().getFiles().size());

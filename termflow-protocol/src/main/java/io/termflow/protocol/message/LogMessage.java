@@ -1,6 +1,7 @@
 package io.termflow.protocol.message;
 
 import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Value;
 import io.termflow.core.codec.RecordCodec;
@@ -13,6 +14,7 @@ import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.KafkaPosition;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.WriteDigest;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -21,10 +23,39 @@ import org.jspecify.annotations.Nullable;
 
 /** Requests to a log server. */
 public sealed interface LogMessage extends Message {
-  /** Identifies a write of one producer, whose sequence numbers rise. */
-  record WriteId(String producer, long sequence, @Nullable Continuation continuation) {
+  /**
+   * Identifies a write of one producer, whose sequence numbers rise. The log refuses a repeat if it
+   * and its original both have a {@code digest}, and those do not match.
+   */
+  record WriteId(
+      String producer,
+      long sequence,
+      @Nullable Continuation continuation,
+      @Nullable WriteDigest digest) {
+    public WriteId(String producer, long sequence, @Nullable Continuation continuation) {
+      this(producer, sequence, continuation, null);
+    }
+
     public WriteId(String producer, long sequence) {
       this(producer, sequence, null);
+    }
+
+    public WriteId withDigest(@Nullable WriteDigest newDigest) {
+      return new WriteId(producer, sequence, continuation, newDigest);
+    }
+
+    public String formatValue() {
+      return producer + ":" + sequence;
+    }
+
+    public TermflowException createReuseError(String tableName) {
+      return new TermflowException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "write_id \""
+              + formatValue()
+              + "\" was already used for another statement or other rows in table \""
+              + tableName
+              + "\"; a retry must be identical, and a new write needs a higher sequence");
     }
 
     public @Nullable KafkaPosition getPosition() {
@@ -67,6 +98,7 @@ public sealed interface LogMessage extends Message {
    *
    * @param rowCount the number for its command tag
    * @param outcomes see {@link Mutation#listOutcomes}
+   * @param digest null for a write of a connector, or of a release that stored none
    */
   record ProducerPosition(
       long tableId,
@@ -74,7 +106,8 @@ public sealed interface LogMessage extends Message {
       long sequence,
       long rowCount,
       @Added List<StatementOutcome> outcomes,
-      @Added @Nullable KafkaPosition kafkaPosition) {
+      @Added @Nullable KafkaPosition kafkaPosition,
+      @Added @Nullable WriteDigest digest) {
     public ProducerPosition {
       outcomes = PackedOutcomes.packOutcomes(outcomes);
     }
@@ -290,7 +323,11 @@ public sealed interface LogMessage extends Message {
    * producer's latest write. As the response to a write, it redirects the write to that owner.
    */
   record ProducerHandover(
-      ProducerOwner owner, long sequence, WriteResult result, List<StatementOutcome> outcomes)
+      ProducerOwner owner,
+      long sequence,
+      WriteResult result,
+      List<StatementOutcome> outcomes,
+      @Nullable WriteDigest digest)
       implements WriteResponse {}
 
   /**

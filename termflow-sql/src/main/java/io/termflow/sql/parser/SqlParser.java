@@ -8,6 +8,9 @@ import java.util.List;
 
 /** Parses the PostgreSQL dialect. It is safe to call from several threads. */
 public final class SqlParser {
+  /** {@code text} excludes the comments and white space around the statement. */
+  public record SourceStatement(StatementNode node, String text) {}
+
   private SqlParser() {}
 
   /**
@@ -16,6 +19,11 @@ public final class SqlParser {
    * only after the statements before it have run.
    */
   public static List<StatementNode> parseStatements(String sql) {
+    return parseScript(sql).stream().map(SourceStatement::node).toList();
+  }
+
+  /** Like {@link #parseStatements}, with the text of each statement. */
+  public static List<SourceStatement> parseScript(String sql) {
     if (sql.length() > SqlLimits.MAX_TEXT_LENGTH) {
       throw new TermflowException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
@@ -24,12 +32,16 @@ public final class SqlParser {
               + " characters; the limit is "
               + SqlLimits.MAX_TEXT_LENGTH);
     }
-    List<StatementNode> statements = new ArrayList<>(1);
+    List<SourceStatement> statements = new ArrayList<>(1);
     SqlTokenizer tokenizer = new SqlTokenizer(sql);
     while (tokenizer.hasMoreStatements()) {
       List<SqlToken> tokens = tokenizer.scanStatement();
       if (tokens.size() > 1) {
-        statements.add(parseStatement(tokens, sql));
+        String text =
+            sql.substring(
+                tokens.getFirst().getStartIndex(),
+                tokens.get(tokens.size() - 2).getStopIndex() + 1);
+        statements.add(new SourceStatement(parseStatement(tokens, sql), text));
       }
     }
     return statements;
