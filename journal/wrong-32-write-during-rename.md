@@ -1,4 +1,4 @@
-# WRONG-32: a retry with a write id was stored twice during a table rotation (open)
+# WRONG-32: a retry with a write id was stored twice during a table rotation
 
 An independent tester of the fix of [LOSS-24](loss-24-commit-to-dropped-table.md) found it.
 
@@ -16,12 +16,13 @@ without such a fence reports `40003`.
 **Rejected.** A fence in the `ALTER` would let other sessions read the new name before it, and would make renames depend on the log.
 Passing write ids on to the next table of the name would discard a new staging table's load that uses the same id.
 
-**Limit.** Write ids belong to a table. If a client loses the response to a write and retries after a rotation, it writes another table.
-`reproductions/clients/write_id_retry_after_rotation.py` is the expected failure. No rule on the server can close it:
-a job that creates `staging`, loads it with a fixed id and renames it to `current` sends the same statements when it runs again, and needs
-its rows in the new table. Treating that load as a repeat would publish an empty table, and refusing it would break a working job.
+**A retry after the rotation.** A client that lost its response and retried after a rotation still wrote both tables. This was first
+judged impossible to fix, because a job that creates `staging`, loads it with a fixed id and renames it sends the same statements in
+each run. The difference is who created the table. `RenamedTableWrites` now refuses an id and [digest](write-id-digests.md) that a
+renamed table has, unless the connection created the target. The digest includes the table's name, so the catalog needs no former names.
+The ids of a dropped table are gone, like its rows.
 
 **Cost.** One log entry per group and rename, and one round trip per log client. A write no longer waits over a second for a failed coordinator.
 
-**Tests.** `reproductions/clients/write_id_retry_during_rename.py`;
+**Tests.** `reproductions/clients/write_id_retry_during_rename.py` and `write_id_retry_after_rotation.py`; `tests/write_ids/`;
 `PartitionHandoverTest.writesWithPreviousTableNamePrecedeFirstReadOrAreRefused`.

@@ -1,0 +1,32 @@
+# A write id identifies one request
+
+**Problem.** The log compared only the producer and the sequence. A client that reused an id, such as a loader whose counter
+restarted, was told `INSERT 0 1` and lost its rows. The id also covered only one statement, so the retry of
+`SET termflow.write_id = ...; INSERT ...; INSERT ...` stored the second row again.
+
+## What the digest covers
+
+| Option | Result |
+|---|---|
+| The encoded rows, in the log | Rejected: `now()`, `gen_random_uuid()` and `INSERT ... SELECT` give a retry other rows |
+| The syntax tree | Rejected: the log stores the digest, and the tree changes between releases |
+| The raw protocol messages | Rejected: pgJDBC and psycopg switch a parameter between text and binary, and split `COPY` data anywhere |
+| The statement's text, the parsed parameters, and the `COPY` bytes | Chosen |
+
+The checksum is CRC-32 and CRC-32C side by side. Both are JDK intrinsics, and their polynomials are coprime, so together they
+are a 64-bit CRC. It need not resist forgery, because a forger can write to the table anyway.
+
+## The later writes of a query
+
+Writes to the id's table share its log entry, so the digest covers them. Writes to other tables, and those after a `FLUSH`, are
+other entries. Giving them the client's id was rejected: ids belong to a table, so the producer can have any sequence there.
+`WriteIdScope` derives a producer name from the id, its table's id and the number of early commits. The table's name would not do: a job that
+recreates its table and loads it with a fixed id would lose the row that it adds to another table.
+
+Refusing every query whose later writes differ from the original's would be simpler. But [LOSS-28](loss-28-write-after-repeat.md)
+made such queries work, and working batches must keep working. The log therefore stores two values, for the first statement and for all.
+If only the first matches, the others are new writes. That is refused where the result could be wrong: after a read or a reported count that
+assumed a repeat, and if a limit has split an attempt, since the other attempt can be split elsewhere.
+
+**Tests.** `tests/write_ids/`: 34 of its first 38 cases fail with `9ed61b1f`; the other four check what must keep working.
+`DiskFormatTest` repeats ids that earlier releases stored without a digest.
