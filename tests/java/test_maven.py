@@ -1,46 +1,36 @@
-"""Runs `mvn verify`: Error Prone, the format check and the JUnit tests."""
+"""Runs what `mvn verify` runs, as several jobs."""
 
-import shutil
-import subprocess
-from pathlib import Path
-from xml.etree import ElementTree
+import os
+import re
 
 import pytest
 
-from support.verdicts import NESTED_VERDICTS_PROPERTY
+from java.maven import QUICK_OPTIONS, list_suites, run_maven
 
-REPORT_DIRECTORIES = "termflow-*/target/surefire-reports"
-PRINTED_LINE_COUNT = 40
-
-
-def read_verdicts():
-    verdicts = []
-    for path in sorted(Path().glob(f"{REPORT_DIRECTORIES}/TEST-*.xml")):
-        for case in ElementTree.parse(path).iter("testcase"):
-            tags = {child.tag for child in case}
-            verdict = "failed" if tags & {"failure", "error"} else "skipped" if "skipped" in tags else "passed"
-            name = " ".join(f"{path.parts[0]}::{case.get('classname')}::{case.get('name')}".split())
-            verdicts.append((verdict, float(case.get("time")), name))
-    return verdicts
+SUITES = list_suites()
+SUITES_WITHOUT_TIMING = re.compile(r"testkit/(differential/|format/|FormattingTest|ModuleDependencyTest)")
 
 
-@pytest.mark.timing
 @pytest.mark.host_network
-@pytest.mark.cores(12)
-@pytest.mark.memory(24)
-@pytest.mark.timeout(3600)
-def test_maven_verify(output_directory, record_property):
-    for directory in Path().glob(REPORT_DIRECTORIES):
-        shutil.rmtree(directory)
-    log_path = output_directory / "maven.log"
-    with log_path.open("w") as log_file:
-        # Without maven.test.failure.ignore, one failure would skip the tests of all later modules.
-        command = ["mvn", "-B", "-Dmaven.test.failure.ignore", "verify"]
-        status = subprocess.run(command, stdout=log_file, stderr=log_file).returncode
-    verdicts = read_verdicts()
-    record_property(NESTED_VERDICTS_PROPERTY, verdicts)
-    failed_names = [name for verdict, _, name in verdicts if verdict == "failed"]
-    if status != 0 or failed_names:
-        error_lines = [line[:400] for line in log_path.read_text(errors="replace").splitlines() if "ERROR" in line[:12]]
-        pytest.fail("\n".join([f"Maven exited with {status}", *failed_names, *error_lines[:PRINTED_LINE_COUNT]]), False)
-    assert verdicts, "Maven ran no test"
+@pytest.mark.cores(8)
+@pytest.mark.memory(20)
+@pytest.mark.timeout(5400)
+def test_build_and_deterministic_junit_tests(output_directory, tmp_path, record_property):
+    excludes_path = tmp_path / "excludes.txt"
+    excludes_path.write_text("".join(f"{name}.java\n" for _, names in SUITES.values() for name in names))
+    arguments = ["-T0.5C", f"-Dsurefire.excludesFile={excludes_path}", "verify"]
+    run_maven(arguments, ["termflow-*/target/surefire-reports/TEST-*.xml"], output_directory, record_property)
+
+
+@pytest.mark.memory(8)
+@pytest.mark.parametrize(
+    "name", [pytest.param(name, marks=[] if SUITES_WITHOUT_TIMING.match(name) else pytest.mark.timing) for name in SUITES]
+)
+def test_junit_suite(name, output_directory, record_property):
+    module, class_names = SUITES[name]
+    # The skipped compile phase writes nothing, but makes Maven use the classes that compile_suites has written.
+    arguments = ["-o", *QUICK_OPTIONS, "-pl", module, "-am", "-Dmaven.main.skip", "-Dmaven.resources.skip", "compile"]
+    arguments += ["surefire:test", "-Dtest=" + ",".join(class_names), f"-DtempDir=surefire-{os.getpid()}"]
+    report_directory = f"{module}/target/quick/surefire-reports"
+    report_patterns = [f"{report_directory}/TEST-{class_name.replace('/', '.')}*.xml" for class_name in class_names]
+    run_maven(arguments, report_patterns, output_directory, record_property)
