@@ -24,7 +24,8 @@ def test_build_and_deterministic_junit_tests(output_directory, tmp_path, record_
 
 @pytest.mark.memory(8)
 @pytest.mark.parametrize(
-    "name", [pytest.param(name, marks=[] if SUITES_WITHOUT_TIMING.match(name) else pytest.mark.timing) for name in SUITES]
+    "name",
+    [pytest.param(name, marks=[] if SUITES_WITHOUT_TIMING.match(name) else pytest.mark.timing) for name in SUITES],
 )
 def test_junit_suite(name, output_directory, record_property):
     module, class_names = SUITES[name]
