@@ -1,4 +1,3 @@
-# Expected failure: HANG-57 (intermittent)
 """Exits 1 if one of three coordinators, started from a copy of its directory from before the group grew, stops the cluster (P4, P7, RESIZE-2).
 
 All three coordinators restart, and the copy is first. With --control, the copy is not started.

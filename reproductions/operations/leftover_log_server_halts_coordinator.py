@@ -1,4 +1,3 @@
-# Expected failure: CRASH-27 (intermittent)
 """Exits 1 if a log server of an old cluster stops the healthy coordinator of a new one. The old server is only paused meanwhile. With --control it stays paused."""
 from operator_support import *
 

@@ -16,7 +16,8 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /**
- * The commands that move tasks. Each calls the SQL procedure of its name, and prints its progress.
+ * The commands that move tasks or finalize an upgrade. Each calls the SQL procedure of its name,
+ * and prints its progress.
  */
 abstract class PlacementCommand implements Callable<Integer> {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
@@ -62,6 +63,18 @@ abstract class PlacementCommand implements Callable<Integer> {
     @Override
     public Integer call() throws SQLException {
       return callProcedure("CALL termflow.rebalance()", List.of(), "The rebalance has finished.");
+    }
+  }
+
+  @Command(
+      name = "finalize-upgrade",
+      description =
+          "Activate the new build's features once all nodes run it. No node can go back afterwards.")
+  static final class FinalizeUpgrade extends PlacementCommand {
+    @Override
+    public Integer call() throws SQLException {
+      return callProcedure(
+          "CALL termflow.finalize_upgrade()", List.of(), "The upgrade is finalized.");
     }
   }
 

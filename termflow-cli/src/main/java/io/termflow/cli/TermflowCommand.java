@@ -32,6 +32,7 @@ import picocli.CommandLine.ScopeType;
       MembershipCommand.RemoveLogServers.class,
       MembershipCommand.AddLogGroup.class,
       MembershipCommand.RemoveLogGroup.class,
+      PlacementCommand.FinalizeUpgrade.class,
       BackupCommand.class,
       RestoreCommand.class
     })

@@ -3,6 +3,7 @@ package io.termflow.consensus;
 import io.termflow.consensus.PeerSocket.Frame;
 import io.termflow.consensus.PeerSocket.FrameKind;
 import io.termflow.protocol.model.Address;
+import io.termflow.protocol.runtime.ClusterIdentity;
 import io.termflow.transport.NodeTls;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -23,12 +24,18 @@ final class PeerClient {
 
   private final Address address;
   private final Supplier<MemberIdentity> receiver;
+  private final ClusterIdentity cluster;
   private final @Nullable NodeTls tls;
   private final Deque<PeerSocket> idleSockets = new ConcurrentLinkedDeque<>();
   private final Set<PeerSocket> openSockets = ConcurrentHashMap.newKeySet();
 
-  PeerClient(GroupLayout layout, Address nodeAddress, Supplier<MemberIdentity> receiver) {
+  PeerClient(
+      GroupLayout layout,
+      ClusterIdentity cluster,
+      Address nodeAddress,
+      Supplier<MemberIdentity> receiver) {
     address = GroupLayout.toRaftAddress(nodeAddress);
+    this.cluster = cluster;
     tls = layout.tls();
     this.receiver = receiver;
   }
@@ -88,7 +95,7 @@ final class PeerClient {
       channel
           .socket()
           .connect(new InetSocketAddress(address.host(), address.port()), CONNECT_TIMEOUT_MILLIS);
-      PeerSocket socket = new PeerSocket(channel.socket());
+      PeerSocket socket = new PeerSocket(channel.socket(), cluster);
       if (tls != null) {
         socket.startTls(tls, true, TLS_TIMEOUT_MILLIS);
       }

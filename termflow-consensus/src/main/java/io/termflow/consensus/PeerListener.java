@@ -3,6 +3,7 @@ package io.termflow.consensus;
 import io.termflow.consensus.PeerSocket.Frame;
 import io.termflow.consensus.PeerSocket.FrameKind;
 import io.termflow.protocol.model.Address;
+import io.termflow.protocol.runtime.ClusterIdentity;
 import io.termflow.transport.NodeTls;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -31,13 +32,19 @@ final class PeerListener {
 
   private final ServerSocket serverSocket = new ServerSocket();
   private final Predicate<MemberIdentity> handshakeCheck;
+  private final ClusterIdentity cluster;
   private final @Nullable NodeTls tls;
   private final Set<PeerSocket> openSockets = ConcurrentHashMap.newKeySet();
   private volatile @Nullable Thread acceptor;
   private final AtomicBoolean hasLoggedMismatch = new AtomicBoolean();
 
-  PeerListener(Address address, @Nullable NodeTls tls, Predicate<MemberIdentity> handshakeCheck)
+  PeerListener(
+      Address address,
+      ClusterIdentity cluster,
+      @Nullable NodeTls tls,
+      Predicate<MemberIdentity> handshakeCheck)
       throws IOException {
+    this.cluster = cluster;
     this.tls = tls;
     this.handshakeCheck = handshakeCheck;
     try {
@@ -77,7 +84,7 @@ final class PeerListener {
     while (!serverSocket.isClosed()) {
       try {
         Socket socket = serverSocket.accept();
-        PeerSocket peerSocket = new PeerSocket(socket);
+        PeerSocket peerSocket = new PeerSocket(socket, cluster);
         openSockets.add(peerSocket);
         Thread.ofPlatform()
             .daemon()

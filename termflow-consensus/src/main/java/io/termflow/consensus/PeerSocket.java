@@ -1,8 +1,12 @@
 package io.termflow.consensus;
 
+import io.termflow.core.TermflowException;
 import io.termflow.core.codec.ByteReader;
 import io.termflow.core.codec.ByteWriter;
 import io.termflow.core.codec.RecordCodec;
+import io.termflow.protocol.model.PeerIdentity;
+import io.termflow.protocol.runtime.ClusterIdentity;
+import io.termflow.protocol.runtime.IdentityExchange;
 import io.termflow.transport.NodeTls;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -10,11 +14,16 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
-/** A blocking stream of frames between two members; each request frame has one response frame. */
+/**
+ * A blocking stream of frames between two members; each request frame has one response frame. A
+ * flag in a frame's kind marks the sender's identity before the body; see {@link IdentityExchange}.
+ */
 final class PeerSocket implements AutoCloseable {
-  private static final int PROTOCOL_VERSION = 3;
+  private static final int PROTOCOL_VERSION = 4;
+  private static final int IDENTITY_FLAG = 0x40;
   private static final int MAX_FRAME_BYTES = 16 << 20;
 
   /** Encoded by ordinal. */
@@ -43,10 +52,14 @@ final class PeerSocket implements AutoCloseable {
   record Frame(FrameKind kind, byte[] body) {}
 
   private final Socket socket;
+  private final ClusterIdentity cluster;
+  private final IdentityExchange identities;
   private DataInputStream input;
   private DataOutputStream output;
 
-  PeerSocket(Socket socket) throws IOException {
+  PeerSocket(Socket socket, ClusterIdentity cluster) throws IOException {
+    this.cluster = cluster;
+    identities = new IdentityExchange(cluster);
     this.socket = socket;
     socket.setTcpNoDelay(true);
     input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
@@ -81,15 +94,40 @@ final class PeerSocket implements AutoCloseable {
   }
 
   void writeFrame(FrameKind kind, byte[] body) throws IOException {
-    output.writeByte(kind.getCode());
-    output.writeInt(body.length);
-    output.write(body);
+    PeerIdentity identity = identities.findUnsentIdentity();
+    output.writeByte(identity == null ? kind.getCode() : kind.getCode() | IDENTITY_FLAG);
+    if (identity != null) {
+      writeBytes(RecordCodec.encode(PeerIdentity.class, identity));
+      identities.recordSent(identity);
+    }
+    writeBytes(body);
     output.flush();
   }
 
   Frame readFrame(int timeoutMillis) throws IOException {
     socket.setSoTimeout(timeoutMillis);
-    FrameKind kind = FrameKind.fromCode(input.readUnsignedByte());
+    int code = input.readUnsignedByte();
+    FrameKind kind = FrameKind.fromCode(code & ~IDENTITY_FLAG);
+    try {
+      if ((code & IDENTITY_FLAG) != 0) {
+        identities.recordPeer(RecordCodec.decode(PeerIdentity.class, readBytes()));
+      }
+      identities.checkPeer();
+    } catch (TermflowException refusal) {
+      cluster.logRefusal("Raft peer " + socket.getRemoteSocketAddress(), refusal.getMessage());
+      // The peer finds the same conflict in this frame's identity, and logs it.
+      writeFrame(FrameKind.ERROR, refusal.getMessage().getBytes(StandardCharsets.UTF_8));
+      throw new IOException(refusal.getMessage(), refusal);
+    }
+    return new Frame(kind, readBytes());
+  }
+
+  private void writeBytes(byte[] bytes) throws IOException {
+    output.writeInt(bytes.length);
+    output.write(bytes);
+  }
+
+  private byte[] readBytes() throws IOException {
     int byteCount = input.readInt();
     if (byteCount < 0 || byteCount > MAX_FRAME_BYTES) {
       throw new IOException(
@@ -97,7 +135,7 @@ final class PeerSocket implements AutoCloseable {
     }
     byte[] body = new byte[byteCount];
     input.readFully(body);
-    return new Frame(kind, body);
+    return body;
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.termflow.consensus.PeerSocket.Frame;
 import io.termflow.consensus.PeerSocket.FrameKind;
 import io.termflow.core.codec.RecordCodec;
 import io.termflow.protocol.model.Address;
+import io.termflow.protocol.runtime.ClusterIdentity;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -72,6 +73,7 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
   private final Runnable progressListener;
   private final PeerListener listener;
   private final GroupLayout layout;
+  private final ClusterIdentity cluster;
   private final MemberTracker members;
   private final Map<Integer, PeerClient> clients = new ConcurrentHashMap<>();
   private final Map<Integer, LogAppender> appenders = new ConcurrentHashMap<>();
@@ -84,6 +86,7 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
 
   PeerTransport(
       GroupLayout layout,
+      ClusterIdentity cluster,
       MemberTracker members,
       RaftLogFiles logFiles,
       StorageMarker marker,
@@ -101,8 +104,10 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
     this.marker = marker;
     this.guard = guard;
     this.layout = layout;
+    this.cluster = cluster;
     this.members = members;
-    listener = new PeerListener(layout.listenAddress(), layout.tls(), this::checkHandshake);
+    listener =
+        new PeerListener(layout.listenAddress(), cluster, layout.tls(), this::checkHandshake);
     layout.members().getAddresses().forEach(this::addPeer);
   }
 
@@ -124,6 +129,7 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
         _ ->
             new PeerClient(
                 layout,
+                cluster,
                 address,
                 () ->
                     new MemberIdentity(

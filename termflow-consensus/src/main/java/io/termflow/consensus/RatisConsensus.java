@@ -119,6 +119,7 @@ public final class RatisConsensus implements ConsensusGroup.Factory, AutoCloseab
       listener =
           new PeerListener(
               GroupLayout.toRaftAddress(config.listenAddress()),
+              environment.getClusterIdentity(),
               NodeTls.load(config),
               identity -> {
                 boolean isOwnCluster =

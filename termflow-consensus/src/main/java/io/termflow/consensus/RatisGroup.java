@@ -129,6 +129,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener, Pe
     transport =
         new PeerTransport(
             layout,
+            environment.getClusterIdentity(),
             members,
             logFiles,
             marker,

@@ -173,6 +173,10 @@ public final class CoordinatorNode {
     return leader != null;
   }
 
+  private void adoptVersion() {
+    environment.getClusterIdentity().joinCluster(state.getVersion());
+  }
+
   private boolean isRecovering() {
     ConsensusGroup member = group;
     return member == null || member.isRecovering();
@@ -211,6 +215,7 @@ public final class CoordinatorNode {
       LogEntry entry = LogEntry.decodeEntry(bytes);
       for (Change change : entry.changes()) {
         ClusterState.Outcome outcome = state.applyChange(change, index, entry.wallMicros());
+        adoptVersion();
         if (leader != null) {
           leader.handleOutcome(outcome);
         }
@@ -226,6 +231,7 @@ public final class CoordinatorNode {
     public CompletableFuture<?> restoreSnapshot(long index, byte[] snapshot) {
       handleStepDown();
       state = ClusterState.decodeSnapshot(snapshot);
+      adoptVersion();
       return CompletableFuture.completedFuture(true);
     }
 

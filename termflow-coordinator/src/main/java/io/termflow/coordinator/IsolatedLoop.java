@@ -4,6 +4,10 @@ import io.termflow.coordinator.state.LeaderLoggers;
 import io.termflow.core.codec.ByteReader;
 import io.termflow.core.codec.ByteWriter;
 import io.termflow.protocol.model.Address;
+import io.termflow.protocol.model.ClusterVersion;
+import io.termflow.protocol.model.PeerIdentity;
+import io.termflow.protocol.model.VersionRange;
+import io.termflow.protocol.runtime.ClusterIdentity;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.FramedConnection;
@@ -18,6 +22,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class IsolatedLoop implements EventLoop {
   private final EventLoop loop;
+  private final ClusterIdentity cluster =
+      new ClusterIdentity(
+          new PeerIdentity(
+              "isolated", "isolated", VersionRange.getSupported(), ClusterVersion.UNKNOWN),
+          null);
   private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
 
   IsolatedLoop(EventLoop loop) {
@@ -95,7 +104,7 @@ final class IsolatedLoop implements EventLoop {
     @Nullable MemoryConnection peer;
 
     MemoryConnection(Handler handler) {
-      super(IsolatedLoop.this, handler, "isolated", "an isolated peer");
+      super(IsolatedLoop.this, handler, cluster, "an isolated peer");
     }
 
     @Override

@@ -51,6 +51,7 @@ import io.termflow.protocol.message.MembershipMessage.Register;
 import io.termflow.protocol.message.MembershipMessage.Registered;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.ReconfigurationMessage.ChangeMembership;
+import io.termflow.protocol.message.ReconfigurationMessage.FinalizeUpgrade;
 import io.termflow.protocol.message.Request;
 import io.termflow.protocol.message.StatusMessage.GetClusterProgress;
 import io.termflow.protocol.message.TaskMessage;
@@ -99,6 +100,7 @@ final class Leader {
   private final RetentionOffsets retention;
   private final Runnable statusAnnouncer;
   private final MembershipCommands commands;
+  private final VersionChanges versions;
   private boolean isStopped;
   private long tickCount;
 
@@ -152,6 +154,7 @@ final class Leader {
     queries = new StateQueries(state, membership, views, group);
     retention = new RetentionOffsets(state, membership, views, clock);
     commands = new MembershipCommands(loop, state, proposer, membership, log);
+    versions = new VersionChanges(environment, state, proposer, membership);
     membership.setListener(views);
   }
 
@@ -196,6 +199,7 @@ final class Leader {
         this::handleTick);
     views.handleTick();
     commands.handleTick();
+    versions.identifyCluster();
     statusAnnouncer.run();
     if (tickCount % TICKS_PER_HISTORY_CHECK == 0) {
       historyLimiter.trimHistories();
@@ -256,6 +260,7 @@ final class Leader {
           proposer.confirmLeadership().thenCompose(_ -> changeParallelism(change));
       case ChangeMembership command ->
           proposer.confirmLeadership().thenCompose(_ -> commands.handleCommand(command));
+      case FinalizeUpgrade _ -> versions.finalizeUpgrade();
       case GetHostWorkers(String hostId) -> readState(() -> queries.getHostWorkers(hostId));
       case GetRetention _ ->
           readState(() -> retention.getRetention(loop.getWallMicros(), clocks.isConfirmed()));

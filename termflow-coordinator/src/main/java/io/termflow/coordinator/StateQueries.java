@@ -74,7 +74,7 @@ final class StateQueries {
                         ViewInputs.findError(state, view),
                         view.getMemberIds()))
             .toList();
-    return new ClusterStatus(nodes, viewStatuses, state.listResets());
+    return new ClusterStatus(nodes, viewStatuses, state.listResets(), state.getVersion());
   }
 
   /** Returns 0 before the first epoch of the view's range. */

@@ -14,6 +14,7 @@ import io.termflow.protocol.message.TaskMessage.Barrier;
 import io.termflow.protocol.message.TaskMessage.TaskId;
 import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.Role;
+import io.termflow.protocol.runtime.ClusterIdentity;
 import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.Disk;
 import io.termflow.protocol.runtime.EventLoop;
@@ -298,6 +299,11 @@ final class CoordinatorBenchmark {
   private record SharedEnvironment(
       NodeConfig getConfig, Disk getDisk, NodeEnvironment parent, EventLoop heartbeatLoop)
       implements NodeEnvironment {
+    @Override
+    public ClusterIdentity getClusterIdentity() {
+      return parent.getClusterIdentity();
+    }
+
     @Override
     public long getProcessId() {
       return parent.getProcessId();

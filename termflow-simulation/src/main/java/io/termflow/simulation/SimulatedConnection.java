@@ -30,7 +30,7 @@ public final class SimulatedConnection extends FramedConnection {
 
   private SimulatedConnection(
       SimulatedCluster cluster, SimulatedProcess process, String peerName, Handler handler) {
-    super(process, handler, process.getConfig().clusterId(), peerName);
+    super(process, handler, process.getClusterIdentity(), peerName);
     this.cluster = cluster;
     this.process = process;
     this.peerName = peerName;

@@ -4,6 +4,7 @@ import io.termflow.core.TermflowException;
 import io.termflow.core.budget.Budget;
 import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.ProcessState;
+import io.termflow.protocol.runtime.ClusterIdentity;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.CoordinatorList;
 import io.termflow.protocol.runtime.Disk;
@@ -27,6 +28,7 @@ public final class SimulatedProcess implements NodeEnvironment, EventLoop {
   private static final long MIN_HEAP_BYTES = 64 << 20;
 
   private final CoordinatorList coordinators;
+  private final ClusterIdentity clusterIdentity;
   private final SimulatedCluster cluster;
   private final SimulatedMachine machine;
   private final Budget memoryBudget;
@@ -42,8 +44,14 @@ public final class SimulatedProcess implements NodeEnvironment, EventLoop {
     this.cluster = cluster;
     this.machine = machine;
     coordinators = new CoordinatorList(machine.getConfig().coordinators());
+    clusterIdentity = ClusterIdentity.load(machine.getConfig(), machine.getDisk());
     memoryBudget =
         NodeEnvironment.createMemoryBudget(machine.getConfig(), machine.getMemoryBytes());
+  }
+
+  @Override
+  public ClusterIdentity getClusterIdentity() {
+    return clusterIdentity;
   }
 
   @Override

@@ -30,7 +30,8 @@ public final class DirectoryPermissions {
           case WORKER -> ",checkpoints,spill";
           case FRONTEND -> "";
         };
-    restrictToOwner(directory, "{coordinator-position*,identity,lock" + roleEntries + "}");
+    restrictToOwner(
+        directory, "{cluster,cluster.tmp,coordinator-position*,identity,lock" + roleEntries + "}");
   }
 
   /**

@@ -10,6 +10,7 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.termflow.core.codec.ByteReader;
 import io.termflow.core.codec.ByteWriter;
 import io.termflow.protocol.message.StatusMessage.ProcessUsage;
+import io.termflow.protocol.runtime.ClusterIdentity;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.FramedConnection;
 import java.net.InetSocketAddress;
@@ -33,8 +34,8 @@ final class NettyConnection extends FramedConnection {
   private int frameLength;
   private @Nullable ByteWriter partialFrame;
 
-  NettyConnection(NettyEventLoop loop, Handler handler, String clusterId, String peerName) {
-    super(loop, handler, clusterId, peerName);
+  NettyConnection(NettyEventLoop loop, Handler handler, ClusterIdentity cluster, String peerName) {
+    super(loop, handler, cluster, peerName);
     this.loop = loop;
   }
 

@@ -140,7 +140,7 @@ final class NettyEventLoop implements EventLoop {
   @Override
   public Connection connect(Address address, Connection.Handler handler) {
     NettyConnection connection =
-        new NettyConnection(this, handler, environment.getConfig().clusterId(), address.toString());
+        new NettyConnection(this, handler, environment.getClusterIdentity(), address.toString());
     connection.sendHello();
     if (NetUtil.isValidIpV4Address(address.host())) {
       openChannel(new InetSocketAddress(address.host(), address.port()), connection);
@@ -185,7 +185,7 @@ final class NettyEventLoop implements EventLoop {
         new NettyConnection(
             this,
             handler,
-            environment.getConfig().clusterId(),
+            environment.getClusterIdentity(),
             String.valueOf(channel.remoteAddress())));
     nettyLoop.register(channel);
   }

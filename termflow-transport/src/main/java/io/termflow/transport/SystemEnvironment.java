@@ -9,6 +9,7 @@ import io.termflow.core.TermflowException;
 import io.termflow.core.budget.Budget;
 import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.ProcessState;
+import io.termflow.protocol.runtime.ClusterIdentity;
 import io.termflow.protocol.runtime.CoordinatorList;
 import io.termflow.protocol.runtime.Disk;
 import io.termflow.protocol.runtime.EventLoop;
@@ -43,6 +44,7 @@ public final class SystemEnvironment implements NodeEnvironment, AutoCloseable {
   private static final int MAX_ACCEPT_COUNT = 1024;
 
   private final CoordinatorList coordinators;
+  private final ClusterIdentity clusterIdentity;
   private final NodeConfig config;
   private final Disk disk;
   private final Budget memoryBudget;
@@ -65,6 +67,7 @@ public final class SystemEnvironment implements NodeEnvironment, AutoCloseable {
             config.dataDirectory().toAbsolutePath(),
             Long.getLong(DISK_BYTES_PROPERTY, Long.MAX_VALUE));
     this.lockFile = lockFile;
+    clusterIdentity = ClusterIdentity.load(config, disk);
     memoryBudget = NodeEnvironment.createMemoryBudget(config, getMemoryBytes());
   }
 
@@ -107,6 +110,11 @@ public final class SystemEnvironment implements NodeEnvironment, AutoCloseable {
     } catch (OverlappingFileLockException heldByThisProcess) {
       return false;
     }
+  }
+
+  @Override
+  public ClusterIdentity getClusterIdentity() {
+    return clusterIdentity;
   }
 
   @Override

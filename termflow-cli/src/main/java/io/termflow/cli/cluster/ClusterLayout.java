@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.termflow.cli.command.CommandException;
 import io.termflow.cli.node.NodeResources;
 import io.termflow.core.codec.DiskFormat;
+import io.termflow.core.codec.FeatureVersion;
 import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.LogGroups;
 import io.termflow.protocol.model.Role;
@@ -124,7 +125,8 @@ public record ClusterLayout(
     List<String> lines =
         new ArrayList<>(
             List.of(
-                "format-version " + DiskFormat.CLUSTER_LAYOUT.getVersion(),
+                "format-version "
+                    + DiskFormat.CLUSTER_LAYOUT.getVersion(FeatureVersion.getOldest()),
                 "cluster-id " + clusterId,
                 "sql-port " + sqlPort,
                 "fault-injection " + isFaultInjectionEnabled));

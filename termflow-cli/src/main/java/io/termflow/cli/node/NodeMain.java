@@ -5,6 +5,7 @@ import io.termflow.consensus.RatisConsensus;
 import io.termflow.coordinator.CoordinatorNode;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.core.codec.FeatureVersion;
 import io.termflow.frontend.FrontendNode;
 import io.termflow.log.LogNode;
 import io.termflow.protocol.runtime.ConsensusGroup;
@@ -30,6 +31,7 @@ public final class NodeMain {
     try {
       TimingValidator.validateProperties(System.getProperties());
       environment = SystemEnvironment.open(config);
+      FeatureVersion.resetActive(environment.getClusterIdentity().getFeatureVersion());
       LoggerFactory.getLogger(NodeMain.class)
           .info(
               "{} starts node {} as process {}, in {}",

@@ -37,7 +37,7 @@ public final class LeaderClient implements CoordinatorClient {
     this.loop = loop;
     this.finder =
         new LeaderFinder(
-            loop, coordinators, Connection.Handler.NONE, GetLeader::new, this::useLeader);
+            loop, coordinators, Connection.Handler.NONE, GetLeader::new, this::useLeader, _ -> {});
   }
 
   @Override

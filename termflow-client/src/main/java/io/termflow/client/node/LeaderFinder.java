@@ -9,7 +9,10 @@ import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.CoordinatorList;
 import io.termflow.protocol.runtime.EventLoop;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -25,6 +28,9 @@ final class LeaderFinder {
   private static final long MAX_PROBE_INTERVAL_MILLIS = 200;
   private static final long RECONNECT_DELAY_MILLIS = 1000;
 
+  /** A search that lasts longer than an election also probes the former coordinators. */
+  private static final long FORMER_ADDRESS_DELAY_MILLIS = 2000;
+
   record Leader(Address address, long term, Connection connection) {}
 
   private final EventLoop loop;
@@ -32,18 +38,26 @@ final class LeaderFinder {
   private final Map<Address, Link> links = new HashMap<>();
   private final Connection.Handler handler;
   private final Consumer<Leader> listener;
+  private final Consumer<String> conflictListener;
+  private final Set<Address> conflictingAddresses = new HashSet<>();
   private final Supplier<GetLeader> probeFactory;
   private long highestTerm;
+  private long searchStartMillis;
   private boolean isSearching;
   private boolean isProbeScheduled;
   private String lastError = "no coordinator has answered";
 
+  /**
+   * {@code conflictListener} gets the reason while most coordinators refuse this node's identity.
+   */
   LeaderFinder(
       EventLoop loop,
       CoordinatorList coordinators,
       Connection.Handler handler,
       Supplier<GetLeader> probeFactory,
-      Consumer<Leader> listener) {
+      Consumer<Leader> listener,
+      Consumer<String> conflictListener) {
+    this.conflictListener = conflictListener;
     this.probeFactory = probeFactory;
     this.loop = loop;
     this.handler = handler;
@@ -53,7 +67,10 @@ final class LeaderFinder {
 
   /** Probes until a coordinator that is not known to be deposed says it leads, and reports it. */
   void startSearch() {
-    isSearching = true;
+    if (!isSearching) {
+      isSearching = true;
+      searchStartMillis = loop.getMonotonicMillis();
+    }
     if (!isProbeScheduled) {
       probeCoordinators();
     }
@@ -66,12 +83,29 @@ final class LeaderFinder {
   private void probeCoordinators() {
     isProbeScheduled = isSearching;
     if (isSearching) {
-      coordinators
-          .getAddresses()
-          .forEach(address -> links.computeIfAbsent(address, Link::new).sendProbe());
+      sendProbes(coordinators.getAddresses());
+      if (loop.getMonotonicMillis() - searchStartMillis >= FORMER_ADDRESS_DELAY_MILLIS) {
+        sendProbes(coordinators.listFormerAddresses());
+      }
       loop.schedule(
           loop.getRandom().nextLong(MIN_PROBE_INTERVAL_MILLIS, MAX_PROBE_INTERVAL_MILLIS),
           this::probeCoordinators);
+    }
+  }
+
+  private void sendProbes(List<Address> addresses) {
+    addresses.forEach(address -> links.computeIfAbsent(address, Link::new).sendProbe());
+  }
+
+  private void recordConflict(Address address, @Nullable String reason) {
+    if (reason == null) {
+      conflictingAddresses.remove(address);
+      return;
+    }
+    conflictingAddresses.add(address);
+    List<Address> addresses = coordinators.getAddresses();
+    if (2 * addresses.stream().filter(conflictingAddresses::contains).count() > addresses.size()) {
+      conflictListener.accept(reason);
     }
   }
 
@@ -116,11 +150,13 @@ final class LeaderFinder {
           target.call(probeFactory.get(), PROBE_TIMEOUT_MILLIS),
           status -> {
             isProbing = false;
+            conflictingAddresses.remove(address);
             handleStatus(address, target, status);
           },
           failure -> {
             isProbing = false;
             lastError = failure.getMessage();
+            recordConflict(address, target.getIdentityConflict());
           });
     }
 

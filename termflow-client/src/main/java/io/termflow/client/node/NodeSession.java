@@ -107,7 +107,8 @@ public final class NodeSession {
             environment.getCoordinators(),
             new SessionHandler(),
             this::createProbe,
-            this::registerWithLeader);
+            this::registerWithLeader,
+            this::handleConflict);
     heartbeats =
         new HeartbeatSender(
             environment.createEventLoop("heartbeat"),
@@ -165,6 +166,15 @@ public final class NodeSession {
         : new GetLeader(null, nodeInfo.nodeId(), null);
   }
 
+  /** A node that has registered keeps running, because the coordinators may be the wrong ones. */
+  private void handleConflict(String reason) {
+    if (incarnation == 0) {
+      environment.halt(
+          new TermflowException(
+              SqlState.CONFIG_FILE_ERROR, "the coordinators refuse it: " + reason));
+    }
+  }
+
   private void warnIfUnregistered() {
     if (!isRegistered) {
       LOGGER.warn(
@@ -206,6 +216,7 @@ public final class NodeSession {
           if (target == connection) {
             isRegistered = true;
             target.disableStallDetection();
+            target.joinPeerCluster();
             incarnation = registered.incarnation();
             listener.handleLogAssignment(registered.log());
             heartbeats.startSending(

@@ -21,9 +21,17 @@ class NodeFormatTest {
 
   /** The code of "c" is 99. */
   @ParameterizedTest
-  @CsvSource({"identity, 99", "coordinator-position, c"})
+  @CsvSource({"identity, 99", "coordinator-position, c", "cluster, c"})
   void refusesANewerFormat(String fileName, String content) throws IOException {
     Files.writeString(directory.resolve(fileName), content);
+    TermflowException failure = assertThrows(TermflowException.class, this::startNode);
+    assertTrue(
+        failure.getMessage().contains(directory.toString())
+            && failure.getMessage().contains("format version 99"),
+        failure.getMessage());
+  }
+
+  private void startNode() {
     Address address = new Address("127.0.0.1", 0);
     try (SystemEnvironment node =
         SystemEnvironment.open(
@@ -39,16 +47,7 @@ class NodeFormatTest {
                 List.of(),
                 List.of(),
                 false))) {
-      TermflowException failure =
-          assertThrows(
-              TermflowException.class,
-              () ->
-                  NodeSession.start(
-                      node, node.createEventLoop("main"), address, new NodeSession.Listener() {}));
-      assertTrue(
-          failure.getMessage().contains(directory.toString())
-              && failure.getMessage().contains("format version 99"),
-          failure.getMessage());
+      NodeSession.start(node, node.createEventLoop("main"), address, new NodeSession.Listener() {});
     }
   }
 }

@@ -127,6 +127,17 @@ public sealed interface Change {
   @StoredName("StartLeadership")
   record StartLeadership(long leadershipId) implements Change {}
 
+  /**
+   * Requires that the cluster has no id. Its first feature version is the latest one that all live
+   * nodes support, up to {@code maxFeatureVersion}.
+   */
+  @StoredName("IdentifyCluster")
+  record IdentifyCluster(long clusterId, int maxFeatureVersion) implements Change {}
+
+  /** Activates the latest feature version of any member. Requires that all members support it. */
+  @StoredName("FinalizeUpgrade")
+  record FinalizeUpgrade(List<Address> coordinators) implements Change {}
+
   /** A single log server has synced {@code entryCount} entries. */
   @StoredName("RecordLogProgress")
   record RecordLogProgress(long entryCount) implements Change {}

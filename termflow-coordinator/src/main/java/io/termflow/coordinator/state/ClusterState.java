@@ -25,6 +25,7 @@ import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
 import io.termflow.protocol.message.MembershipMessage.ResetOutcome;
 import io.termflow.protocol.message.MembershipMessage.ResetStatus;
 import io.termflow.protocol.message.StatusMessage.ClusterHistory;
+import io.termflow.protocol.model.ClusterVersion;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Predecessor;
@@ -67,10 +68,12 @@ public final class ClusterState {
       List<Long> droppedViewIds,
       Map<Long, Long> channelHolds,
       boolean isRebalancing,
-      @Added FormerViewNames.@Nullable Image formerNames) {}
+      @Added FormerViewNames.@Nullable Image formerNames,
+      @Added @Nullable ClusterVersion version) {}
 
   private final RelationCatalog catalog = new RelationCatalog();
   private final NodeTable nodes = new NodeTable();
+  private final VersionState versions = new VersionState(nodes);
   private final ResetHistory resets = new ResetHistory();
   private final RetainedEpochs retainedEpochs = new RetainedEpochs();
   private final LeaderHistory leaders = new LeaderHistory();
@@ -90,6 +93,11 @@ public final class ClusterState {
 
   public NodeTable getNodes() {
     return nodes;
+  }
+
+  /** A change must select its behavior by this version, which is the same on every replica. */
+  public ClusterVersion getVersion() {
+    return versions.getVersion();
   }
 
   public LeaderHistory getLeaders() {
@@ -207,7 +215,10 @@ public final class ClusterState {
             case Change.DeclareDead death -> declareDead(death, wallMicros);
             case Change.AlterCatalog request -> alterCatalog(request, wallMicros);
             case Change.SetChannelHold hold -> setChannelHold(hold);
+            case Change.IdentifyCluster identification -> versions.identifyCluster(identification);
+            case Change.FinalizeUpgrade finalization -> versions.finalizeUpgrade(finalization);
             case Change.RegisterNode registration -> {
+              versions.checkRegistration(registration.node());
               nodes.registerNode(registration, index, catalog);
               yield true;
             }
@@ -577,7 +588,8 @@ public final class ClusterState {
             listDroppedViewIds(),
             channelHolds,
             isRebalancing,
-            formerNames.createImage()),
+            formerNames.createImage(),
+            versions.getVersion()),
         1024);
   }
 
@@ -598,6 +610,9 @@ public final class ClusterState {
     state.isRebalancing = image.isRebalancing();
     if (image.formerNames() != null) {
       state.formerNames.loadImage(image.formerNames());
+    }
+    if (image.version() != null) {
+      state.versions.loadImage(image.version());
     }
     return state;
   }

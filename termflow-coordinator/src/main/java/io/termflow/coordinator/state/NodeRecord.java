@@ -28,6 +28,11 @@ public record NodeRecord(
     return info.role() == Role.WORKER;
   }
 
+  /** Returns the latest feature version of the node's build; 0 if that has no feature versions. */
+  public int getLatestVersion() {
+    return info.supportedVersions() == null ? 0 : info.supportedVersions().latest();
+  }
+
   public Member toMember() {
     return new Member(info.nodeId(), incarnation);
   }

@@ -2,22 +2,25 @@ package io.termflow.core.codec;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import java.util.Map;
 
 /**
- * Every format that is stored on a disk, with its first released version and its current one. This
- * release writes the current version, and reads every version in between. A format includes the
- * records that it encodes with {@link RecordCodec}. See docs/disk-formats.md before changing one.
+ * Every format that is stored on a disk, with its first released version and its latest one. This
+ * build reads all versions in between, and writes the one of the active {@link FeatureVersion}. A
+ * format includes the records that it encodes with {@link RecordCodec}. See docs/disk-formats.md
+ * before changing one.
  */
 public enum DiskFormat {
   CLUSTER_LAYOUT(2, 3),
   /** Version 2 marks a directory that saves a leadership id of its first cluster. */
   NODE_IDENTITY(1, 2),
+  CLUSTER_IDENTITY(1, 1),
   COORDINATOR_POSITION(2, 3),
   RAFT_STORAGE(1, 1),
   RAFT_MEMBERS(1, 1),
   RAFT_SNAPSHOT(1, 1),
   /** The coordinator's entries and snapshots, which include the plans of the views. */
-  COORDINATOR_STATE(3, 5),
+  COORDINATOR_STATE(3, 6),
   /** The log server's frames, entries and snapshots. */
   LOG(1, 4),
   CHECKPOINT_SEGMENT(1, 1),
@@ -28,12 +31,35 @@ public enum DiskFormat {
   private final int oldestVersion;
   private final int version;
 
+  @SuppressWarnings("ImmutableEnumChecker")
+  private final Map<Integer, Integer> featureVersions;
+
   DiskFormat(int oldestVersion, int version) {
+    this(oldestVersion, version, Map.of());
+  }
+
+  /** {@code featureVersions} maps a version of the format to the feature version that it needs. */
+  DiskFormat(int oldestVersion, int version, Map<Integer, Integer> featureVersions) {
+    this.featureVersions = featureVersions;
     this.oldestVersion = oldestVersion;
     this.version = version;
   }
 
+  /** Returns the version to write now. It can rise while the process runs. */
   public int getVersion() {
+    return getVersion(FeatureVersion.getActive());
+  }
+
+  /** Returns the version that is written under {@code featureVersion}. */
+  public int getVersion(int featureVersion) {
+    int written = version;
+    while (featureVersions.getOrDefault(written, 0) > featureVersion) {
+      written--;
+    }
+    return written;
+  }
+
+  public int getLatestVersion() {
     return version;
   }
 
@@ -65,7 +91,7 @@ public enum DiskFormat {
   /** Returns a buffer that starts with the version. */
   public ByteWriter createOutput(int expectedBytes) {
     ByteWriter output = new ByteWriter(expectedBytes);
-    output.writeByte(version);
+    output.writeByte(getVersion());
     return output;
   }
 

@@ -7,6 +7,7 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.schema.Added;
+import io.termflow.core.schema.Since;
 import io.termflow.core.schema.StoredName;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
@@ -17,6 +18,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Supported are records, sealed interfaces of records, enums, List, Map, String, boolean, int,
  * long, double, byte[], long[] and {@link Batch}; any component may be null. Subtypes and enum
  * constants are identified by a hash of their {@link StoredName}. New ones are therefore compatible
- * with stored data, and so are components that are marked {@link Added}.
+ * with stored data, and so are components that are marked {@link Added}. {@link Since} keeps them
+ * from nodes of older builds.
  */
 public final class RecordCodec {
   private interface Codec {
@@ -197,20 +200,29 @@ public final class RecordCodec {
   private static final class EnumCodec implements Codec {
     private final Map<Integer, Object> constants = new HashMap<>();
     private final int[] tagsByOrdinal;
+    private final int[] sinceVersionsByOrdinal;
 
     EnumCodec(Class<?> type) {
       Object[] values = requireNonNull(type.getEnumConstants());
       tagsByOrdinal = new int[values.length];
+      sinceVersionsByOrdinal = new int[values.length];
       for (int ordinal = 0; ordinal < values.length; ordinal++) {
         int tag = SchemaAnnotations.getStoredName((Enum<?>) values[ordinal]).hashCode();
         tagsByOrdinal[ordinal] = tag;
+        sinceVersionsByOrdinal[ordinal] =
+            SchemaAnnotations.getSinceVersion((Enum<?>) values[ordinal]);
         Checks.checkState(constants.put(tag, values[ordinal]) == null, "duplicate tag in " + type);
       }
     }
 
     @Override
     public void write(ByteWriter output, Object value) {
-      output.writeInt(tagsByOrdinal[((Enum<?>) value).ordinal()]);
+      Enum<?> constant = (Enum<?>) value;
+      int ordinal = constant.ordinal();
+      if (sinceVersionsByOrdinal[ordinal] != 0) {
+        FeatureVersion.checkActive(sinceVersionsByOrdinal[ordinal], constant.name());
+      }
+      output.writeInt(tagsByOrdinal[ordinal]);
     }
 
     @Override
@@ -243,6 +255,9 @@ public final class RecordCodec {
     @Override
     public void write(ByteWriter output, Object value) {
       ComponentCodec codec = requireNonNull(codecsByClass.get(value.getClass()));
+      if (codec.sinceVersion != 0) {
+        FeatureVersion.checkActive(codec.sinceVersion, codec.type.getSimpleName());
+      }
       output.writeInt(codec.tag);
       codec.write(output, value);
     }
@@ -253,16 +268,36 @@ public final class RecordCodec {
     }
   }
 
+  /** A record component that is marked {@link Since}. */
+  private record GatedComponent(
+      int index, String name, int sinceVersion, boolean isOptional, @Nullable Object defaultValue) {
+    /** The default is omitted in every version, so that hashes of older values stay the same. */
+    boolean isOmitted(@Nullable Object value) {
+      if (Objects.deepEquals(value, defaultValue)) {
+        return true;
+      } else if (isOptional) {
+        return !FeatureVersion.isActive(sinceVersion);
+      }
+      FeatureVersion.checkActive(sinceVersion, name);
+      return false;
+    }
+  }
+
   /**
    * Encodes a record as a bit mask of its null components, followed by the others. The bit of an
    * {@link Added} component is inverted, so that a mask from before its addition marks it absent.
    */
   private static final class ComponentCodec implements Codec {
     private record Layout(
-        RecordAccessor accessor, Codec[] codecs, @Nullable Object[] defaults, long addedMask) {}
+        RecordAccessor accessor,
+        Codec[] codecs,
+        @Nullable Object[] defaults,
+        long addedMask,
+        GatedComponent[] gatedComponents) {}
 
     private final Class<?> type;
     private final int tag;
+    private final int sinceVersion;
 
     /** Immutable, so a race only creates it twice. */
     private @Nullable Layout cachedLayout;
@@ -270,6 +305,7 @@ public final class RecordCodec {
     ComponentCodec(Class<?> type) {
       this.type = type;
       tag = SchemaAnnotations.getStoredName(type).hashCode();
+      sinceVersion = SchemaAnnotations.getSinceVersion(type);
     }
 
     private Layout getLayout() {
@@ -279,12 +315,26 @@ public final class RecordCodec {
         Codec[] codecs = new Codec[components.length];
         @Nullable Object[] defaults = new @Nullable Object[components.length];
         long addedMask = 0;
+        List<GatedComponent> gated = new ArrayList<>();
         for (int index = 0; index < components.length; index++) {
           codecs[index] = getCodec(components[index].getGenericType());
           defaults[index] = SchemaAnnotations.getDefaultValue(components[index]);
           addedMask |= components[index].isAnnotationPresent(Added.class) ? 1L << index : 0;
+          if (components[index].getAnnotation(Since.class) instanceof Since since) {
+            String name = type.getSimpleName() + "." + components[index].getName();
+            Checks.checkState((addedMask >> index & 1) != 0, name + " has @Since without @Added");
+            gated.add(
+                new GatedComponent(
+                    index, name, since.value(), since.isOptional(), defaults[index]));
+          }
         }
-        layout = new Layout(RecordAccessor.generateAccessor(type), codecs, defaults, addedMask);
+        layout =
+            new Layout(
+                RecordAccessor.generateAccessor(type),
+                codecs,
+                defaults,
+                addedMask,
+                gated.toArray(GatedComponent[]::new));
         cachedLayout = layout;
       }
       return layout;
@@ -295,6 +345,11 @@ public final class RecordCodec {
       Layout layout = getLayout();
       @Nullable Object[] components = new @Nullable Object[layout.codecs.length];
       layout.accessor.copyComponents(value, components);
+      for (GatedComponent gated : layout.gatedComponents) {
+        if (gated.isOmitted(components[gated.index])) {
+          components[gated.index] = null;
+        }
+      }
       long nullMask = 0;
       for (int index = 0; index < components.length; index++) {
         nullMask |= components[index] == null ? 1L << index : 0;

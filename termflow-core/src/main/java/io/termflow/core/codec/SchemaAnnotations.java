@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.TermflowException;
 import io.termflow.core.schema.Added;
+import io.termflow.core.schema.Since;
 import io.termflow.core.schema.StoredName;
 import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.Array;
@@ -13,7 +14,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Interprets {@link StoredName} and {@link Added}. */
+/** Interprets {@link StoredName}, {@link Added} and {@link Since}. */
 public final class SchemaAnnotations {
   private SchemaAnnotations() {}
 
@@ -23,8 +24,22 @@ public final class SchemaAnnotations {
   }
 
   public static String getStoredName(Enum<?> constant) {
+    return getStoredName(getField(constant), constant.name());
+  }
+
+  /** Returns the feature version of a subtype or component, or 0 if every version has it. */
+  public static int getSinceVersion(AnnotatedElement element) {
+    Since since = element.getAnnotation(Since.class);
+    return since == null ? 0 : since.value();
+  }
+
+  public static int getSinceVersion(Enum<?> constant) {
+    return getSinceVersion(getField(constant));
+  }
+
+  private static AnnotatedElement getField(Enum<?> constant) {
     try {
-      return getStoredName(constant.getDeclaringClass().getField(constant.name()), constant.name());
+      return constant.getDeclaringClass().getField(constant.name());
     } catch (NoSuchFieldException failure) {
       throw TermflowException.from(failure);
     }

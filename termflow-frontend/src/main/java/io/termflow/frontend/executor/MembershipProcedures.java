@@ -7,15 +7,20 @@ import io.termflow.dataflow.plan.Expression;
 import io.termflow.frontend.session.Execution;
 import io.termflow.protocol.message.ReconfigurationMessage.ChangeMembership;
 import io.termflow.protocol.message.ReconfigurationMessage.CommandState;
+import io.termflow.protocol.message.ReconfigurationMessage.FinalizeUpgrade;
 import io.termflow.protocol.message.ReconfigurationMessage.MembershipOperation;
 import io.termflow.protocol.message.ReconfigurationMessage.MembershipProgress;
+import io.termflow.protocol.message.ReconfigurationMessage.UpgradeFinalized;
 import io.termflow.sql.ast.QualifiedName;
 import io.termflow.sql.binder.BoundStatement;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.locks.LockSupport;
 
-/** Runs the procedures that add and remove coordinators, log servers and log groups. */
+/**
+ * Runs the procedures that add and remove coordinators, log servers and log groups, and the one
+ * that finalizes an upgrade.
+ */
 final class MembershipProcedures {
   private static final long POLL_INTERVAL_NANOS = 100_000_000;
 
@@ -27,6 +32,11 @@ final class MembershipProcedures {
 
   /** Returns false, and does nothing, if {@code call} is of another procedure. */
   boolean tryCall(BoundStatement.CallProcedure call) {
+    if (call.name().equals(QualifiedName.of("termflow", "finalize_upgrade"))
+        && call.arguments().isEmpty()) {
+      finalizeUpgrade();
+      return true;
+    }
     for (MembershipOperation operation : MembershipOperation.values()) {
       if (!call.arguments().isEmpty()
           && call.name()
@@ -38,6 +48,20 @@ final class MembershipProcedures {
       }
     }
     return false;
+  }
+
+  private void finalizeUpgrade() {
+    execution.session.checkOutsideTransaction("CALL termflow.finalize_upgrade");
+    UpgradeFinalized result =
+        execution.cluster.callCoordinator(new FinalizeUpgrade(), execution.cancellation);
+    execution.session.client.sendNotice(
+        "feature version " + result.featureVersion() + " is active");
+    if (!result.outdatedNodeIds().isEmpty()) {
+      execution.session.client.sendNotice(
+          "the dead nodes "
+              + String.join(", ", result.outdatedNodeIds())
+              + " can return only with the new build");
+    }
   }
 
   private void runSteps(MembershipOperation operation, List<String> nodeIds) {

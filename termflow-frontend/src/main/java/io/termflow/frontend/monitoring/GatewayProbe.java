@@ -55,7 +55,7 @@ record GatewayProbe(
     return new ClusterProgress(
         progress.wallMicros(),
         progress.catalogVersion(),
-        new ClusterStatus(status.nodes(), views, status.resets()),
+        new ClusterStatus(status.nodes(), views, status.resets(), status.version()),
         progress.views(),
         progress.history());
   }

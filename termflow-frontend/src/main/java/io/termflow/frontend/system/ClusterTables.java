@@ -10,6 +10,7 @@ import io.termflow.protocol.message.MembershipMessage.ViewStatus;
 import io.termflow.protocol.message.ReadMessage.RefusalCount;
 import io.termflow.protocol.message.StatusMessage.ClusterProgress;
 import io.termflow.protocol.message.StatusMessage.ProcessUsage;
+import io.termflow.protocol.model.ClusterVersion;
 import io.termflow.protocol.model.Role;
 import java.util.List;
 import java.util.Locale;
@@ -29,8 +30,13 @@ final class ClusterTables {
           define(
               SCHEMA,
               "nodes",
-              "node_id, role, host_id, pid bigint, state, is_leader boolean, data_directory, address, log_group integer",
+              "node_id, role, host_id, pid bigint, state, is_leader boolean, data_directory, address, log_group integer, min_feature_version integer, max_feature_version integer",
               snapshot -> snapshot.getStatus().nodes().stream().map(ClusterTables::describeNode)),
+          define(
+              SCHEMA,
+              "cluster",
+              "cluster_id, feature_version integer",
+              snapshot -> Stream.of(describeCluster(snapshot.getStatus().version()))),
           define(
               SCHEMA,
               "views",
@@ -120,7 +126,15 @@ final class ClusterTables {
         status.isLeader(),
         node.dataDirectory(),
         node.address(),
-        status.logGroup());
+        status.logGroup(),
+        node.supportedVersions() == null ? null : node.supportedVersions().oldest(),
+        node.supportedVersions() == null ? null : node.supportedVersions().latest());
+  }
+
+  private static List<?> describeCluster(ClusterVersion version) {
+    return version.isKnown()
+        ? createRow(version.formatId(), version.featureVersion())
+        : createRow(null, null);
   }
 
   private static Stream<List<?>> listTasks(ViewStatus view) {

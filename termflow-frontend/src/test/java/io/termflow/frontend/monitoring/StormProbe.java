@@ -27,6 +27,7 @@ import io.termflow.protocol.message.StatusMessage.TaskActivity;
 import io.termflow.protocol.message.StatusMessage.TaskPhase;
 import io.termflow.protocol.message.StatusMessage.ViewProgress;
 import io.termflow.protocol.model.Address;
+import io.termflow.protocol.model.ClusterVersion;
 import io.termflow.protocol.model.Role;
 import io.termflow.protocol.model.ViewState;
 import io.termflow.sql.binder.ViewDefinition;
@@ -164,7 +165,7 @@ final class StormProbe implements ClusterProbe {
     return new ClusterProgress(
         NOW_MICROS,
         1,
-        new ClusterStatus(nodes, views, resets),
+        new ClusterStatus(nodes, views, resets, ClusterVersion.UNKNOWN),
         progress,
         new ClusterHistory(List.of(), deathMicros, Map.of(5L, REPLACED_VIEW_ID)));
   }

@@ -4,11 +4,13 @@ import io.termflow.core.schema.Added;
 import io.termflow.protocol.message.Message.Done;
 import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.ClockReading;
+import io.termflow.protocol.model.ClusterVersion;
 import io.termflow.protocol.model.EntryPosition;
 import io.termflow.protocol.model.LogGroups;
 import io.termflow.protocol.model.ProcessState;
 import io.termflow.protocol.model.Role;
 import io.termflow.protocol.model.TimeBounds;
+import io.termflow.protocol.model.VersionRange;
 import io.termflow.protocol.model.ViewState;
 import io.termflow.protocol.model.WorkerEndpoint;
 import java.util.List;
@@ -53,6 +55,7 @@ public sealed interface MembershipMessage extends Message {
    *
    * @param processNonce random, and different after each start
    * @param storageId random, stored in the data directory, so it changes if that is lost
+   * @param supportedVersions null in the registrations of releases without feature versions
    */
   record NodeInfo(
       String nodeId,
@@ -63,7 +66,32 @@ public sealed interface MembershipMessage extends Message {
       String dataDirectory,
       long processNonce,
       long storageId,
-      long memoryBytes) {}
+      long memoryBytes,
+      @Added @Nullable VersionRange supportedVersions) {
+    /** Describes a process of this build. */
+    public NodeInfo(
+        String nodeId,
+        Role role,
+        String hostId,
+        Address address,
+        long pid,
+        String dataDirectory,
+        long processNonce,
+        long storageId,
+        long memoryBytes) {
+      this(
+          nodeId,
+          role,
+          hostId,
+          address,
+          pid,
+          dataDirectory,
+          processNonce,
+          storageId,
+          memoryBytes,
+          VersionRange.getSupported());
+    }
+  }
 
   /**
    * Makes this connection the node's session, replacing an earlier one. A node whose session closes
@@ -247,7 +275,11 @@ public sealed interface MembershipMessage extends Message {
   record GetClusterStatus() implements MembershipMessage, Request<ClusterStatus> {}
 
   /** The content of the system tables. */
-  record ClusterStatus(List<NodeStatus> nodes, List<ViewStatus> views, List<ResetStatus> resets)
+  record ClusterStatus(
+      List<NodeStatus> nodes,
+      List<ViewStatus> views,
+      List<ResetStatus> resets,
+      ClusterVersion version)
       implements MembershipMessage {}
 
   enum NodeState {

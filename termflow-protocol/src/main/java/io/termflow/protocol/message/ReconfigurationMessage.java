@@ -29,6 +29,13 @@ public sealed interface ReconfigurationMessage extends Message {
 
   record MembershipProgress(CommandState state, String report) implements ReconfigurationMessage {}
 
+  /** To the coordinator leader: activates the latest feature version of the members' builds. */
+  record FinalizeUpgrade() implements ReconfigurationMessage, Request<UpgradeFinalized> {}
+
+  /** {@code outdatedNodeIds} are the dead nodes that last ran a build without that version. */
+  record UpgradeFinalized(int featureVersion, List<String> outdatedNodeIds)
+      implements ReconfigurationMessage {}
+
   /** To any log server. */
   record GetGroupMembers() implements ReconfigurationMessage, Request<GroupMembers> {}
 

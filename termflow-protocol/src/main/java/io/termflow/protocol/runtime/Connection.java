@@ -4,7 +4,9 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Request;
+import io.termflow.protocol.model.PeerIdentity;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An ordered message stream between two nodes, used on its event loop. A message is lost only if
@@ -62,6 +64,19 @@ public interface Connection {
   /** Returns true if the peer's machine is known to have accepted the connection. */
   default boolean isEstablished() {
     return false;
+  }
+
+  /** Returns what the peer has last stated, or null before its first frame. */
+  default @Nullable PeerIdentity getPeer() {
+    return null;
+  }
+
+  /** Makes this node a member of the peer's cluster, now or once the peer states a cluster id. */
+  default void joinPeerCluster() {}
+
+  /** Returns the reason if the connection was closed because the two identities conflict. */
+  default @Nullable String getIdentityConflict() {
+    return null;
   }
 
   boolean isOpen();

@@ -1,14 +1,21 @@
 package io.termflow.protocol.runtime;
 
 import io.termflow.protocol.model.Address;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The coordinators that a process knows: the configured ones, until a leader reports others. */
 public final class CoordinatorList {
+  private final Set<Address> knownAddresses = new LinkedHashSet<>();
   private volatile List<Address> addresses;
   private long leaderTerm;
   private long witnessedTerm;
+
+  /** The coordinator that reported {@link #leaderTerm}, if it was the only one. */
+  private @Nullable Address singleLeader;
 
   public CoordinatorList(List<Address> configured) {
     addresses = configured;
@@ -16,6 +23,14 @@ public final class CoordinatorList {
 
   public List<Address> getAddresses() {
     return addresses;
+  }
+
+  /**
+   * Returns the addresses that a leader's report has removed. They are still the coordinators if
+   * that leader ran on a copy of its directory from before they were added.
+   */
+  public synchronized List<Address> listFormerAddresses() {
+    return knownAddresses.stream().filter(address -> !addresses.contains(address)).toList();
   }
 
   /** Returns the term below which a leader is known to be deposed. */
@@ -34,15 +49,20 @@ public final class CoordinatorList {
       addresses = Stream.concat(addresses.stream(), reported.stream()).distinct().toList();
     } else if (term >= leaderTerm || canLowerTerm(term, reported)) {
       leaderTerm = term;
+      singleLeader = reported.size() == 1 ? reported.getFirst() : null;
+      knownAddresses.addAll(addresses);
       addresses = reported.isEmpty() ? addresses : reported;
     }
   }
 
   /**
-   * The term of the only coordinator decreases only if its directory is replaced. Each start of an
-   * older copy raises its term, so a term above {@code witnessedTerm} proves no later history.
+   * The term of the only coordinator decreases only if its directory was an older copy. Each start
+   * of a copy raises its term, so a term above {@code witnessedTerm} proves no later history. The
+   * real history continues at that address, or in a group to which that coordinator has grown.
    */
   private boolean canLowerTerm(long term, List<Address> reported) {
-    return reported.size() == 1 && reported.equals(addresses) && term >= witnessedTerm;
+    return singleLeader != null
+        && term >= witnessedTerm
+        && (reported.size() > 1 || reported.contains(singleLeader));
   }
 }

@@ -5,11 +5,14 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.codec.ByteReader;
 import io.termflow.core.codec.ByteWriter;
+import io.termflow.core.codec.FeatureVersion;
 import io.termflow.core.codec.RecordCodec;
+import io.termflow.core.codec.SchemaAnnotations;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Request;
 import io.termflow.protocol.message.StatusMessage.GetProcessUsage;
 import io.termflow.protocol.message.StatusMessage.ProcessUsage;
+import io.termflow.protocol.model.PeerIdentity;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +25,9 @@ import org.slf4j.LoggerFactory;
  * Messages, calls and errors over a stream of frames, which a subclass transports.
  *
  * <p>A frame is a kind byte, a call id and a {@link RecordCodec} payload. The first frame of the
- * connecting side names its protocol version and cluster, and a mismatch closes the connection.
+ * connecting side has the version of this framing, and that node's identity. A flag in the kind of
+ * another frame marks an identity before the payload; see {@link IdentityExchange}. A conflict
+ * closes the connection, and both sides log it.
  */
 public abstract class FramedConnection implements Connection {
   public static final int MAX_FRAME_BYTES = 256 << 20;
@@ -34,12 +39,13 @@ public abstract class FramedConnection implements Connection {
   public static final String STALL_REASON = "the peer's machine acknowledges no data";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(FramedConnection.class);
-  private static final int PROTOCOL_VERSION = 3;
+  private static final int PROTOCOL_VERSION = 4;
   private static final int HELLO = 0;
   private static final int MESSAGE = 1;
   private static final int REQUEST = 2;
   private static final int RESPONSE = 3;
   private static final int ERROR = 4;
+  private static final int IDENTITY_FLAG = 0x40;
 
   private record RemoteError(SqlState sqlState, String message) {}
 
@@ -48,7 +54,8 @@ public abstract class FramedConnection implements Connection {
 
   private final EventLoop loop;
   private final Handler handler;
-  private final String clusterId;
+  private final ClusterIdentity cluster;
+  private final IdentityExchange identities;
   private final String peerName;
   private final Map<Long, PendingCall> pendingCalls = new LinkedHashMap<>();
   private long lastCallId;
@@ -57,11 +64,14 @@ public abstract class FramedConnection implements Connection {
   private boolean isPeerAccepted;
   private boolean hasStallDetection = true;
   private @Nullable String closeReason;
+  private @Nullable String identityConflict;
 
-  protected FramedConnection(EventLoop loop, Handler handler, String clusterId, String peerName) {
+  protected FramedConnection(
+      EventLoop loop, Handler handler, ClusterIdentity cluster, String peerName) {
     this.loop = loop;
     this.handler = handler;
-    this.clusterId = clusterId;
+    this.cluster = cluster;
+    identities = new IdentityExchange(cluster);
     this.peerName = peerName;
   }
 
@@ -82,7 +92,9 @@ public abstract class FramedConnection implements Connection {
   /** Must be the first call on the connecting side. */
   public final void sendHello() {
     isPeerAccepted = true;
-    sendFrame(HELLO, PROTOCOL_VERSION, String.class, clusterId);
+    PeerIdentity identity = cluster.getIdentity();
+    writeFrame(HELLO, PROTOCOL_VERSION, null, PeerIdentity.class, identity);
+    identities.recordSent(identity);
   }
 
   @Override
@@ -112,6 +124,22 @@ public abstract class FramedConnection implements Connection {
 
   public final boolean hasStallDetection() {
     return hasStallDetection;
+  }
+
+  @Override
+  public final @Nullable PeerIdentity getPeer() {
+    return identities.getPeer();
+  }
+
+  @Override
+  public final void joinPeerCluster() {
+    identities.followPeer();
+    checkPeer();
+  }
+
+  @Override
+  public final @Nullable String getIdentityConflict() {
+    return identityConflict;
   }
 
   @Override
@@ -162,8 +190,15 @@ public abstract class FramedConnection implements Connection {
     long callId = frame.readVarLong();
     if (!isPeerAccepted) {
       Checks.checkState(kind == HELLO, "the first frame is not a greeting");
-      String peerClusterId = RecordCodec.read(frame, String.class);
-      return () -> acceptPeer(callId, peerClusterId);
+      acceptPeer(callId, frame);
+      return () -> {};
+    }
+    if ((kind & IDENTITY_FLAG) != 0) {
+      kind &= ~IDENTITY_FLAG;
+      identities.recordPeer(RecordCodec.read(frame, PeerIdentity.class));
+    }
+    if (!checkPeer()) {
+      return () -> {};
     }
     if (kind == ERROR) {
       RemoteError error = RecordCodec.read(frame, RemoteError.class);
@@ -188,21 +223,45 @@ public abstract class FramedConnection implements Connection {
     };
   }
 
-  private void acceptPeer(long peerVersion, String peerClusterId) {
-    isPeerAccepted = peerVersion == PROTOCOL_VERSION && peerClusterId.equals(clusterId);
-    if (!isPeerAccepted) {
-      String reason =
-          peerVersion == PROTOCOL_VERSION
-              ? "the peer belongs to another cluster than \"" + peerClusterId + "\""
-              : "the peer has protocol version " + PROTOCOL_VERSION + ", not " + peerVersion;
-      sendError(0, new TermflowException(SqlState.CONNECTION_FAILURE, reason));
-      closeWithReason(reason);
+  private void acceptPeer(long protocolVersion, ByteReader hello) {
+    if (protocolVersion == PROTOCOL_VERSION) {
+      identities.recordPeer(RecordCodec.read(hello, PeerIdentity.class));
+      isPeerAccepted = checkPeer();
+    } else {
+      refusePeer(
+          new RemoteError(
+              SqlState.CONNECTION_FAILURE,
+              "node %s has protocol version %d, not %d; stop all nodes before this upgrade"
+                  .formatted(cluster.getIdentity().nodeId(), PROTOCOL_VERSION, protocolVersion)));
     }
+  }
+
+  /** Returns false if it has closed the connection. */
+  private boolean checkPeer() {
+    try {
+      identities.checkPeer();
+      return true;
+    } catch (TermflowException refusal) {
+      refusePeer(new RemoteError(refusal.getSqlState(), refusal.getMessage()));
+      return false;
+    }
+  }
+
+  /** The frame has no identity, so that a peer with any protocol version can decode it. */
+  private void refusePeer(RemoteError refusal) {
+    writeFrame(ERROR, 0, null, RemoteError.class, refusal);
+    closeAfterRefusal(refusal);
+  }
+
+  private void closeAfterRefusal(RemoteError refusal) {
+    cluster.logRefusal(peerName, refusal.message());
+    identityConflict = refusal.sqlState() == SqlState.CONFIG_FILE_ERROR ? refusal.message() : null;
+    closeWithReason(refusal.message());
   }
 
   private void handleError(long callId, RemoteError error) {
     if (callId == 0) {
-      closeWithReason(error.message());
+      closeAfterRefusal(error);
     } else {
       failCall(callId, new TermflowException(error.sqlState(), error.message()));
     }
@@ -225,8 +284,8 @@ public abstract class FramedConnection implements Connection {
         result -> {
           try {
             sendFrame(RESPONSE, callId, Message.class, result);
-          } catch (TermflowException tooLarge) {
-            sendError(callId, tooLarge);
+          } catch (TermflowException unencodable) {
+            sendError(callId, unencodable);
           }
         },
         failure -> sendError(callId, failure));
@@ -236,20 +295,33 @@ public abstract class FramedConnection implements Connection {
     if (failure.getSqlState() == SqlState.INTERNAL_ERROR) {
       LOGGER.error("a request from {} failed", peerName, failure);
     }
-    sendFrame(
-        ERROR,
-        callId,
-        RemoteError.class,
-        new RemoteError(failure.getSqlState(), failure.getMessage()));
+    // A SQLSTATE of an inactive feature version cannot be encoded.
+    SqlState sqlState =
+        FeatureVersion.isActive(SchemaAnnotations.getSinceVersion(failure.getSqlState()))
+            ? failure.getSqlState()
+            : SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE;
+    sendFrame(ERROR, callId, RemoteError.class, new RemoteError(sqlState, failure.getMessage()));
   }
 
   private <T> void sendFrame(int kind, long callId, Class<T> type, T payload) {
+    PeerIdentity identity = identities.findUnsentIdentity();
+    writeFrame(kind, callId, identity, type, payload);
+    if (identity != null) {
+      identities.recordSent(identity);
+    }
+  }
+
+  private <T> void writeFrame(
+      int kind, long callId, @Nullable PeerIdentity identity, Class<T> type, T payload) {
     if (!isOpen()) {
       return;
     }
     ByteWriter frame = allocateFrame();
-    frame.writeByte(kind);
+    frame.writeByte(identity == null ? kind : kind | IDENTITY_FLAG);
     frame.writeVarLong(callId);
+    if (identity != null) {
+      RecordCodec.write(frame, PeerIdentity.class, identity);
+    }
     RecordCodec.write(frame, type, payload);
     if (frame.getLength() > MAX_FRAME_BYTES) {
       throw new TermflowException(

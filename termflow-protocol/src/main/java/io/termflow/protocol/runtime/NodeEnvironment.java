@@ -20,6 +20,9 @@ public interface NodeEnvironment {
     return new CoordinatorList(getConfig().coordinators());
   }
 
+  /** Returns the identity that all connections of this process state. */
+  ClusterIdentity getClusterIdentity();
+
   Disk getDisk();
 
   long getProcessId();

@@ -132,7 +132,7 @@ final class DiskFormatTest {
         Files.readString(Path.of(System.getProperty("termflow.root"), "docs/disk-formats.md"));
     for (DiskFormat format : DiskFormat.values()) {
       String versions =
-          IntStream.rangeClosed(format.getOldestVersion(), format.getVersion())
+          IntStream.rangeClosed(format.getOldestVersion(), format.getLatestVersion())
               .mapToObj(Integer::toString)
               .collect(Collectors.joining(", "));
       String row = "| `" + format + "` | " + versions + " |";
