@@ -1,4 +1,4 @@
-# CRASH-27: a log server of a previous cluster stops the only coordinator of a new one (open)
+# CRASH-27: a log server of a previous cluster stops the only coordinator of a new one
 
 An independent tester of the fix of [WRONG-69](wrong-69-older-copy-with-lower-term.md) found it.
 
@@ -9,6 +9,8 @@ stopped, and again at each start. No data was lost. Before that fix, only a rest
 
 **Rejected.** Ignoring servers that the coordinator does not know would let a copy from before their addition serve older data.
 
-**Workaround.** Stop that server, as the error says, or give each cluster its own `--cluster-id`.
+**Fix.** A cluster has a [random id](feature-versions.md), and the first frame of a connection is refused if the ids differ.
 
-**Test.** `reproductions/operations/leftover_log_server_halts_coordinator.py` is an expected failure.
+**Limit.** A server that contacts the new coordinator before that has an id, or that never had an id itself, still stops it. The coordinator cannot tell this from the loss of its own directory.
+
+**Tests.** `reproductions/operations/leftover_log_server_halts_coordinator.py` and `tests/upgrades/test_cluster_id.py`.

@@ -9,6 +9,7 @@
       <excludes>
         <exclude>termflow-audit</exclude>
         <exclude>termflow-simulate</exclude>
+        <exclude>termflow-freeze-version</exclude>
         <exclude>termflow-write-fixture</exclude>
         <exclude>termflow-peer</exclude>
         <exclude>termflow-differential</exclude>

@@ -65,7 +65,9 @@ final class StorageMarker {
       DiskFormat.RAFT_STORAGE.checkVersion(
           Long.parseLong(version.group(1)), "the Raft storage in " + dataDirectory);
     }
-    if (layout.isFounding() && !storedIdentity.equals(identity)) {
+    // The file keeps its version when a later one becomes active.
+    if (layout.isFounding()
+        && !version.replaceFirst("").equals(VERSION_PATTERN.matcher(identity).replaceFirst(""))) {
       throw new TermflowException(
           SqlState.CONFIG_FILE_ERROR,
           "the Raft storage in "

@@ -31,7 +31,7 @@ public final class DirectoryPermissions {
           case FRONTEND -> "";
         };
     restrictToOwner(
-        directory, "{cluster,cluster.tmp,coordinator-position*,identity,lock" + roleEntries + "}");
+        directory, "{cluster-identity*,coordinator-position*,identity,lock" + roleEntries + "}");
   }
 
   /**

@@ -1,7 +1,7 @@
 package io.termflow.cli.backup;
 
 import io.termflow.cli.cluster.FrontendOption;
-import io.termflow.frontend.backup.BackupFormat;
+import io.termflow.core.codec.DiskFormat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -47,13 +47,14 @@ public final class BackupCommand implements Callable<Integer> {
     backup.checkEmpty();
     Instant startTime = Instant.now();
     try (Connection connection = frontend.openConnection()) {
+      ClusterFeatureVersion.adoptVersion(connection);
       CopyOut copy =
           connection
               .unwrap(PGConnection.class)
               .getCopyAPI()
               .copyOut(
                   "CALL termflow.backup("
-                      + BackupFormat.VERSION
+                      + DiskFormat.BACKUP.getVersion()
                       + ", "
                       + allowsRemovedRows
                       + ", "

@@ -81,7 +81,7 @@ public final class BackupDirectory {
       String text =
           VERSION_KEY
               + " "
-              + BackupFormat.VERSION
+              + DiskFormat.BACKUP.getVersion()
               + "\n"
               + SIZE_KEY
               + " "

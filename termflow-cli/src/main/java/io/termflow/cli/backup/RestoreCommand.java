@@ -3,7 +3,7 @@ package io.termflow.cli.backup;
 import io.termflow.cli.cluster.FrontendOption;
 import io.termflow.cli.cluster.Waiting;
 import io.termflow.cli.command.CommandException;
-import io.termflow.frontend.backup.BackupFormat;
+import io.termflow.core.codec.DiskFormat;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -48,11 +48,12 @@ public final class RestoreCommand implements Callable<Integer> {
     System.out.println("The checksums are valid.");
     try (Connection connection = frontend.openConnection();
         InputStream data = Files.newInputStream(backup.getDataFile())) {
+      ClusterFeatureVersion.adoptVersion(connection);
       CopyIn copy =
           connection
               .unwrap(PGConnection.class)
               .getCopyAPI()
-              .copyIn("CALL termflow.restore(" + BackupFormat.VERSION + ")");
+              .copyIn("CALL termflow.restore(" + DiskFormat.BACKUP.getVersion() + ")");
       byte[] buffer = new byte[BUFFER_BYTES];
       long sentBytes = 0;
       for (int length = data.read(buffer); length >= 0; length = data.read(buffer)) {

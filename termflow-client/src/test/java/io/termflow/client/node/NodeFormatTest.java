@@ -21,7 +21,7 @@ class NodeFormatTest {
 
   /** The code of "c" is 99. */
   @ParameterizedTest
-  @CsvSource({"identity, 99", "coordinator-position, c", "cluster, c"})
+  @CsvSource({"identity, 99", "coordinator-position, c", "cluster-identity, c"})
   void refusesANewerFormat(String fileName, String content) throws IOException {
     Files.writeString(directory.resolve(fileName), content);
     TermflowException failure = assertThrows(TermflowException.class, this::startNode);

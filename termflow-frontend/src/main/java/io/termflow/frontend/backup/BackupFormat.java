@@ -5,7 +5,6 @@ import static io.termflow.core.codec.Checksums.computeChecksum;
 import io.termflow.client.read.MemoryAccount;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
-import io.termflow.core.codec.DiskFormat;
 import io.termflow.core.codec.RecordCodec;
 import java.io.IOException;
 import java.io.InputStream;
@@ -16,7 +15,6 @@ import java.nio.ByteBuffer;
  * payload, followed by the payload.
  */
 public final class BackupFormat {
-  public static final int VERSION = DiskFormat.BACKUP.getVersion();
   public static final int HEADER_BYTES = 2 * Integer.BYTES;
   private static final int MAX_PAYLOAD_BYTES = 256 << 20;
 

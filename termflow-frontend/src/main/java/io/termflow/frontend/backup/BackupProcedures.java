@@ -3,6 +3,7 @@ package io.termflow.frontend.backup;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Value;
+import io.termflow.core.codec.DiskFormat;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.frontend.session.Execution;
@@ -30,11 +31,11 @@ public final class BackupProcedures {
     }
     execution.session.checkOutsideTransaction("CALL " + call.name());
     List<Value> arguments = call.arguments().stream().map(execution::evaluateConstant).toList();
-    if (!arguments.getFirst().equals(Value.of(BackupFormat.VERSION))) {
+    if (!arguments.getFirst().equals(Value.of(DiskFormat.BACKUP.getVersion()))) {
       throw new TermflowException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "this frontend supports only backup format version "
-              + BackupFormat.VERSION
+              + DiskFormat.BACKUP.getVersion()
               + "; use the termflow command of the cluster's release");
     }
     long rowCount =

@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class ClusterIdentity {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterIdentity.class);
-  private static final String PATH = "cluster";
+  private static final String PATH = "cluster-identity";
   private static final long REFUSAL_LOG_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
   private static final int MAX_LOGGED_REFUSAL_COUNT = 1000;
 

@@ -38,7 +38,8 @@ public interface Connection {
 
   /**
    * Sends a request. The future fails with the peer's error, or with {@code CONNECTION_FAILURE} if
-   * the connection closes or {@code timeoutMillis} pass; the request may then have taken effect.
+   * the connection closes or {@code timeoutMillis} pass; the request may then have taken effect. It
+   * also fails if the request is too large, or needs an inactive feature version.
    */
   <R extends Message> CompletableFuture<R> call(Request<R> request, long timeoutMillis);
 

@@ -108,7 +108,13 @@ public abstract class FramedConnection implements Connection {
       Request<R> request, long timeoutMillis) {
     long callId = ++lastCallId;
     CompletableFuture<Message> future = new CompletableFuture<>();
-    sendFrame(REQUEST, callId, Message.class, (Message) request);
+    try {
+      sendFrame(REQUEST, callId, Message.class, (Message) request);
+    } catch (TermflowException unencodable) {
+      // A retry calls this from a timer, where an exception would stop the node.
+      loop.execute(() -> future.completeExceptionally(unencodable));
+      return (CompletableFuture<R>) future;
+    }
     PendingCall call =
         new PendingCall(
             future, loop.getMonotonicMillis() + (isOpen() ? timeoutMillis : 0), timeoutMillis);

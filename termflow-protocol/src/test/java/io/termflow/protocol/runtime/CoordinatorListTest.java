@@ -25,6 +25,19 @@ final class CoordinatorListTest {
   }
 
   @Test
+  void copyFromBeforeTheGrowthDoesNotHideTheGroup() {
+    var list = new CoordinatorList(SINGLE);
+    list.addReport(3, GROUP);
+    list.recordWitnessedTerm(3);
+    list.addReport(9, SINGLE);
+    assertEquals(GROUP.subList(1, 3), list.listFormerAddresses());
+    list.addReport(4, GROUP);
+    assertEquals(4, list.getLeaderTerm());
+    assertEquals(GROUP, list.getAddresses());
+    assertEquals(List.of(), list.listFormerAddresses());
+  }
+
+  @Test
   void termOfAGroupNeverDecreases() {
     var list = new CoordinatorList(SINGLE);
     list.addReport(9, GROUP);

@@ -7,6 +7,7 @@ import io.termflow.log.state.LogCommand;
 import io.termflow.log.state.LogState;
 import io.termflow.protocol.message.LogMessage;
 import io.termflow.protocol.message.MembershipMessage;
+import io.termflow.protocol.model.ClusterVersion;
 import java.util.Map;
 
 /** The types that are written to a disk with RecordCodec, by permanent names. */
@@ -14,14 +15,18 @@ final class StoredRoots {
   private StoredRoots() {}
 
   static StoredSchema describeSchema() throws ClassNotFoundException {
-    return StoredSchema.describeTypes(
-        Map.of(
-            "backup-record", BackupRecord.class,
-            "coordinator-change", Change.class,
-            "coordinator-position", MembershipMessage.CoordinatorPosition.class,
-            "coordinator-snapshot", Class.forName(ClusterState.class.getName() + "$Image"),
-            "log-entry", LogCommand.LogEntry.class,
-            "log-rows", LogMessage.EncodedRows.class,
-            "log-snapshot", Class.forName(LogState.class.getName() + "$LogSnapshot")));
+    return StoredSchema.describeTypes(listRoots());
+  }
+
+  static Map<String, Class<?>> listRoots() throws ClassNotFoundException {
+    return Map.of(
+        "backup-record", BackupRecord.class,
+        "cluster-identity", ClusterVersion.class,
+        "coordinator-change", Change.class,
+        "coordinator-position", MembershipMessage.CoordinatorPosition.class,
+        "coordinator-snapshot", Class.forName(ClusterState.class.getName() + "$Image"),
+        "log-entry", LogCommand.LogEntry.class,
+        "log-rows", LogMessage.EncodedRows.class,
+        "log-snapshot", Class.forName(LogState.class.getName() + "$LogSnapshot"));
   }
 }

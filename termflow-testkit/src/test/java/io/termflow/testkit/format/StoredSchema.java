@@ -42,10 +42,19 @@ final class StoredSchema {
   private final Map<String, Definition> definitions = new TreeMap<>();
   private final List<String> annotationErrors = new ArrayList<>();
 
-  private StoredSchema() {}
+  private final int featureVersion;
+
+  private StoredSchema(int featureVersion) {
+    this.featureVersion = featureVersion;
+  }
 
   static StoredSchema describeTypes(Map<String, Class<?>> roots) {
-    StoredSchema schema = new StoredSchema();
+    return describeTypes(roots, Integer.MAX_VALUE);
+  }
+
+  /** Omits the members whose {@code @Since} is after {@code featureVersion}. */
+  static StoredSchema describeTypes(Map<String, Class<?>> roots, int featureVersion) {
+    StoredSchema schema = new StoredSchema(featureVersion);
     List<Member> members = schema.addDefinition(ROOTS, Kind.CHOICE);
     new TreeMap<>(roots)
         .forEach((name, type) -> members.add(new Member(name, schema.addType(type), NONE)));
@@ -53,7 +62,7 @@ final class StoredSchema {
   }
 
   static StoredSchema parseLines(List<String> lines) {
-    StoredSchema schema = new StoredSchema();
+    StoredSchema schema = new StoredSchema(Integer.MAX_VALUE);
     List<Member> members = new ArrayList<>();
     for (String line : lines) {
       String[] fields = line.strip().split(" ", 3);
@@ -84,7 +93,15 @@ final class StoredSchema {
 
   /** Returns the reasons why this schema would misread data that has the {@code released} one. */
   List<String> findIncompatibilities(StoredSchema released) {
-    Comparison comparison = new Comparison(released);
+    return compareSchemas(new Comparison(released, true));
+  }
+
+  /** Returns the reasons why this schema and {@code frozen} would not read each other's data. */
+  List<String> findDifferences(StoredSchema frozen) {
+    return compareSchemas(new Comparison(frozen, false));
+  }
+
+  private static List<String> compareSchemas(Comparison comparison) {
     comparison.compareTypes(ROOTS, ROOTS, ROOTS);
     return comparison.errors;
   }
@@ -112,16 +129,28 @@ final class StoredSchema {
     List<Member> members = addDefinition(name, type.isRecord() ? Kind.RECORD : Kind.CHOICE);
     if (type.isEnum()) {
       for (Object constant : requireNonNull(type.getEnumConstants())) {
-        members.add(new Member(SchemaAnnotations.getStoredName((Enum<?>) constant), NONE, NONE));
+        if (SchemaAnnotations.getSinceVersion((Enum<?>) constant) <= featureVersion) {
+          members.add(new Member(SchemaAnnotations.getStoredName((Enum<?>) constant), NONE, NONE));
+        }
       }
     } else if (type.isRecord()) {
-      for (RecordComponent component : type.getRecordComponents()) {
-        members.add(describeComponent(name, component));
-      }
+      addComponents(name, type.getRecordComponents(), members);
     } else {
       addSubtypes(type, members);
     }
     return name;
+  }
+
+  /** Only trailing components are omitted, because the others determine the indexes. */
+  private void addComponents(
+      String recordName, RecordComponent[] components, List<Member> members) {
+    int count = components.length;
+    while (count > 0 && SchemaAnnotations.getSinceVersion(components[count - 1]) > featureVersion) {
+      count--;
+    }
+    for (int index = 0; index < count; index++) {
+      members.add(describeComponent(recordName, components[index]));
+    }
   }
 
   private Member describeComponent(String recordName, RecordComponent component) {
@@ -145,6 +174,9 @@ final class StoredSchema {
       }
       return;
     }
+    if (SchemaAnnotations.getSinceVersion(type) > featureVersion) {
+      return;
+    }
     if (!type.isAnnotationPresent(StoredName.class)) {
       annotationErrors.add(type.getName() + " is stored, so it needs @StoredName");
     }
@@ -156,7 +188,10 @@ final class StoredSchema {
     private final Set<List<String>> visitedPairs = new HashSet<>();
     private final List<String> errors = new ArrayList<>();
 
-    Comparison(StoredSchema released) {
+    private final boolean allowsAdditions;
+
+    Comparison(StoredSchema released, boolean allowsAdditions) {
+      this.allowsAdditions = allowsAdditions;
       this.released = released;
     }
 
@@ -193,6 +228,19 @@ final class StoredSchema {
                 current -> compareTypes(subject, member.type(), current.type()),
                 () -> errors.add(subject + " was removed"));
       }
+      // A new root is a new file or payload, which its own code must gate.
+      if (!name.equals(ROOTS)) {
+        Set<String> names = before.stream().map(Member::name).collect(Collectors.toSet());
+        after.stream()
+            .filter(member -> !names.contains(member.name()))
+            .forEach(member -> checkAddition(name, member));
+      }
+    }
+
+    private void checkAddition(String name, Member member) {
+      if (!allowsAdditions) {
+        errors.add(name + "." + member.name() + " is new, so it needs @Since with a later version");
+      }
     }
 
     private void compareRecords(String name, List<Member> before, List<Member> after) {
@@ -209,6 +257,7 @@ final class StoredSchema {
           compareTypes(subject, member.type(), after.get(index).type());
         }
       }
+      after.stream().skip(before.size()).forEach(member -> checkAddition(name, member));
       after.stream()
           .skip(before.size())
           .filter(member -> member.defaultValue().equals(NONE))
