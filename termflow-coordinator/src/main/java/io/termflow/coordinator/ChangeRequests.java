@@ -31,8 +31,10 @@ import java.util.concurrent.CompletableFuture;
 /** Answers the readers of committed changes: dependent views and subscribers. */
 final class ChangeRequests {
 
-  /** A subscriber that is further behind receives all of its missing epochs as one step. */
+  /** A subscriber that is further behind is lagging: its epochs are either merged or renewed. */
   static final int MAX_SEPARATE_EPOCH_COUNT = 64;
+
+  private static final long RENEWAL_INTERVAL_MILLIS = 20_000;
 
   private static final EpochSteps NO_STEPS = new EpochSteps(List.of(), List.of());
 
@@ -43,6 +45,11 @@ final class ChangeRequests {
 
   /** By view id, the futures that its next commit, suspension or drop completes. */
   private final Map<Long, CompletableFuture<Boolean>> viewChanges = new HashMap<>();
+
+  /**
+   * By view id, the oldest epoch that was renewed for a lagging subscriber in the last interval.
+   */
+  private final Map<Long, Long> renewedEpochs = new HashMap<>();
 
   ChangeRequests(EventLoop loop, ClusterState state, Proposer proposer) {
     this.loop = loop;
@@ -184,13 +191,42 @@ final class ChangeRequests {
               + " seconds; subscribe without FROM EPOCH to receive a new snapshot");
     }
     long toEpoch =
-        from == null || lag > MAX_SEPARATE_EPOCH_COUNT
+        from == null || (request.mergesEpochs() && lag > MAX_SEPARATE_EPOCH_COUNT)
             ? servedEpoch
             : retained.getNextEpoch(view, fromEpoch);
+    if (from != null && !request.mergesEpochs()) {
+      checkNoEpochIsMissing(view, fromEpoch, toEpoch);
+      if (lag > MAX_SEPARATE_EPOCH_COUNT) {
+        renewLaggingEpoch(view.viewId(), fromEpoch);
+      }
+    }
     return createResponse(
         List.of(
             new EpochStep(
                 view.viewId(), name, from, requireNonNull(retained.findEpoch(view, toEpoch)))));
+  }
+
+  /** Numbers can also be absent because their epochs had failing rows, and were never served. */
+  private void checkNoEpochIsMissing(ViewRecord view, long fromEpoch, long toEpoch) {
+    if (toEpoch > fromEpoch + 1
+        && retained.getHistory(view.viewId()).getLastRemovedEpoch() > fromEpoch) {
+      throw new TermflowException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "the epochs of materialized view \""
+              + getName(view.viewId())
+              + "\" that follow epoch "
+              + state.getClientEpoch(view.viewId(), fromEpoch)
+              + " are no longer all retained; resume WITH (merge_epochs = true) to receive their net changes, or subscribe without FROM EPOCH to receive a new snapshot");
+    }
+  }
+
+  /** Keeps the epochs from {@code epoch} on from expiring while a subscriber catches up. */
+  private void renewLaggingEpoch(long viewId, long epoch) {
+    if (epoch < renewedEpochs.getOrDefault(viewId, Long.MAX_VALUE)) {
+      renewedEpochs.put(viewId, epoch);
+      loop.schedule(RENEWAL_INTERVAL_MILLIS, () -> renewedEpochs.remove(viewId, epoch));
+      var _ = proposeChange(new Change.RenewHistory(viewId, List.of(epoch)));
+    }
   }
 
   /** Returns whether a reader of the served epoch would see its time or an offset decrease. */

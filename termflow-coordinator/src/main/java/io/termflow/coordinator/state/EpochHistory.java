@@ -35,9 +35,19 @@ public final class EpochHistory {
 
   private int compressedCount;
   private long compressedBytes;
+  private long lastRemovedEpoch;
 
   public int getEpochCount() {
     return epochs.size() + compressedCount;
+  }
+
+  /** Returns the highest epoch that has left the history, or 0. */
+  public long getLastRemovedEpoch() {
+    return lastRemovedEpoch;
+  }
+
+  void recordRemoval(long epoch) {
+    lastRemovedEpoch = Math.max(lastRemovedEpoch, epoch);
   }
 
   /** Estimates the memory of the blocks. That of the other epochs does not grow with the count. */
@@ -71,6 +81,7 @@ public final class EpochHistory {
   public EpochHistory createCopy() {
     EpochHistory copy = new EpochHistory();
     copy.epochs.putAll(epochs);
+    copy.lastRemovedEpoch = lastRemovedEpoch;
     blocks.values().forEach(copy::putBlock);
     return copy;
   }
@@ -193,14 +204,25 @@ public final class EpochHistory {
     }
   }
 
-  /** Removes the expired epochs of the head, and returns whether all later epochs are retained. */
+  /**
+   * Removes the expired epochs of the head, and returns whether all later epochs are retained. The
+   * subscriber of a renewed epoch needs the following ones too, so those expire later.
+   */
   private boolean removeExpiredEpochs(long wallMicros) {
+    boolean followsRenewal = false;
     for (Iterator<PastEpoch> head = getHead().iterator(); head.hasNext(); ) {
       PastEpoch past = head.next();
-      if (wallMicros - past.supersededMicros() > RetainedEpochs.HISTORY_SECONDS * 1_000_000
+      long retentionSeconds =
+          followsRenewal && !past.isRenewed()
+              ? RetainedEpochs.MAX_LAG_SECONDS
+              : RetainedEpochs.HISTORY_SECONDS;
+      if (wallMicros - past.supersededMicros() > retentionSeconds * 1_000_000
           || (getEpochCount() > RetainedEpochs.MAX_HISTORY_COUNT && !past.isRenewed())) {
         head.remove();
-      } else if (!past.isRenewed()) {
+        recordRemoval(past.epoch().epoch());
+      } else if (past.isRenewed()) {
+        followsRenewal = true;
+      } else {
         return true;
       }
     }

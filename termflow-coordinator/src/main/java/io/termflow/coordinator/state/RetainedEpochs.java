@@ -23,6 +23,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RetainedEpochs {
   public static final long HISTORY_SECONDS = 120;
+
+  /** How far a connected subscriber can fall behind. It bounds the deltas on the workers' disks. */
+  static final long MAX_LAG_SECONDS = 600;
+
   public static final int MAX_HISTORY_COUNT = 10_000;
 
   /**
@@ -55,7 +59,8 @@ public final class RetainedEpochs {
       @Added Map<Long, RowFailure> failures,
       @Added Map<Long, Handover> handovers,
       @Added Map<Long, Long> lostEpochs,
-      @Added Map<Long, List<EpochBlock>> historyBlocks) {}
+      @Added Map<Long, List<EpochBlock>> historyBlocks,
+      @Added Map<Long, Long> lastRemovedEpochs) {}
 
   /** By dependent view and epoch: the committed epoch and the open ones. */
   private final Map<Long, NavigableMap<Long, Pin>> pins = new TreeMap<>();
@@ -236,7 +241,13 @@ public final class RetainedEpochs {
   }
 
   boolean removeFromHistory(long viewId, List<Long> epochs) {
-    getHistory(viewId).updateEpochs(epochs, _ -> null);
+    EpochHistory history = getHistory(viewId);
+    history.updateEpochs(
+        epochs,
+        past -> {
+          history.recordRemoval(past.epoch().epoch());
+          return null;
+        });
     return hasHistory(viewId);
   }
 
@@ -294,6 +305,9 @@ public final class RetainedEpochs {
   Image createImage() {
     Map<Long, List<EpochBlock>> blocks = new TreeMap<>();
     histories.forEach((viewId, history) -> blocks.put(viewId, List.copyOf(history.getBlocks())));
+    Map<Long, Long> lastRemovedEpochs = new TreeMap<>();
+    histories.forEach(
+        (viewId, history) -> lastRemovedEpochs.put(viewId, history.getLastRemovedEpoch()));
     return new Image(
         pins.values().stream().flatMap(viewPins -> viewPins.values().stream()).toList(),
         List.copyOf(histories.keySet()),
@@ -303,7 +317,8 @@ public final class RetainedEpochs {
         new TreeMap<>(failures),
         handovers,
         lostEpochs,
-        blocks);
+        blocks,
+        lastRemovedEpochs);
   }
 
   void loadImage(Image image) {
@@ -316,5 +331,17 @@ public final class RetainedEpochs {
     image.subscribedViewIds().forEach(this::startHistory);
     image.history().forEach(past -> getHistory(past.viewId()).putEpoch(past));
     image.historyBlocks().forEach((viewId, blocks) -> blocks.forEach(getHistory(viewId)::putBlock));
+    // Earlier releases did not record removals, so any gap in their history can be one.
+    histories.forEach(
+        (viewId, history) ->
+            history.recordRemoval(
+                Objects.requireNonNullElseGet(
+                    image.lastRemovedEpochs().get(viewId),
+                    () ->
+                        history
+                            .streamEpochs()
+                            .mapToLong(past -> past.epoch() + 1)
+                            .max()
+                            .orElse(0))));
   }
 }

@@ -298,7 +298,9 @@ final class TermDriver {
               barrier.task().taskIndex(),
               barrier
                   .withPartitionCounts(getPartitionCounts())
-                  .withMinRowLimit(meter.getMinRowLimit()));
+                  .withMinRowLimit(meter.getMinRowLimit())
+                  .withSubscribers(
+                      context.state().getRetainedEpochs().hasHistory(initialView.viewId())));
       case TermAction.DeployTask(int taskIndex) -> deployTask(taskIndex);
       case TermAction.EndTerm end -> endHandler.accept(end);
       case TermAction.ProposePin(Change.PinEpochs pin) -> proposePin(pin);

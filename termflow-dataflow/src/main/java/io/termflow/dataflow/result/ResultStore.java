@@ -62,6 +62,9 @@ public interface ResultStore {
   /** For a while, retains a bounded number of epochs beyond {@link #releaseEpochsBefore}. */
   void extendRetention();
 
+  /** Like {@link #extendRetention}, but for good, and for as many epochs as a resume can need. */
+  void retainForSubscribers();
+
   /** Permits discarding the versions before {@code epoch}. */
   void releaseEpochsBefore(long epoch);
 }

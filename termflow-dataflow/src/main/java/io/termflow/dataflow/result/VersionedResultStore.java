@@ -19,6 +19,10 @@ import org.jspecify.annotations.Nullable;
 /** Maps epochs to versions of the result table, and retains the versions that readers can need. */
 public final class VersionedResultStore implements ResultStore {
   private static final int MAX_EXTRA_EPOCH_COUNT = 128;
+
+  /** Covers the 120 seconds in which a subscriber can resume, at 16 epochs per second. */
+  private static final int MAX_SUBSCRIBED_EPOCH_COUNT = 2048;
+
   private static final int MIN_EXTRA_IMAGE_COUNT = 1 << 16;
 
   /** Reading a value that is not a long costs about as much as this many longs. */
@@ -39,6 +43,8 @@ public final class VersionedResultStore implements ResultStore {
 
   /** Until this epoch, older versions are retained for the readers of changes. */
   private long extensionEndEpoch;
+
+  private boolean hasSubscribers;
 
   public VersionedResultStore(ResultTable result, StateStore state) {
     this.state = state;
@@ -153,6 +159,11 @@ public final class VersionedResultStore implements ResultStore {
   }
 
   @Override
+  public void retainForSubscribers() {
+    hasSubscribers = true;
+  }
+
+  @Override
   public void releaseEpochsBefore(long epoch) {
     while (versionsByEpoch.size() > 1
         && versionsByEpoch.firstKey() < epoch
@@ -166,8 +177,9 @@ public final class VersionedResultStore implements ResultStore {
 
   /** Once the images outnumber the rows, reading both epochs whole is as cheap as the changes. */
   private boolean isOldestEpochUseful() {
-    return versionsByEpoch.lastKey() < extensionEndEpoch
-        && versionsByEpoch.size() <= MAX_EXTRA_EPOCH_COUNT
+    return (hasSubscribers || versionsByEpoch.lastKey() < extensionEndEpoch)
+        && versionsByEpoch.size()
+            <= (hasSubscribers ? MAX_SUBSCRIBED_EPOCH_COUNT : MAX_EXTRA_EPOCH_COUNT)
         && result
                 .table()
                 .getUndoLog()

@@ -145,7 +145,8 @@ final class SubscribeExecutor {
     try {
       steps =
           execution.cluster.callCoordinator(
-              new AwaitNextEpoch(subscribe.view().id(), fromEpoch), execution.cancellation);
+              new AwaitNextEpoch(subscribe.view().id(), fromEpoch, subscribe.mergesEpochs()),
+              execution.cancellation);
     } catch (TermflowException failure) {
       if (failure.getSqlState() != SqlState.UNDEFINED_TABLE) {
         throw failure;

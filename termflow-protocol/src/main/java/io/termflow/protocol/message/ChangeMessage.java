@@ -18,9 +18,15 @@ public sealed interface ChangeMessage extends Message {
   /**
    * Returns the step of a subscriber that has received {@code fromEpoch}, or 0 for a snapshot.
    * Waits up to 2 seconds for a later epoch.
+   *
+   * @param mergesEpochs whether the step may span several epochs
    */
-  record AwaitNextEpoch(long viewId, long fromEpoch)
-      implements ChangeMessage, Request<EpochSteps> {}
+  record AwaitNextEpoch(long viewId, long fromEpoch, boolean mergesEpochs)
+      implements ChangeMessage, Request<EpochSteps> {
+    public AwaitNextEpoch(long viewId, long fromEpoch) {
+      this(viewId, fromEpoch, false);
+    }
+  }
 
   /** Restarts the retention of {@code epochs}, which a subscriber is still reading. */
   record RenewEpochs(long viewId, List<Long> epochs) implements ChangeMessage, Request<Done> {}

@@ -122,6 +122,7 @@ public sealed interface TaskMessage extends Message {
    * consecutive, and at most two are uncommitted.
    *
    * @param minRowLimit the task's row limit for this epoch is at least this
+   * @param hasSubscribers whether the task should keep the recent changes of its result
    */
   record Barrier(
       TaskId task,
@@ -129,15 +130,20 @@ public sealed interface TaskMessage extends Message {
       long timeMicros,
       long committedEpoch,
       EpochInput input,
-      long minRowLimit)
+      long minRowLimit,
+      boolean hasSubscribers)
       implements TaskMessage {
     public Barrier(
         TaskId task, long epoch, long timeMicros, long committedEpoch, EpochInput input) {
-      this(task, epoch, timeMicros, committedEpoch, input, 0);
+      this(task, epoch, timeMicros, committedEpoch, input, 0, false);
     }
 
     public Barrier withMinRowLimit(long rowCount) {
-      return new Barrier(task, epoch, timeMicros, committedEpoch, input, rowCount);
+      return new Barrier(task, epoch, timeMicros, committedEpoch, input, rowCount, hasSubscribers);
+    }
+
+    public Barrier withSubscribers(boolean isSubscribed) {
+      return new Barrier(task, epoch, timeMicros, committedEpoch, input, minRowLimit, isSubscribed);
     }
 
     public Barrier withPartitionCounts(Map<Long, Integer> counts) {
@@ -149,7 +155,8 @@ public sealed interface TaskMessage extends Message {
               timeMicros,
               committedEpoch,
               input.withPartitionCounts(counts),
-              minRowLimit);
+              minRowLimit,
+              hasSubscribers);
     }
   }
 

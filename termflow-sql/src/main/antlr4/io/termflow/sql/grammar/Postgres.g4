@@ -49,7 +49,8 @@ statement
     | 'DROP' (relationKind | 'VIEW') ifExists? qualifiedName (',' qualifiedName)*
       (cascade='CASCADE' | 'RESTRICT')?                                        # dropRelations
     | 'COPY' qualifiedName identifierList? direction=('FROM' | 'TO') copyTail  # copyTable
-    | 'COPY' '(' 'SUBSCRIBE' 'TO'? qualifiedName ('FROM' 'EPOCH' INTEGER)? ')' 'TO' copyTail # subscribe
+    | 'COPY' '(' 'SUBSCRIBE' 'TO'? qualifiedName ('FROM' 'EPOCH' INTEGER)? ('WITH' optionList)? ')'
+      'TO' copyTail                                                            # subscribe
     | 'COPY' '(' query ')' 'TO' copyTail                                       # copyQuery
     | 'COMMENT' 'ON' (relationKind | 'VIEW' | column='COLUMN') qualifiedName 'IS' (STRING | 'NULL') # comment
     | 'COMMENT' 'ON' (IDENTIFIER | 'INDEX' | 'SCHEMA' | 'ROLE' | 'CONSTRAINT' | 'CAST' | 'OPERATOR' | 'FOREIGN')

@@ -127,7 +127,8 @@ public sealed interface StatementNode
   record CopyTo(QueryNode query, List<Option> options) implements StatementNode {}
 
   /** {@code fromEpoch} is -1 if it is absent. */
-  record Subscribe(QualifiedName name, long fromEpoch, List<Option> options)
+  record Subscribe(
+      QualifiedName name, long fromEpoch, List<Option> subscriptionOptions, List<Option> options)
       implements StatementNode {}
 
   record CallProcedure(QualifiedName name, List<ExpressionNode> arguments)

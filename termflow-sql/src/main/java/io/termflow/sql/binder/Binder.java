@@ -115,6 +115,7 @@ public final class Binder {
           new BoundStatement.Subscribe(
               new DefinitionBinder(context).getView(subscribe.name()),
               subscribe.fromEpoch(),
+              DefinitionBinder.bindMergeEpochs(subscribe.subscriptionOptions()),
               new CopyOptionsBinder(subscribe.options(), List.of(), false).bindOptions());
       case StatementNode.CallProcedure call ->
           new BoundStatement.CallProcedure(

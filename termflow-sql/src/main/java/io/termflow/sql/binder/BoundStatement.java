@@ -165,7 +165,7 @@ public sealed interface BoundStatement {
   record CopyTo(Query query, CopyOptions options) implements BoundStatement {}
 
   /** {@code fromEpoch} is -1 if it is absent. */
-  record Subscribe(Relation.View view, long fromEpoch, CopyOptions options)
+  record Subscribe(Relation.View view, long fromEpoch, boolean mergesEpochs, CopyOptions options)
       implements BoundStatement {}
 
   /** The caller resolves the procedure. No argument reads a column; a string has the type text. */

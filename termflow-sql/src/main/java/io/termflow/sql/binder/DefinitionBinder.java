@@ -377,6 +377,14 @@ final class DefinitionBinder {
     return relation;
   }
 
+  /** Returns the value of merge_epochs, the only option of SUBSCRIBE. */
+  static boolean bindMergeEpochs(List<StatementNode.Option> nodes) {
+    Options options = createOptions(nodes);
+    boolean mergesEpochs = options.takeBoolean("merge_epochs");
+    options.checkAllTaken();
+    return mergesEpochs;
+  }
+
   private static Options createOptions(List<StatementNode.Option> options) {
     return new Options(options, SqlState.INVALID_PARAMETER_VALUE);
   }

@@ -181,6 +181,7 @@ final class StatementBuilder {
               subscribe.INTEGER() == null
                   ? -1
                   : parseInteger(subscribe.INTEGER().getText(), Long.MAX_VALUE),
+              OptionBuilder.buildOptions(subscribe.optionList()),
               OptionBuilder.buildCopyOptions(subscribe.copyTail()));
       case CallProcedureContext call ->
           new CallProcedure(

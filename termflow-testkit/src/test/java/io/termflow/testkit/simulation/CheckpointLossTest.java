@@ -18,6 +18,7 @@ import io.termflow.protocol.message.CatalogMessage.SetParallelism;
 import io.termflow.protocol.message.CatalogMessage.SetRetention;
 import io.termflow.protocol.message.ChangeMessage.AwaitNextEpoch;
 import io.termflow.protocol.message.ChangeMessage.EpochSteps;
+import io.termflow.protocol.message.ChangeMessage.RenewEpochs;
 import io.termflow.protocol.message.MembershipMessage.ViewStatus;
 import io.termflow.protocol.model.EpochStep;
 import io.termflow.protocol.model.Role;
@@ -228,6 +229,46 @@ final class CheckpointLossTest {
         SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
         assertThrows(TermflowException.class, () -> cluster.callCoordinator(request))
             .getSqlState());
+  }
+
+  @Test
+  void renewalKeepsTheFollowingEpochsUntilTheLagLimit() {
+    startCluster(3, false);
+    EpochStep snapshot = startHistory();
+    long viewId = snapshot.viewId();
+    long epoch = snapshot.to().epoch();
+    renewEpoch(viewId, epoch, 300_000);
+    assertEquals(epoch + 1, getNextEpoch(new AwaitNextEpoch(viewId, epoch)));
+
+    renewEpoch(viewId, epoch, 340_000);
+    AwaitNextEpoch request = new AwaitNextEpoch(viewId, epoch);
+    assertEquals(
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+        assertThrows(TermflowException.class, () -> getNextEpoch(request)).getSqlState());
+    assertTrue(
+        getNextEpoch(new AwaitNextEpoch(viewId, epoch, /* mergesEpochs= */ true)) > epoch + 1);
+  }
+
+  @Test
+  void subscriberThatResumesLateCanCatchUpSlowly() {
+    startCluster(3, false);
+    EpochStep snapshot = startHistory();
+    cluster.world.runFor(110_000);
+    for (long epoch = snapshot.to().epoch(); epoch < snapshot.to().epoch() + 10; epoch++) {
+      assertEquals(epoch + 1, getNextEpoch(new AwaitNextEpoch(snapshot.viewId(), epoch)));
+      cluster.world.runFor(10_000);
+    }
+  }
+
+  private long getNextEpoch(AwaitNextEpoch request) {
+    return cluster.callCoordinator(request).steps().getFirst().to().epoch();
+  }
+
+  private void renewEpoch(long viewId, long epoch, long durationMillis) {
+    for (long millis = 0; millis < durationMillis; millis += 20_000) {
+      cluster.callCoordinator(new RenewEpochs(viewId, List.of(epoch)));
+      cluster.world.runFor(20_000);
+    }
   }
 
   @Test

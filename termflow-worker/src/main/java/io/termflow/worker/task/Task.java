@@ -465,6 +465,9 @@ final class Task implements Scheduler.Job {
     sources.beginEpoch(barrier.input(), rowLimit.beginEpoch(services.loop().getMonotonicMillis()));
     viewSources.beginEpoch(barrier);
     channels.beginEpoch(barrier.epoch());
+    if (barrier.hasSubscribers()) {
+      state.getProgram().getResult().retainForSubscribers();
+    }
     state.releaseOldEpochs(committedEpoch);
     state.getProgram().beginEpoch(barrier.epoch(), barrier.timeMicros());
     return true;
