@@ -47,10 +47,14 @@ def has_bug():
             source.upgrade()
             has_failed = read_relations(source) != expected
             print("after the upgrade:", read_relations(source))
-            require_command(source, "backup", new_backup_path)
+            status, output = run_on_frontend(source, "backup", new_backup_path)
+            has_failed |= status == 0 or "--omit-invalid-views" not in output
+            require_command(source, "backup", new_backup_path, "--omit-invalid-views")
         for backup_path, ignored in ((old_backup_path, UNDETECTABLE_IN_OLD_BACKUP), (new_backup_path, set())):
             with Cluster("misbound_target", 21400, workers=1) as target:
                 status, output = run_on_frontend(target, "restore", backup_path)
+                has_failed |= status == 0 or "--omit-invalid-views" not in output
+                status, output = run_on_frontend(target, "restore", backup_path, "--omit-invalid-views")
                 print(f"restore exited with {status}: {output}")
                 has_failed |= status != 0
                 for name, rows in read_relations(target).items():

@@ -3,7 +3,6 @@ package io.termflow.cli.backup;
 import io.termflow.cli.cluster.FrontendOption;
 import io.termflow.core.codec.DiskFormat;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Instant;
@@ -26,7 +25,7 @@ public final class BackupCommand implements Callable<Integer> {
       paramLabel = "DIRECTORY",
       description = "A new or empty directory on this machine.",
       showDefaultValue = Visibility.NEVER)
-  Path directory = Path.of("");
+  String directory = "";
 
   @Mixin FrontendOption frontend = new FrontendOption();
 
@@ -41,9 +40,14 @@ public final class BackupCommand implements Callable<Integer> {
           "Omit the rows and positions of Kafka tables, so that they are restored empty and read their topics again.")
   boolean skipsKafkaRows;
 
+  @Option(
+      names = "--omit-invalid-views",
+      description = "Omit the views whose stored query cannot rebuild them, instead of failing.")
+  boolean omitsInvalidViews;
+
   @Override
   public Integer call() throws IOException, SQLException {
-    var backup = new BackupDirectory(directory);
+    var backup = BackupDirectory.fromArgument(directory);
     backup.checkEmpty();
     Instant startTime = Instant.now();
     try (Connection connection = frontend.openConnection()) {
@@ -59,6 +63,8 @@ public final class BackupCommand implements Callable<Integer> {
                       + allowsRemovedRows
                       + ", "
                       + skipsKafkaRows
+                      + ", "
+                      + omitsInvalidViews
                       + ")");
       long byteCount = backup.saveBackup(copy, startTime);
       System.out.println(

@@ -35,6 +35,15 @@ public final class BackupDirectory {
     this.directory = directory;
   }
 
+  /** Refuses a URL or a remote path, which would otherwise name a relative local directory. */
+  static BackupDirectory fromArgument(String argument) {
+    CommandException.check(
+        !argument.matches("(?s)[^/]*:/.*"),
+        argument
+            + " is a URL or a remote path, and only a directory on this machine is supported; use a directory, and copy its files with the storage's own tool");
+    return new BackupDirectory(Path.of(argument));
+  }
+
   public Path getDataFile() {
     return directory.resolve("data");
   }

@@ -7,7 +7,6 @@ import io.termflow.core.codec.DiskFormat;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
@@ -21,6 +20,7 @@ import org.postgresql.copy.CopyIn;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Verifies a backup, and sends it to termflow.restore. */
@@ -35,15 +35,20 @@ public final class RestoreCommand implements Callable<Integer> {
       paramLabel = "DIRECTORY",
       description = "A directory that termflow backup wrote.",
       showDefaultValue = Visibility.NEVER)
-  Path directory = Path.of("");
+  String directory = "";
 
   @Mixin FrontendOption frontend = new FrontendOption();
+
+  @Option(
+      names = "--omit-invalid-views",
+      description = "Omit the views that the backup lacks or cannot rebuild, instead of failing.")
+  boolean omitsInvalidViews;
 
   private final ProgressPrinter progress = new ProgressPrinter();
 
   @Override
   public Integer call() throws IOException, SQLException {
-    var backup = new BackupDirectory(directory);
+    var backup = BackupDirectory.fromArgument(directory);
     backup.verifyBackup(byteCount -> progress.printBytes("Verified", byteCount));
     System.out.println("The checksums are valid.");
     try (Connection connection = frontend.openConnection();
@@ -53,7 +58,8 @@ public final class RestoreCommand implements Callable<Integer> {
           connection
               .unwrap(PGConnection.class)
               .getCopyAPI()
-              .copyIn("CALL termflow.restore(" + DiskFormat.BACKUP.getVersion() + ")");
+              .copyIn(
+                  "CALL termflow.restore(" + DiskFormat.BACKUP.getVersion() + ", " + omitsInvalidViews + ")");
       byte[] buffer = new byte[BUFFER_BYTES];
       long sentBytes = 0;
       for (int length = data.read(buffer); length >= 0; length = data.read(buffer)) {

@@ -431,6 +431,13 @@ public final class ClusterState {
         resets.renameView(oldName, alteration.name());
         removeViews(droppedIds, wallMicros);
       }
+      case CatalogMessage.PublishRestore restore -> {
+        catalog.applyChange(restore);
+        restore
+            .viewNames()
+            .values()
+            .forEach(name -> resets.renameView(name + Relation.REPLACEMENT_SUFFIX, name));
+      }
       case CatalogMessage.ReplaceViews replacement -> replaceViews(replacement, wallMicros);
       case SetParallelism(long viewId, int parallelism) -> {
         checkParallelism(parallelism);

@@ -176,6 +176,7 @@ public final class ViewRegistry implements Membership.Listener {
       case SetRetention _,
           CatalogMessage.SetPartitionCount _,
           AttachKafkaSource _,
+          CatalogMessage.PublishRestore _,
           ReplacePlainView _,
           Rebalance _,
           CatalogMessage.RoleChange _ -> {}

@@ -55,10 +55,16 @@ final class BackupExecutor {
   private final ClusterGateway cluster;
   private final ClientChannel client;
   private final boolean skipsKafkaRows;
+  private final boolean omitsInvalidViews;
   private final Snapshot snapshot;
   private final RemovedRowsCheck removedRows;
 
-  BackupExecutor(Execution execution, boolean allowsRemovedRows, boolean skipsKafkaRows) {
+  BackupExecutor(
+      Execution execution,
+      boolean allowsRemovedRows,
+      boolean skipsKafkaRows,
+      boolean omitsInvalidViews) {
+    this.omitsInvalidViews = omitsInvalidViews;
     this.execution = execution;
     this.skipsKafkaRows = skipsKafkaRows;
     cluster = execution.cluster;
@@ -82,6 +88,13 @@ final class BackupExecutor {
   private long streamRecords(RowRetainer retainer) {
     List<Relation.Table> tables = listTables(snapshot.catalog());
     List<String> warnings = new ArrayList<>();
+    List<Relation> views = selectViews(warnings);
+    if (!warnings.isEmpty() && !omitsInvalidViews) {
+      throw new TermflowException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "some views could not be restored, so nothing was saved; drop them and create them again, or pass --omit-invalid-views to accept that "
+              + String.join("\n", warnings));
+    }
     tables.stream()
         .filter(this::isSkipped)
         .forEach(
@@ -132,7 +145,7 @@ final class BackupExecutor {
         .filter(position -> !isSkipped(getTable(position.tableId())))
         .gather(Gatherers.windowFixed(PRODUCERS_PER_RECORD))
         .forEach(producers -> sendRecord(new BackupRecord.SavedProducers(producers)));
-    sendViews(warnings);
+    views.forEach(this::sendView);
     for (ViewEpoch epoch : snapshot.views()) {
       if (epoch.state() == ViewState.SUSPENDED) {
         warnings.add(
@@ -160,48 +173,57 @@ final class BackupExecutor {
     return rowCount;
   }
 
-  /** A view's id is above those of its inputs, so the order of ids is one of dependency. */
-  private void sendViews(List<String> warnings) {
+  /**
+   * Returns the views that can be restored, and adds a warning for each other one. A view's id is
+   * above those of its inputs, so the order of ids is one of dependency.
+   */
+  private List<Relation> selectViews(List<String> warnings) {
     SessionCatalog names = SessionCatalog.createForStoredViews(snapshot.catalog());
     Set<Long> omittedIds = new HashSet<>();
+    List<Relation> selected = new ArrayList<>();
     for (Relation relation :
         snapshot.catalog().getRelations().stream()
             .sorted(Comparator.comparingLong(Relation::id))
             .toList()) {
       if (!(relation instanceof Relation.Table) && !relation.isReplacement()) {
-        ViewDefinition view = ViewDefinition.fromView(relation);
         String bindingError =
             relation.listDependencyIds().stream().anyMatch(omittedIds::contains)
                 ? "it depends on an omitted view"
                 : ViewDefinition.findBindingError(relation, names);
-        if (bindingError != null) {
+        if (bindingError == null) {
+          selected.add(relation);
+        } else {
           omittedIds.add(relation.id());
           warnings.add(
-              "the backup omits view "
-                  + view.name()
+              BackupRecord.SavedWarning.OMITTED_VIEW_PREFIX
+                  + relation.name()
                   + ": "
                   + bindingError
                   + "; its query is: "
-                  + view.query());
-          continue;
+                  + ViewDefinition.fromView(relation).query());
         }
-        sendRecord(
-            new BackupRecord.SavedView(
-                view.name(),
-                view.columns(),
-                view.query(),
-                view.timeZone(),
-                view.isMaterialized(),
-                relation.id(),
-                view.inputBindings(),
-                relation instanceof Relation.View indexed ? indexed.indexes() : List.of(),
-                relation instanceof Relation.View materialized && materialized.skipsFailingRows(),
-                relation instanceof Relation.View limited ? limited.stateLimitBytes() : 0,
-                relation.comment(),
-                /* hasDependencyIds= */ true,
-                view.dependencyIds()));
       }
     }
+    return selected;
+  }
+
+  private void sendView(Relation relation) {
+    ViewDefinition view = ViewDefinition.fromView(relation);
+    sendRecord(
+        new BackupRecord.SavedView(
+            view.name(),
+            view.columns(),
+            view.query(),
+            view.timeZone(),
+            view.isMaterialized(),
+            relation.id(),
+            view.inputBindings(),
+            relation instanceof Relation.View indexed ? indexed.indexes() : List.of(),
+            relation instanceof Relation.View materialized && materialized.skipsFailingRows(),
+            relation instanceof Relation.View limited ? limited.stateLimitBytes() : 0,
+            relation.comment(),
+            /* hasDependencyIds= */ true,
+            view.dependencyIds()));
   }
 
   private Snapshot takeSnapshot() {

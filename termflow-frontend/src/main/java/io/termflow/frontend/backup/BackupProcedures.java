@@ -21,11 +21,9 @@ public final class BackupProcedures {
   public static @Nullable Result tryCall(Execution execution, BoundStatement.CallProcedure call) {
     List<DataType> types = call.arguments().stream().map(Expression::type).toList();
     boolean isBackup =
-        call.name().equals(QualifiedName.of("termflow", "backup"))
-            && types.equals(List.of(DataType.INTEGER, DataType.BOOLEAN, DataType.BOOLEAN));
+        call.name().equals(QualifiedName.of("termflow", "backup")) && hasVersionAndFlags(types, 3);
     boolean isRestore =
-        call.name().equals(QualifiedName.of("termflow", "restore"))
-            && types.equals(List.of(DataType.INTEGER));
+        call.name().equals(QualifiedName.of("termflow", "restore")) && hasVersionAndFlags(types, 1);
     if (!isBackup && !isRestore) {
       return null;
     }
@@ -42,10 +40,22 @@ public final class BackupProcedures {
         isBackup
             ? new BackupExecutor(
                     execution,
-                    arguments.get(1).equals(Value.of(true)),
-                    arguments.get(2).equals(Value.of(true)))
+                    isFlagSet(arguments, 1),
+                    isFlagSet(arguments, 2),
+                    isFlagSet(arguments, 3))
                 .streamBackup()
-            : new RestoreExecutor(execution).restoreBackup();
+            : new RestoreExecutor(execution, isFlagSet(arguments, 1)).restoreBackup();
     return Result.fromTag("COPY " + rowCount);
+  }
+
+  private static boolean hasVersionAndFlags(List<DataType> types, int maxFlagCount) {
+    return !types.isEmpty()
+        && types.size() <= 1 + maxFlagCount
+        && types.getFirst().equals(DataType.INTEGER)
+        && types.stream().skip(1).allMatch(DataType.BOOLEAN::equals);
+  }
+
+  private static boolean isFlagSet(List<Value> arguments, int index) {
+    return index < arguments.size() && arguments.get(index).equals(Value.of(true));
   }
 }

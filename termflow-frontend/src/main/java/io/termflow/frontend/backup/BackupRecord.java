@@ -57,7 +57,10 @@ public sealed interface BackupRecord {
 
   /** A difference between the source cluster and a restored one, which the restore reports. */
   @StoredName("SavedWarning")
-  record SavedWarning(String message) implements BackupRecord {}
+  record SavedWarning(String message) implements BackupRecord {
+    /** Starts the message about a view that the backup lacks, in the files of every release. */
+    static final String OMITTED_VIEW_PREFIX = "the backup omits view ";
+  }
 
   /** {@code rowCount} is the total of all {@link SavedRows}, less the {@link SavedDeletions}. */
   @StoredName("EndOfBackup")

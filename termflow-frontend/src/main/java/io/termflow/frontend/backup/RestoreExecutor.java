@@ -11,6 +11,7 @@ import io.termflow.core.batch.LongVector;
 import io.termflow.core.codec.RecordCodec;
 import io.termflow.core.type.DataType;
 import io.termflow.formats.CopyStream;
+import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.cluster.ClusterGateway;
 import io.termflow.frontend.cluster.ViewWaiter;
@@ -20,10 +21,8 @@ import io.termflow.frontend.session.Session;
 import io.termflow.frontend.statement.SessionCatalog;
 import io.termflow.frontend.write.WriteIdScope;
 import io.termflow.protocol.message.CatalogMessage;
-import io.termflow.protocol.message.CatalogMessage.AttachKafkaSource;
 import io.termflow.protocol.message.CatalogMessage.CreateRelation;
 import io.termflow.protocol.message.CatalogMessage.DropRelations;
-import io.termflow.protocol.message.CatalogMessage.SetRetention;
 import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
 import io.termflow.protocol.message.LogMessage.Continuation;
 import io.termflow.protocol.message.LogMessage.InsertRows;
@@ -44,17 +43,22 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 
-/** Loads a backup from COPY data into a cluster without relations, and rebuilds its views. */
+/**
+ * Loads a backup from COPY data into a cluster without relations, and rebuilds its views. The
+ * relations have reserved names until all are complete.
+ */
 final class RestoreExecutor {
   private static final long WRITE_BYTES = 16 << 20;
 
   private final Execution execution;
   private final Session session;
   private final ClusterGateway cluster;
+  private final boolean omitsInvalidViews;
 
   /** By id in the source cluster; each has its new id and its saved retention and Kafka source. */
   private final Map<Long, Relation.Table> tables = new LinkedHashMap<>();
@@ -73,7 +77,8 @@ final class RestoreExecutor {
   /** By new table id. */
   private final Map<Long, Long> errorWriteCounts = new HashMap<>();
 
-  RestoreExecutor(Execution execution) {
+  RestoreExecutor(Execution execution, boolean omitsInvalidViews) {
+    this.omitsInvalidViews = omitsInvalidViews;
     this.execution = execution;
     session = execution.session;
     cluster = execution.cluster;
@@ -91,27 +96,27 @@ final class RestoreExecutor {
   long restoreBackup() {
     session.checkWritable("CALL termflow.restore");
     List<Relation> existing = getCatalog().getRelations();
-    if (!existing.isEmpty()) {
+    List<Relation> visible =
+        existing.stream().filter(relation -> !relation.isReplacement()).toList();
+    if (!visible.isEmpty()) {
       throw new TermflowException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "cannot restore into a cluster that has relations: it has "
-              + existing.size()
+              + visible.size()
               + ", such as \""
-              + existing.getFirst().name()
+              + visible.getFirst().name()
               + "\"");
     }
+    // A restore whose frontend died has left them.
+    dropHiddenRelations(existing);
     try {
       applyRecords(new CopyStream(session.client.beginCopyIn(true, 0)));
       awaitViews();
-      for (Relation.Table table : tables.values()) {
-        if (table.retentionMillis() >= 0) {
-          cluster.changeCatalog(new SetRetention(table.id(), table.retentionMillis()));
-        }
-        if (table.kafka() != null) {
-          cluster.changeCatalog(new AttachKafkaSource(table.id(), table.kafka()));
-        }
-      }
       roles.forEach(this::createRole);
+      Map<Long, String> viewNames = new LinkedHashMap<>();
+      views.forEach((viewId, saved) -> viewNames.put(viewId, saved.name()));
+      cluster.changeCatalog(
+          new CatalogMessage.PublishRestore(List.copyOf(tables.values()), viewNames));
       return rowCount;
     } catch (IOException failure) {
       dropCreatedRelations(failure);
@@ -145,6 +150,9 @@ final class RestoreExecutor {
             writeProducers(producers);
         case BackupRecord.SavedView view -> createView(view);
         case BackupRecord.SavedRole(SqlRole role) -> roles.add(role);
+        case BackupRecord.SavedWarning(String message)
+            when message.startsWith(BackupRecord.SavedWarning.OMITTED_VIEW_PREFIX) ->
+            reportOmittedView(message);
         case BackupRecord.SavedWarning(String message) -> sendWarning(message);
         case BackupRecord.EndOfBackup(long expectedRowCount) -> {
           if (rowCount != expectedRowCount) {
@@ -165,7 +173,8 @@ final class RestoreExecutor {
     Relation.Table template = saved.withId(0).withRetention(-1).withKafka(null);
     tables.put(
         saved.id(),
-        saved.withId(cluster.changeCatalog(new CreateRelation(template, 0)).relationId()));
+        saved.withId(
+            cluster.changeCatalog(new CreateRelation(hideRelation(template), 0)).relationId()));
   }
 
   private Relation.Table getTable(long savedId) {
@@ -237,14 +246,13 @@ final class RestoreExecutor {
     rowCount += areDeleted ? -batch.rowCount() : batch.rowCount();
   }
 
-  /** A view whose query cannot be bound is omitted, so that it cannot prevent the restore. */
   private void createView(BackupRecord.SavedView saved) {
     CatalogVersion catalog = getCatalog();
     Relation view;
     try {
-      view = bindView(saved, catalog);
+      view = bindView(saved, revealRelations(catalog));
     } catch (TermflowException failure) {
-      sendWarning(
+      reportOmittedView(
           "view "
               + saved.name()
               + " was not restored: "
@@ -255,7 +263,8 @@ final class RestoreExecutor {
     }
     long id =
         cluster
-            .changeCatalog(new CreateRelation(view, 0), catalog.listDependencies(view))
+            .changeCatalog(
+                new CreateRelation(hideRelation(view), 0), catalog.listDependencies(view))
             .relationId();
     views.put(id, saved);
     newViewIds.put(saved.id(), id);
@@ -358,16 +367,52 @@ final class RestoreExecutor {
   }
 
   private void dropCreatedRelations(Throwable cause) {
-    List<Long> ids =
-        Stream.concat(tables.values().stream().map(Relation.Table::id), views.keySet().stream())
-            .toList();
     try {
-      if (!ids.isEmpty()) {
-        cluster.changeCatalog(new DropRelations(ids, true));
-      }
+      CatalogVersion catalog = session.services.catalogCache().getCurrent(new Cancellation());
+      dropHiddenRelations(
+          Stream.concat(tables.values().stream().map(Relation.Table::id), views.keySet().stream())
+              .map(catalog::findRelation)
+              .filter(Objects::nonNull)
+              .filter(Relation::isReplacement)
+              .toList());
     } catch (TermflowException failure) {
       cause.addSuppressed(failure);
     }
+  }
+
+  /** Fails if a publication has renamed them meanwhile, because clients can then have used them. */
+  private void dropHiddenRelations(List<Relation> relations) {
+    if (!relations.isEmpty()) {
+      cluster.changeCatalog(
+          new DropRelations(relations.stream().map(Relation::id).toList(), true), relations);
+    }
+  }
+
+  private static Relation hideRelation(Relation relation) {
+    return relation.withName(relation.name() + Relation.REPLACEMENT_SUFFIX);
+  }
+
+  /** Returns the relations that this restore has created, with their final names. */
+  private CatalogVersion revealRelations(CatalogVersion catalog) {
+    return catalog.createProvisional(
+        Stream.concat(
+                tables.values().stream()
+                    .map(table -> catalog.getRelation(table.id()).withName(table.name())),
+                views.entrySet().stream()
+                    .map(
+                        view ->
+                            catalog.getRelation(view.getKey()).withName(view.getValue().name())))
+            .toList());
+  }
+
+  private void reportOmittedView(String message) {
+    if (!omitsInvalidViews) {
+      throw new TermflowException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "nothing was restored, because a view would be missing; pass --omit-invalid-views to accept that "
+              + message);
+    }
+    sendWarning(message);
   }
 
   private void sendWarning(String message) {

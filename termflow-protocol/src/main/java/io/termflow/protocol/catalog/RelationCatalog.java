@@ -195,6 +195,7 @@ public final class RelationCatalog {
           attachKafkaSource(tableId, source);
       case CatalogMessage.SetErrorPolicy(long viewId, boolean skipsFailingRows) ->
           setErrorPolicy(viewId, skipsFailingRows);
+      case CatalogMessage.PublishRestore restore -> publishRestore(restore);
       case CatalogMessage.RoleChange roleChange -> changeRoles(roleChange);
       case CatalogMessage.SetParallelism(long viewId, _) -> getView(viewId);
       case CatalogMessage.ResetView(long viewId) -> getView(viewId);
@@ -271,6 +272,17 @@ public final class RelationCatalog {
         .tables()
         .forEach(table -> putRelation(table.id() == 0 ? table.withId(++lastRelationId) : table));
     return droppedIds;
+  }
+
+  /** The views were bound with the final names, so unlike a rename this adds no input binding. */
+  private void publishRestore(CatalogMessage.PublishRestore change) {
+    List<Relation> published = new ArrayList<>(change.tables());
+    change.viewNames().forEach((viewId, name) -> published.add(getRelation(viewId).withName(name)));
+    for (Relation relation : published) {
+      getRelation(relation.id());
+      checkNameIsFree(relation.name());
+    }
+    published.forEach(this::putRelation);
   }
 
   /** Every dependent of a replaced view must be replaced too. */

@@ -141,6 +141,16 @@ public sealed interface CatalogMessage extends Message {
       implements CatalogChange {}
 
   /**
+   * Gives the hidden relations of a restore their names, all at once.
+   *
+   * @param tables with their ids, and their retention and connector
+   * @param viewNames by id
+   */
+  @StoredName("PublishRestore")
+  record PublishRestore(List<Relation.Table> tables, Map<Long, String> viewNames)
+      implements CatalogChange {}
+
+  /**
    * Atomically drops views and gives their names to their replacements. The keys of both maps are
    * the ids of the replaced views.
    *

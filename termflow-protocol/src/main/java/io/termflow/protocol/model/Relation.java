@@ -60,6 +60,14 @@ public sealed interface Relation {
     return -1;
   }
 
+  default Relation withName(String newName) {
+    return switch (this) {
+      case Table table -> table.withSchema(newName, columns());
+      case View view -> view.withSchema(newName, columns(), view.indexes());
+      case PlainView view -> view.withSchema(newName, columns());
+    };
+  }
+
   default boolean isReplacement() {
     return name().endsWith(REPLACEMENT_SUFFIX);
   }

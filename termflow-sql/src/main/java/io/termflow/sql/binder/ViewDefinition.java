@@ -10,10 +10,8 @@ import io.termflow.sql.ast.StatementNode;
 import io.termflow.sql.parser.SqlParser;
 import io.termflow.sql.planner.Planner;
 import java.time.ZoneId;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +27,9 @@ public record ViewDefinition(
     boolean isMaterialized,
     List<InputBinding> inputBindings,
     List<Long> dependencyIds) {
+  /** That of release 6d0b823e. */
+  private static final int LAST_MISBINDING_PLANNER_VERSION = 2;
+
   public static ViewDefinition fromView(Relation relation) {
     return switch (relation) {
       case Relation.View view ->
@@ -105,36 +106,19 @@ public record ViewDefinition(
     if (!rebound.hasColumnKinds(view.getColumnTypes())) {
       return "its query yields other column types than the view has";
     }
-    for (Relation input : catalog.listRelations()) {
-      Set<Integer> storedPositions = collectScannedPositions(view, input);
-      Set<Integer> newPositions = collectScannedPositions(rebound, input);
-      // Planners differ in the columns that they scan without need, so only an exchange is proof.
-      if (newPositions.stream()
-              .anyMatch(
-                  position ->
-                      !storedPositions.contains(position)
-                          && usesColumn(view, input, position, catalog))
-          && storedPositions.stream()
-              .anyMatch(
-                  position ->
-                      !newPositions.contains(position)
-                          && !usesColumn(view, input, position, catalog))) {
-        return "its query names other columns of "
-            + Errors.quoteName(input.name())
-            + " than the view reads";
+    if (view instanceof Relation.View stored
+        && stored.plan().plannerVersion() <= LAST_MISBINDING_PLANNER_VERSION) {
+      var storedRoles = new ColumnRoles(stored.plan());
+      var newRoles = new ColumnRoles(((Relation.View) rebound).plan());
+      for (Relation input : catalog.listRelations()) {
+        if (newRoles.hasExchangedColumns(storedRoles, input.id())) {
+          return "its query names other columns of "
+              + Errors.quoteName(input.name())
+              + " than the view reads";
+        }
       }
     }
     return null;
-  }
-
-  private static Set<Integer> collectScannedPositions(Relation view, Relation input) {
-    Set<Integer> positions = new HashSet<>();
-    if (view instanceof Relation.View materialized) {
-      materialized.plan().sources().stream()
-          .filter(source -> source.relationId() == input.id())
-          .forEach(source -> positions.addAll(source.scan().columns()));
-    }
-    return positions;
   }
 
   /** Returns the defects of an older planner that can affect the rows of {@code view}. */

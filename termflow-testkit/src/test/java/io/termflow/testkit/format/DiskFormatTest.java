@@ -5,11 +5,13 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.benchmark.client.SqlClient;
+import io.termflow.cli.backup.BackupCommand;
 import io.termflow.cli.backup.RestoreCommand;
 import io.termflow.cli.cluster.ClusterLayout;
 import io.termflow.cli.cluster.ClusterSize;
 import io.termflow.cli.cluster.LocalCluster;
 import io.termflow.cli.cluster.Ports;
+import io.termflow.cli.command.Commands;
 import io.termflow.core.codec.DiskFormat;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -52,6 +54,14 @@ final class DiskFormatTest {
       checkContentAndWrite(fixture, client);
       truncatedInput.writeRoundAndResume();
       if (name.equals("single")) {
+        // It fails if it takes the stored plan of a view for that of another query.
+        assertEquals(
+            0,
+            Commands.execute(
+                new BackupCommand(),
+                directory.resolve("new-backup").toString(),
+                "--rebuild-from-retained-rows",
+                "--frontend=" + cluster.getLayout().getSqlAddresses().getFirst()));
         client.execute("DROP TABLE events, labels, truncated_events, divisors CASCADE");
         fixture.readCatalogObjects().dropObjects(client);
         assertEquals(
