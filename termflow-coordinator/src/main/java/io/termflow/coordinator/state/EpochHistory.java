@@ -213,9 +213,7 @@ public final class EpochHistory {
     for (Iterator<PastEpoch> head = getHead().iterator(); head.hasNext(); ) {
       PastEpoch past = head.next();
       long retentionSeconds =
-          followsRenewal && !past.isRenewed()
-              ? RetainedEpochs.MAX_LAG_SECONDS
-              : RetainedEpochs.HISTORY_SECONDS;
+          followsRenewal ? RetainedEpochs.MAX_LAG_SECONDS : RetainedEpochs.HISTORY_SECONDS;
       if (wallMicros - past.supersededMicros() > retentionSeconds * 1_000_000
           || (getEpochCount() > RetainedEpochs.MAX_HISTORY_COUNT && !past.isRenewed())) {
         head.remove();

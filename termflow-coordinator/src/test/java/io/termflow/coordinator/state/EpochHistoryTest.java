@@ -50,7 +50,17 @@ final class EpochHistoryTest {
       long nowMicros = timeMicros;
       history.appendEpoch(createEpoch(epoch, nowMicros));
       expected.put(epoch, createEpoch(epoch, nowMicros));
-      expected.values().removeIf(past -> nowMicros - past.supersededMicros() > 120_000_000);
+      // The epochs that follow an unexpired, renewed one are kept for ten minutes.
+      long retentionMicros = 120_000_000;
+      for (PastEpoch past : List.copyOf(expected.values())) {
+        if (nowMicros - past.supersededMicros() > retentionMicros) {
+          expected.remove(past.epoch().epoch());
+        } else if (past.isRenewed()) {
+          retentionMicros = 600_000_000;
+        } else {
+          break;
+        }
+      }
       long first = epoch - random.nextInt(700);
       List<Long> numbers = LongStream.range(first, first + random.nextInt(150)).boxed().toList();
       if (random.nextInt(40) == 0) {
