@@ -28,6 +28,7 @@ final class WriteCall extends RetriedCall<WriteResponse> {
   private final Mutation mutation;
   private final List<EncodedBatch> payload;
   private @Nullable ProducerHandover handover;
+  private final long startMillis;
   private boolean isOutcomeUnknown;
 
   WriteCall(
@@ -47,6 +48,7 @@ final class WriteCall extends RetriedCall<WriteResponse> {
     this.isGeneratedId = isGeneratedId;
     this.mutation = mutation;
     this.payload = payload;
+    startMillis = loop.getMonotonicMillis();
   }
 
   /** {@code redirected} is the call for the same statement that preceded this one, if any. */
@@ -76,6 +78,7 @@ final class WriteCall extends RetriedCall<WriteResponse> {
                 writeId,
                 isGeneratedId,
                 isOutcomeUnknown,
+                loop.getMonotonicMillis() - startMillis,
                 mutation,
                 uploadId,
                 payload.subList(index, payload.size()),

@@ -124,7 +124,7 @@ final class LogReplica implements ConsensusGroup.StateMachine {
     this.coordinator = coordinator;
     this.limits = limits;
     stores = new SegmentStores(environment, loop, limits.segmentBytes());
-    state = new LogState(stores, limits.cacheBytes());
+    state = new LogState(stores, limits.cacheBytes(), loop::getMonotonicMillis);
     lease = new ReadLease(loop, state);
     pendingBlocks =
         new PendingBlocks(

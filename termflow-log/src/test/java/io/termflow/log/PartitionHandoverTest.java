@@ -241,6 +241,7 @@ final class PartitionHandoverTest {
                 new WriteId("p", 1),
                 false,
                 false,
+                0,
                 new InsertRows(List.of(), null, "UTC"),
                 0,
                 errorRows,

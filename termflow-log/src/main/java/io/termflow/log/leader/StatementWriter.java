@@ -51,6 +51,9 @@ final class StatementWriter {
   private static final long PRELOAD_STEP_MILLIS = 1_000;
   private static final long MAX_UNWRITTEN_BYTES = 128 << 20;
 
+  /** How long a request can have been on its way; a client abandons it after this time. */
+  private static final long MAX_TRANSIT_MILLIS = 30_000;
+
   /** An error can quote a value of any size. */
   private static final int MAX_REFUSAL_LENGTH = 4096;
 
@@ -164,6 +167,7 @@ final class StatementWriter {
     if (original != null && !statement.request().mutation().isDryRun()) {
       return CompletableFuture.completedFuture(original);
     }
+    checkOriginalIsNotEvicted(statement);
     TermflowException refusal = statement.refusal();
     if (refusal != null) {
       throw refusal;
@@ -263,6 +267,25 @@ final class StatementWriter {
         ? new WriteResult(
             result.partition(), result.endOffset(), last.outcomes().getFirst().rowCount())
         : result;
+  }
+
+  /**
+   * Without a record of its generated id, a retry is new only if that record cannot have been
+   * evicted.
+   */
+  private void checkOriginalIsNotEvicted(Statement statement) {
+    WriteStatement request = statement.request();
+    if (request.isGeneratedId()
+        && request.hasUnansweredAttempt()
+        && !request.mutation().isDryRun()
+        && state
+            .getProducers()
+            .hasEvictedSince(
+                loop.getMonotonicMillis() - request.unansweredMillis() - MAX_TRANSIT_MILLIS)) {
+      throw new TermflowException(
+          SqlState.STATEMENT_COMPLETION_UNKNOWN,
+          "the log has evicted the generated write ids from the time of the first attempt; set termflow.write_id to make a retry safe");
+    }
   }
 
   private void checkContinuation(Statement statement) {

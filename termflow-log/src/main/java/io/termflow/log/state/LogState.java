@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -67,11 +68,14 @@ public final class LogState {
   private volatile NavigableMap<PartitionId, Partition> partitions = new ConcurrentSkipListMap<>();
   private volatile PartitionSeals seals = new PartitionSeals(List.of());
   private final ClockLags clockLags = new ClockLags();
-  private ProducerTable producers = new ProducerTable();
+  private final LongSupplier monotonicClock;
+  private ProducerTable producers;
   private long entryCount;
   private CompletableFuture<?> lastRemoval = CompletableFuture.completedFuture(Message.DONE);
 
-  public LogState(SegmentStores stores, long cacheBytes) {
+  public LogState(SegmentStores stores, long cacheBytes, LongSupplier monotonicClock) {
+    this.monotonicClock = monotonicClock;
+    producers = new ProducerTable(monotonicClock);
     this.stores = stores;
     cache = new BlockCache(stores, cacheBytes);
   }
@@ -249,8 +253,8 @@ public final class LogState {
             () -> {
               entryCount = snapshot.entryCount();
               rowFiles.replaceFiles(snapshot.rowFiles());
-              producers = new ProducerTable();
-              snapshot.writes().forEach(producers::recordWrite);
+              producers = new ProducerTable(monotonicClock);
+              producers.restoreWrites(snapshot.writes());
               clockLags.replaceLags(snapshot.clockLags());
               writeFences.clear();
               writeFences.putAll(snapshot.writeFences());

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The latest write of every named producer, and of the most recent generated ones. */
@@ -61,11 +62,41 @@ public final class ProducerTable {
 
   public record Refusal(SqlState sqlState, String message) {}
 
+  private record GeneratedWrite(LastWrite write, long recordedMillis) {}
+
   private final Map<ProducerKey, LastWrite> named = new LinkedHashMap<>();
-  private final LinkedHashMap<ProducerKey, LastWrite> generated = new LinkedHashMap<>();
+  private final LinkedHashMap<ProducerKey, GeneratedWrite> generated = new LinkedHashMap<>();
+  private final LongSupplier monotonicClock;
+
+  /** No evicted write was recorded after this time. It is local to this server. */
+  private long evictedMillis = Long.MIN_VALUE;
+
+  ProducerTable(LongSupplier monotonicClock) {
+    this.monotonicClock = monotonicClock;
+  }
+
+  /**
+   * Returns whether a generated producer's write that committed after {@code startMillis} can have
+   * been evicted.
+   */
+  public boolean hasEvictedSince(long startMillis) {
+    return evictedMillis >= startMillis;
+  }
+
+  /** Loads the writes of a snapshot, which does not tell when a full table last evicted one. */
+  void restoreWrites(List<LastWrite> writes) {
+    writes.forEach(this::recordWrite);
+    if (generated.size() == MAX_GENERATED_COUNT) {
+      evictedMillis = monotonicClock.getAsLong();
+    }
+  }
 
   public @Nullable LastWrite getLastWrite(ProducerKey producer) {
-    return (producer.tableId() == ProducerKey.GENERATED ? generated : named).get(producer);
+    if (producer.tableId() != ProducerKey.GENERATED) {
+      return named.get(producer);
+    }
+    GeneratedWrite recorded = generated.get(producer);
+    return recorded == null ? null : recorded.write();
   }
 
   /** Returns the latest sequence of each named producer of a table. */
@@ -123,9 +154,10 @@ public final class ProducerTable {
       named.put(write.producer(), write);
       return;
     }
-    generated.putLast(write.producer(), write);
+    generated.putLast(write.producer(), new GeneratedWrite(write, monotonicClock.getAsLong()));
     if (generated.size() > MAX_GENERATED_COUNT) {
-      generated.pollFirstEntry();
+      evictedMillis =
+          Math.max(evictedMillis, generated.pollFirstEntry().getValue().recordedMillis());
     }
   }
 
@@ -150,7 +182,7 @@ public final class ProducerTable {
   /** Returns the writes in an order in which recording them reproduces this table. */
   List<LastWrite> listWrites() {
     List<LastWrite> writes = new ArrayList<>(named.values());
-    writes.addAll(generated.values());
+    generated.values().forEach(recorded -> writes.add(recorded.write()));
     return writes;
   }
 }

@@ -22,7 +22,7 @@ final class BlockAllocatorTest {
   void splitsAReleaseOfRowFilesThatExceedsOneEntry() {
     SimulatedProcess process =
         new SimulatedCluster(1, 1, 1).addMachine("log-0", Role.LOG, "host").startProcess();
-    var state = new LogState(new SegmentStores(process, process, 1 << 20), 1 << 20);
+    var state = new LogState(new SegmentStores(process, process, 1 << 20), 1 << 20, () -> 0);
     var partition = new PartitionId(1, 0);
     List<BlockAddress> blocks =
         LongStream.range(0, 450_000)

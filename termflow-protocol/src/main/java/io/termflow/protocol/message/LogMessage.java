@@ -424,6 +424,7 @@ public sealed interface LogMessage extends Message {
    * @param isGeneratedId whether the client chose {@code writeId}; only recent such ids are kept
    * @param hasUnansweredAttempt whether an earlier attempt can still arrive; a refusal of a
    *     generated id is then recorded, so that it is final
+   * @param unansweredMillis the time since the first attempt
    * @param mutation without its rows
    * @param handover as for {@link MoveProducer}
    */
@@ -433,6 +434,7 @@ public sealed interface LogMessage extends Message {
       WriteId writeId,
       boolean isGeneratedId,
       boolean hasUnansweredAttempt,
+      long unansweredMillis,
       Mutation mutation,
       long uploadId,
       List<EncodedBatch> lastRows,
