@@ -6,6 +6,7 @@ import io.termflow.client.read.EpochClient;
 import io.termflow.protocol.message.CatalogMessage.AwaitOffsets;
 import io.termflow.protocol.message.CatalogMessage.Epochs;
 import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
+import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import java.util.ArrayList;
@@ -28,6 +29,8 @@ public final class ViewWaiter {
 
   private final Map<Long, Relation.Table> tables = new TreeMap<>();
 
+  private final Map<Long, Relation.View> skippedViews = new TreeMap<>();
+
   private ViewWaiter(ClusterGateway cluster, CatalogVersion catalog, Cancellation cancellation) {
     this.cluster = cluster;
     this.catalog = catalog;
@@ -36,9 +39,9 @@ public final class ViewWaiter {
 
   /**
    * Does not wait for suspended or dropped views; a dependent of a suspended view needs only its
-   * first commit.
+   * first commit. Returns the views that can lack a write for that reason.
    */
-  public static void awaitViews(
+  public static List<Relation.View> awaitViews(
       ClusterGateway cluster,
       CatalogVersion catalog,
       List<Long> viewIds,
@@ -46,21 +49,26 @@ public final class ViewWaiter {
     ViewWaiter waiter = new ViewWaiter(cluster, catalog, cancellation);
     int maxDepth = viewIds.stream().mapToInt(waiter::addRelation).max().orElse(-1);
     waiter.awaitDepths(maxDepth);
+    return List.copyOf(waiter.skippedViews.values());
   }
 
   /**
    * Waits for all views. A view that is replaced meanwhile counts as dropped, so the wait is
-   * repeated for its successor.
+   * repeated for its successor. Returns the views that can lack a write, because they or their
+   * inputs were suspended.
    */
-  public static void flushViews(
+  public static List<Relation.View> flushViews(
       ClusterGateway cluster, CatalogCache catalogCache, Cancellation cancellation) {
     CatalogVersion catalog = catalogCache.getCurrent(cancellation);
     List<Relation.View> views = listFlushedViews(catalog);
+    List<Relation.View> skipped = new ArrayList<>();
     while (!views.isEmpty()) {
-      awaitViews(cluster, catalog, views.stream().map(Relation::id).toList(), cancellation);
+      skipped.addAll(
+          awaitViews(cluster, catalog, views.stream().map(Relation::id).toList(), cancellation));
       catalog = catalogCache.getCurrent(cancellation);
       views = listSuccessors(views, catalog);
     }
+    return skipped;
   }
 
   /**
@@ -140,19 +148,39 @@ public final class ViewWaiter {
                 .callCoordinator(new AwaitOffsets(pendingIds, List.copyOf(offsets)), cancellation)
                 .viewIds();
       }
-      if (depth < maxDepth) {
-        Epochs epochs = cluster.getEpochs(viewIds, cancellation);
-        for (long viewId : viewIds) {
-          ViewEpoch view = EpochClient.findView(epochs, viewId);
-          if (view != null && view.committed() != null) {
-            offsets.add(new PartitionRange(viewId, 0, 0, view.committed().epoch()));
-          }
-          if (view == null) {
-            removeDependents(viewId);
-          }
+      Epochs epochs = cluster.getEpochs(viewIds, cancellation);
+      List<PartitionRange> reachedEpochs = new ArrayList<>();
+      for (long viewId : viewIds) {
+        ViewEpoch view = EpochClient.findView(epochs, viewId);
+        if (view == null) {
+          removeDependents(viewId);
+          continue;
         }
+        if (view.committed() != null) {
+          reachedEpochs.add(new PartitionRange(viewId, 0, 0, view.committed().epoch()));
+        }
+        recordIfSkipped(view, offsets);
       }
+      offsets.addAll(reachedEpochs);
     }
+  }
+
+  /** The state alone is no proof, because the view can have resumed since the wait ended. */
+  private void recordIfSkipped(ViewEpoch epoch, List<PartitionRange> offsets) {
+    Relation.View view = (Relation.View) catalog.getRelation(epoch.viewId());
+    CommittedEpoch committed = epoch.committed();
+    if (committed == null
+        || committed.offsets().stream().anyMatch(input -> isBehind(input, offsets))
+        || view.plan().sources().stream()
+            .anyMatch(source -> skippedViews.containsKey(source.relationId()))) {
+      skippedViews.put(view.id(), view);
+    }
+  }
+
+  private static boolean isBehind(PartitionRange input, List<PartitionRange> offsets) {
+    PartitionRange required =
+        PartitionRange.findRange(offsets, input.relationId(), input.partition());
+    return required != null && input.endOffset() < required.endOffset();
   }
 
   private List<Long> listViews(int depth) {

@@ -142,6 +142,7 @@ final class QueryExecutor {
     session.implicit.prepareRead(query.relations());
     execution.awaitFirstCommits();
     execution.awaitPredecessors();
+    execution.awaitUnflushedViews();
     if (session.isInTransaction()) {
       execution.awaitRebuilds();
     }
@@ -312,8 +313,7 @@ final class QueryExecutor {
             "materialized view \"" + view.name() + "\" cannot be read: " + epoch.lastError());
       }
       if (epoch.state() == ViewState.SUSPENDED) {
-        session.client.sendWarning(
-            SqlState.WARNING,
+        reportStaleView(
             "materialized view \""
                 + view.name()
                 + "\" is suspended at epoch "
@@ -321,11 +321,16 @@ final class QueryExecutor {
                 + ": "
                 + epoch.lastError());
       } else if (epoch.errorState() != null) {
-        session.client.sendWarning(
-            SqlState.WARNING,
-            "materialized view \"" + view.name() + "\" is stale: " + epoch.lastError());
+        reportStaleView("materialized view \"" + view.name() + "\" is stale: " + epoch.lastError());
       }
     }
+  }
+
+  private void reportStaleView(String message) {
+    if (session.getSettings().getValue("termflow.fail_suspended_reads").equals("on")) {
+      throw new TermflowException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, message);
+    }
+    session.client.sendWarning(SqlState.WARNING, message);
   }
 
   private List<BatchSource> openSources(List<DataflowPlan.Source> sources) {

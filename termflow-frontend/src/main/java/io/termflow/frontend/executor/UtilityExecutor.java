@@ -13,6 +13,7 @@ import io.termflow.frontend.statement.ResultColumns;
 import io.termflow.frontend.write.PendingWriteId;
 import io.termflow.frontend.write.PendingWrites;
 import io.termflow.frontend.write.UnknownOutcomes;
+import io.termflow.protocol.model.Relation;
 import io.termflow.sql.ast.UtilityStatement;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -193,7 +194,16 @@ final class UtilityExecutor {
   }
 
   private Result flushViews() {
-    ViewWaiter.flushViews(cluster, session.services.catalogCache(), session.getCancellation());
+    for (Relation.View view :
+        ViewWaiter.flushViews(
+            cluster, session.services.catalogCache(), session.getCancellation())) {
+      session.unflushedViewIds.add(view.getFirstViewId());
+      session.client.sendWarning(
+          SqlState.WARNING,
+          "FLUSH skipped materialized view \""
+              + view.name()
+              + "\", because it or one of its inputs is suspended; see termflow.views");
+    }
     return Result.fromTag("FLUSH");
   }
 }

@@ -11,6 +11,7 @@ import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.cluster.ClusterGateway;
+import io.termflow.frontend.cluster.ViewWaiter;
 import io.termflow.frontend.memory.MemoryPool;
 import io.termflow.frontend.replacement.ViewRepair;
 import io.termflow.frontend.service.DefectiveViews;
@@ -162,6 +163,34 @@ public final class Execution {
     return epochs != null
         && EpochClient.findView(epochs, view.id()) instanceof ViewEpoch epoch
         && epoch.isRebuilding();
+  }
+
+  /**
+   * Completes a FLUSH for the views that it skipped, and that have resumed. Until they catch up,
+   * they would lack its writes without any warning.
+   */
+  public void awaitUnflushedViews() {
+    if (session.unflushedViewIds.isEmpty()) {
+      return;
+    }
+    for (Relation.View view : views.views()) {
+      while (session.unflushedViewIds.contains(view.getFirstViewId())
+          && findPin(view) == null
+          && isHealthy(view)) {
+        if (ViewWaiter.awaitViews(cluster, plan.catalog(), List.of(view.id()), cancellation)
+            .isEmpty()) {
+          session.unflushedViewIds.remove(view.getFirstViewId());
+        }
+        loadEpochs();
+      }
+    }
+  }
+
+  private boolean isHealthy(Relation.View view) {
+    return epochs != null
+        && EpochClient.findView(epochs, view.id()) instanceof ViewEpoch epoch
+        && epoch.state() != ViewState.SUSPENDED
+        && epoch.errorState() == null;
   }
 
   /** Waits until no view that the statement reads is behind the view that it has replaced. */

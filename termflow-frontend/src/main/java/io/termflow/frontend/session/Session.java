@@ -30,7 +30,9 @@ import io.termflow.sql.ast.StatementNode;
 import io.termflow.sql.ast.UtilityStatement;
 import io.termflow.sql.binder.BoundStatement;
 import java.time.ZoneId;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +49,11 @@ public final class Session implements AutoCloseable {
   public final CreatedTables createdTables = new CreatedTables();
   public final StatementBatch batch;
   public final ImplicitTransaction implicit = new ImplicitTransaction(this);
+
+  /**
+   * The {@link Relation.View#getFirstViewId} of each view that a FLUSH of this connection skipped.
+   */
+  public final Set<Long> unflushedViewIds = new HashSet<>();
 
   /** Numbers the savepoints of the session, from 1. */
   public long savepointCount;

@@ -86,6 +86,11 @@ final class SettingDefinitions {
               new Definition(
                   "statement_timeout", "0", false, value -> String.valueOf(parseMillis(value))),
               new Definition("synchronous_commit", "on", false, _ -> "on"),
+              new Definition(
+                  "termflow.fail_suspended_reads",
+                  "off",
+                  false,
+                  SettingDefinitions::normalizeBoolean),
               new Definition("termflow.last_write", "", false, null),
               new Definition("TimeZone", "UTC", true, SettingDefinitions::normalizeZone),
               new Definition(
