@@ -25,6 +25,7 @@ class GeneratedIdTest {
 
   @Test
   void retryAfterAnEvictionHasAnUnknownOutcome() {
+    assertEquals(0, log.getRange(TABLE, 0).endOffset());
     SimulatedMachine leader = log.findLeader();
     WriteResponse original = log.await(sendWrite(leader, "first", false, 0));
     assertEquals(original, log.await(sendWrite(leader, "first", true, 100)));
