@@ -59,7 +59,11 @@ public final class RestoreCommand implements Callable<Integer> {
               .unwrap(PGConnection.class)
               .getCopyAPI()
               .copyIn(
-                  "CALL termflow.restore(" + DiskFormat.BACKUP.getVersion() + ", " + omitsInvalidViews + ")");
+                  "CALL termflow.restore("
+                      + DiskFormat.BACKUP.getVersion()
+                      + ", "
+                      + omitsInvalidViews
+                      + ")");
       byte[] buffer = new byte[BUFFER_BYTES];
       long sentBytes = 0;
       for (int length = data.read(buffer); length >= 0; length = data.read(buffer)) {
