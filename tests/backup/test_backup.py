@@ -5,6 +5,7 @@ from pathlib import Path
 
 import psycopg
 import pytest
+
 from harness import wait_until
 
 LAUNCHER = "bin/termflow"
