@@ -1,6 +1,7 @@
 package io.termflow.connector;
 
 import io.termflow.core.budget.Budget;
+import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.message.LogMessage.LogPositions;
 import io.termflow.protocol.message.LogMessage.Mutation;
 import io.termflow.protocol.message.LogMessage.PartitionData;
@@ -33,6 +34,9 @@ public interface ConnectorContext {
 
   /** Returns a version that includes every change of the catalog that has been acknowledged. */
   long getCatalogVersion();
+
+  /** Cannot be canceled, because the change could still take effect. */
+  void changeCatalog(CatalogMessage.CatalogChange change);
 
   <R extends Message> R callCoordinator(Request<R> request);
 

@@ -26,7 +26,7 @@ public final class ChangeDecoder {
   private final Relation.Table table;
   private final @Nullable DebeziumDecoder debezium;
   private final RecordDecoder rows;
-  private final @Nullable UnaryOperator<byte[]> jsonConverter;
+  private final @Nullable JsonConverter jsonConverter;
   private boolean hasTextKeys;
   private boolean hasAddedOldKey;
   private boolean isDeletionEvent;
@@ -34,7 +34,7 @@ public final class ChangeDecoder {
 
   /** {@code jsonConverter} is for the keys and values of a binary format. */
   public ChangeDecoder(
-      Relation.Table table, RecordDecoder rows, @Nullable UnaryOperator<byte[]> jsonConverter) {
+      Relation.Table table, RecordDecoder rows, @Nullable JsonConverter jsonConverter) {
     this.table = table;
     this.rows = rows;
     this.jsonConverter = jsonConverter;
@@ -155,9 +155,9 @@ public final class ChangeDecoder {
     if (key == null) {
       throw RowSplitter.createFormatError("the tombstone has no key");
     }
-    // Confluent's framing starts with a zero byte, which no text contains.
-    boolean isAvro = jsonConverter != null && key.hasRemaining() && key.get(key.position()) == 0;
-    byte[] bytes = isAvro ? readText(key, jsonConverter) : copyBytes(key);
+    boolean isAvro = jsonConverter != null && jsonConverter.isEncoded(key);
+    byte[] bytes =
+        isAvro ? requireNonNull(jsonConverter).convertKey(copyBytes(key)) : copyBytes(key);
     Utf8.validate(bytes, 0, bytes.length);
     String text = Utf8.decode(bytes, 0, bytes.length);
     boolean isJson = isAvro || (!hasTextKeys && canBeJson(key) && isValidJson(text));

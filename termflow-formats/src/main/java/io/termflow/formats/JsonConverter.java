@@ -1,6 +1,7 @@
 package io.termflow.formats;
 
 import io.termflow.protocol.model.Relation;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -13,6 +14,12 @@ public interface JsonConverter extends UnaryOperator<byte[]> {
    * See {@link TemporalNumbers#formatNumber} for {@code name}. Only a decimal has a {@code scale}.
    */
   record FieldType(String name, @Nullable Integer scale) {}
+
+  /** Converts a record's key, whose schema can be in another context than those of the values. */
+  byte[] convertKey(byte[] key);
+
+  /** Returns whether {@code key} is in this format, and not JSON or text. */
+  boolean isEncoded(ByteBuffer key);
 
   /** Returns, by field, the types of the row in {@code member} of {@code record}. */
   Map<String, FieldType> mapFieldTypes(byte[] record, String member);

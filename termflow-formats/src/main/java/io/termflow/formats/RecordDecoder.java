@@ -237,6 +237,15 @@ public final class RecordDecoder {
     return literal.toString();
   }
 
+  public int getRowCount() {
+    return builders[0].getRowCount();
+  }
+
+  /** Omits the rows that were added since {@link #getRowCount} returned {@code rowCount}. */
+  public void discardRowsFrom(int rowCount) {
+    rejectedRows.set(rowCount, getRowCount());
+  }
+
   public Batch finishBatch() {
     // The latest record's array can be a whole fetch response.
     splitter.fieldData = new byte[0];

@@ -19,7 +19,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.IntFunction;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.LogicalTypes;
@@ -32,7 +32,6 @@ import org.apache.avro.io.DecoderFactory;
  * Unlike Avro's generic reader, it allocates nothing for a length that the record merely declares.
  */
 final class AvroTranscoder {
-  private static final int HEADER_BYTES = 5;
   private static final int MAX_JSON_BYTES = 16 << 20;
   private static final JsonFactory JSON = new JsonFactory();
 
@@ -42,28 +41,42 @@ final class AvroTranscoder {
   private final Predicate<String> isIntegerMember;
   private final ByteArrayOutputStream output = new ByteArrayOutputStream();
 
-  private AvroTranscoder(byte[] record, boolean isDebezium, Predicate<String> isIntegerMember) {
+  private AvroTranscoder(
+      byte[] record, int start, boolean isDebezium, Predicate<String> isIntegerMember) {
     this.isDebezium = isDebezium;
     this.isIntegerMember = isIntegerMember;
     recordBytes = record.length;
-    input =
-        DecoderFactory.get()
-            .binaryDecoder(record, HEADER_BYTES, record.length - HEADER_BYTES, null);
+    input = DecoderFactory.get().binaryDecoder(record, start, record.length - start, null);
   }
 
   static JsonConverter createConverter(
-      IntFunction<Schema> schemas, boolean isDebezium, Predicate<String> isIntegerMember) {
+      Function<SchemaId, Schema> schemas, boolean isDebezium, Predicate<String> isIntegerMember) {
     return new JsonConverter() {
       @Override
       public byte[] apply(byte[] record) {
-        Schema schema = findSchema(record, schemas);
-        return new AvroTranscoder(record, isDebezium, isIntegerMember).convertToJson(schema);
+        return convertRecord(record, false);
+      }
+
+      @Override
+      public byte[] convertKey(byte[] key) {
+        return convertRecord(key, true);
+      }
+
+      @Override
+      public boolean isEncoded(ByteBuffer key) {
+        return SchemaId.parsePrefix(key, true) != null;
+      }
+
+      private byte[] convertRecord(byte[] record, boolean isKey) {
+        SchemaId id = parseSchemaId(record, isKey);
+        return new AvroTranscoder(record, id.getPrefixLength(), isDebezium, isIntegerMember)
+            .convertToJson(schemas.apply(id));
       }
 
       @Override
       public Map<String, FieldType> mapFieldTypes(byte[] record, String member) {
         Map<String, FieldType> fieldTypes = new HashMap<>();
-        listFields(findSchema(record, schemas)).stream()
+        listFields(schemas.apply(parseSchemaId(record, false))).stream()
             .filter(row -> row.name().equals(member))
             .flatMap(row -> listFields(row.schema()).stream())
             .forEach(
@@ -93,11 +106,11 @@ final class AvroTranscoder {
         : schema;
   }
 
-  private static Schema findSchema(byte[] record, IntFunction<Schema> schemas) {
-    if (record.length < HEADER_BYTES || record[0] != 0) {
-      throw createError("it does not start with a zero byte and a schema id");
+  private static SchemaId parseSchemaId(byte[] record, boolean isKey) {
+    if (SchemaId.parsePrefix(ByteBuffer.wrap(record), isKey) instanceof SchemaId id) {
+      return id;
     }
-    return schemas.apply(ByteBuffer.wrap(record).getInt(1));
+    throw createError("it has no schema id at its start or in a header");
   }
 
   private byte[] convertToJson(Schema schema) {

@@ -55,7 +55,7 @@ final class DebeziumTruncate {
           if (offset > position.rewindOffset) {
             writer.storeRewindGap(offset);
           }
-          position.rewindTo(offset);
+          position.moveTo(offset);
           position.latestChange = null;
         }
         position.clearKeyChanges();

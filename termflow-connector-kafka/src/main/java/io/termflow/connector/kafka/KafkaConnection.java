@@ -12,6 +12,7 @@ import java.io.Reader;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -63,7 +64,8 @@ final class KafkaConnection {
   /** How many brokers can lead partitions at a time, as of the latest {@link #describeTopic}. */
   private volatile long brokerCount = 1;
 
-  private Map<String, JsonNode> prefetchedResponses = Map.of();
+  private Map<String, JsonNode> prefetchedResponses = new HashMap<>();
+  private @Nullable SchemaRegistry schemaRegistry;
 
   /** Reads the connection file, if {@code source} names one, from {@code directory}. */
   KafkaConnection(KafkaSource source, Path directory, Budget budget) {
@@ -115,14 +117,14 @@ final class KafkaConnection {
   }
 
   /** Returns null for a text format. */
-  @Nullable JsonConverter createJsonConverter(Relation.Table table, SchemaTimeout timeout) {
-    if (source.format() != KafkaSource.Format.AVRO) {
-      return null;
-    }
-    return AvroTranscoder.createConverter(
-        createSchemaRegistry(timeout)::getSchema,
-        source.isDebezium(),
-        JsonConverter.createIntegerMemberPredicate(table));
+  @Nullable JsonConverter createJsonConverter(Relation.Table table) {
+    SchemaRegistry registry = getSchemaRegistry();
+    return registry == null
+        ? null
+        : AvroTranscoder.createConverter(
+            registry::getSchema,
+            source.isDebezium(),
+            JsonConverter.createIntegerMemberPredicate(table));
   }
 
   /** See {@link SchemaRegistry#setPrefetchedResponses}. */
@@ -132,10 +134,18 @@ final class KafkaConnection {
 
   /** Requests {@code path} for the next converter. Throws only if the registry times out. */
   void prefetchSchema(String path) {
-    createSchemaRegistry(new SchemaTimeout(Map::of)).prefetchResponse(path);
+    Objects.requireNonNull(getSchemaRegistry()).prefetchResponse(path);
   }
 
-  private SchemaRegistry createSchemaRegistry(SchemaTimeout timeout) {
+  /** Returns null for a text format. */
+  @Nullable SchemaRegistry getSchemaRegistry() {
+    if (schemaRegistry == null && source.format() == KafkaSource.Format.AVRO) {
+      schemaRegistry = createSchemaRegistry();
+    }
+    return schemaRegistry;
+  }
+
+  private SchemaRegistry createSchemaRegistry() {
     String url = settings.getProperty("schema.registry.url", source.schemaRegistryUrl());
     if (url == null) {
       throw new TermflowException(
@@ -143,7 +153,7 @@ final class KafkaConnection {
           "Kafka connection \"" + source.connection() + "\" has no schema.registry.url");
     }
     SchemaRegistry registry =
-        new SchemaRegistry(url, settings.getProperty("basic.auth.user.info"), timeout);
+        new SchemaRegistry(url, settings.getProperty("basic.auth.user.info"), source.topic());
     registry.setPrefetchedResponses(prefetchedResponses);
     return registry;
   }

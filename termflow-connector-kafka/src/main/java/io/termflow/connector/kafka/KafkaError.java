@@ -47,8 +47,15 @@ public record KafkaError(
     /** The broker lost records that were read, and may reuse their offsets. */
     TRUNCATED,
     TOPIC_REPLACED,
+    /** An earlier release stored an offset, and the records before it can have changed. */
+    UNKNOWN_POSITION,
     /** The reader continued on an assumption that it cannot check. */
-    UNVERIFIED
+    UNVERIFIED;
+
+    /** Returns whether the stored offset may not separate the read records from the unread ones. */
+    boolean invalidatesPosition() {
+      return this == TRUNCATED || this == TOPIC_REPLACED || this == UNKNOWN_POSITION;
+    }
   }
 
   /** Returns the start of a record as text, with U+FFFD for invalid bytes. */

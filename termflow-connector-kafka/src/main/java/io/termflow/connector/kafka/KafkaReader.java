@@ -106,9 +106,9 @@ final class KafkaReader {
     return status;
   }
 
-  /** Called on the reader's thread. */
-  void reportProgress(List<PartitionStatus> partitions) {
-    if (isRecovering && !hasAdvanced(partitions)) {
+  /** Called on the reader's thread. A stop replaces the failure of an earlier session. */
+  void reportProgress(List<PartitionStatus> partitions, boolean hasStop) {
+    if (isRecovering && !hasStop && !hasAdvanced(partitions)) {
       updateStatus(status.lastError(), partitions);
       return;
     }

@@ -27,6 +27,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.slf4j.Logger;
@@ -44,11 +46,11 @@ public final class KafkaService implements Connection.Handler {
   private record ReaderId(long tableId, int readerIndex) {}
 
   /** A reader and the frontend that should run it. */
-  public record PlacedReader(String nodeId, ReaderStatus status) {}
+  public record PlacedReader(String nodeId, Relation.Table table, ReaderStatus status) {}
 
   private final ConnectorContext cluster;
   private final Map<ReaderId, KafkaReader> readers = new ConcurrentHashMap<>();
-  private volatile int assignedReaderCount;
+  private volatile Map<ReaderId, Relation.Table> assignedTables = Map.of();
 
   public KafkaService(ConnectorContext cluster) {
     this.cluster = cluster;
@@ -76,17 +78,30 @@ public final class KafkaService implements Connection.Handler {
    * topic.
    */
   public static KafkaSource resolveSource(ConnectorContext cluster, KafkaSource source) {
-    KafkaSource.Start start = source.start();
+    KafkaSource.Start start = Objects.requireNonNull(source.start());
+    return callBrokers(
+        cluster,
+        source,
+        (connection, admin) -> {
+          TopicDescription topic = connection.describeTopic(admin).join();
+          return source.withResolvedStart(
+              topic.topicId().toString(),
+              StartOffsets.listOffsets(
+                  admin,
+                  source.topic(),
+                  IntStream.range(0, topic.partitions().size()).boxed().toList(),
+                  start));
+        });
+  }
+
+  /** Runs {@code call} for a statement, whose error then names the topic and no secret. */
+  static <T> T callBrokers(
+      ConnectorContext cluster, KafkaSource source, BiFunction<KafkaConnection, Admin, T> call) {
     KafkaConnection connection =
         new KafkaConnection(
             source, getConnectionDirectory(cluster.getConfig()), cluster.getMemoryBudget());
     try (Admin admin = connection.createAdmin()) {
-      TopicDescription topic = connection.describeTopic(admin).join();
-      return source.withResolvedStart(
-          topic.topicId().toString(),
-          start == null
-              ? List.of()
-              : StartOffsets.listOffsets(admin, source.topic(), topic.partitions().size(), start));
+      return call.apply(connection, admin);
     } catch (RuntimeException failure) {
       throw new TermflowException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
@@ -128,6 +143,7 @@ public final class KafkaService implements Connection.Handler {
           placed.add(
               new PlacedReader(
                   frontends.get(owner).nodeId(),
+                  table,
                   response.stream()
                       .flatMap(present -> present.readers().stream())
                       .filter(
@@ -143,7 +159,8 @@ public final class KafkaService implements Connection.Handler {
                               response.isPresent() ? ReaderState.STARTING : ReaderState.UNREACHABLE,
                               null,
                               0,
-                              List.of()))));
+                              List.of()))
+                      .withStopsOf(table)));
         });
     return placed;
   }
@@ -152,12 +169,23 @@ public final class KafkaService implements Connection.Handler {
   public CompletableFuture<? extends Message> handleRequest(
       Connection connection, Request<?> request) {
     return request instanceof GetKafkaReaders
-        ? CompletableFuture.completedFuture(new KafkaReaders(listStatuses()))
+        ? CompletableFuture.completedFuture(
+            new KafkaReaders(readers.values().stream().map(KafkaReader::getStatus).toList()))
         : Connection.Handler.super.handleRequest(connection, request);
   }
 
+  /**
+   * Returns the statuses of this frontend's readers, with the stops that were known a second ago.
+   */
   public List<ReaderStatus> listStatuses() {
-    return readers.values().stream().map(KafkaReader::getStatus).toList();
+    List<ReaderStatus> statuses = new ArrayList<>();
+    assignedTables.forEach(
+        (id, table) -> {
+          if (readers.get(id) instanceof KafkaReader reader) {
+            statuses.add(reader.getStatus().withStopsOf(table));
+          }
+        });
+    return statuses;
   }
 
   private void assignReaders(KafkaTables catalog) {
@@ -179,7 +207,7 @@ public final class KafkaService implements Connection.Handler {
         Objects.requireNonNull(readers.remove(id)).stop();
       }
     }
-    assignedReaderCount = assigned.size();
+    assignedTables = assigned;
     assigned.forEach(
         (id, table) ->
             readers.computeIfAbsent(
@@ -191,7 +219,7 @@ public final class KafkaService implements Connection.Handler {
                           table,
                           id.readerIndex(),
                           getConnectionDirectory(config),
-                          () -> assignedReaderCount);
+                          () -> assignedTables.size());
                   reader.start();
                   return reader;
                 }));

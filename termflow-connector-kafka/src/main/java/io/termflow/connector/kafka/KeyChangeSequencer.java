@@ -118,7 +118,6 @@ final class KeyChangeSequencer {
   private final Map<TopicPartition, PartitionWriter> writers;
   private final KeyChangeParser parser;
   private final StoredRows storedRows;
-  private final SchemaTimeout schemaTimeout;
   private final RecordHandler handler;
   private final Map<TopicPartition, RecordQueue> queues = new LinkedHashMap<>();
   private final SequencedMap<ChangeId, Integer> unmatchedCreationCounts = new LinkedHashMap<>();
@@ -136,9 +135,7 @@ final class KeyChangeSequencer {
       Map<TopicPartition, PartitionWriter> writers,
       KeyChangeParser parser,
       StoredRows storedRows,
-      SchemaTimeout schemaTimeout,
       RecordHandler handler) {
-    this.schemaTimeout = schemaTimeout;
     this.consumer = consumer;
     this.writers = writers;
     this.parser = parser;
@@ -482,7 +479,6 @@ final class KeyChangeSequencer {
     if (header == null || header.value() == null || record.value() == null) {
       return null;
     }
-    schemaTimeout.selectPartition(queue.partition);
     KeyEvent event = parser.parseEvent(record.value());
     List<Value> otherKey = parser.parseHeaderKey(header.value(), record.value());
     if (event == null

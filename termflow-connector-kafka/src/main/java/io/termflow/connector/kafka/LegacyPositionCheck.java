@@ -9,32 +9,30 @@ import io.termflow.formats.ChangeDecoder;
 import io.termflow.formats.RecordDecoder;
 import io.termflow.protocol.message.LogMessage.MergeRows;
 import io.termflow.protocol.message.LogMessage.Mutation;
-import io.termflow.protocol.message.LogMessage.ProducerPosition;
 import io.termflow.protocol.model.KafkaSource;
+import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Earlier releases stored a position without its leader epoch, and start offsets without their
- * topic's id. This reports such an offset if the records before it may not be those that the table
- * has read or excluded.
+ * Releases before 9ed61b1f stored a position without its leader epoch, and start offsets without
+ * their topic's id. This stops a partition if the records before such an offset may not be those
+ * that the table has read or excluded.
  */
 final class LegacyPositionCheck {
-  private static final long TIMEOUT_NANOS = 5_000_000_000L;
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
 
-  /** The last offset before a position can be a transaction's marker. */
-  private static final int CHECKED_OFFSET_COUNT = 2;
+  /** The last offsets before a position can be transaction markers or tombstones. */
+  private static final int CHECKED_OFFSET_COUNT = 16;
 
   private final ConnectorContext cluster;
   private final Relation.Table table;
@@ -50,104 +48,127 @@ final class LegacyPositionCheck {
     storedRows = new StoredRows(cluster, table);
   }
 
-  /** {@code producers} are those of the whole table. */
-  void checkPositions(List<PartitionWriter> writers, Collection<ProducerPosition> producers) {
-    // An earlier release's position names its topic. Another reader's new one proves nothing.
-    boolean hasPositions =
-        producers.stream()
-            .anyMatch(
-                producer ->
-                    producer.producer().startsWith(PartitionWriter.ROW_PRODUCER_PREFIX)
-                        && producer.kafkaPosition() == null);
-    Long requestedOffset = source.start() == null ? null : source.start().offset();
-    Map<TopicPartition, PartitionWriter> checked = new HashMap<>();
-    Map<TopicPartition, Long> unreadOffsets = new HashMap<>();
-    for (PartitionWriter writer : writers) {
-      Long offset = writer.getReadOffset();
-      boolean hasLegacyStart =
-          source.topicId() == null
-              && !hasPositions
-              && !writer.hasStoredPosition()
-              && !offset.equals(requestedOffset);
-      if (offset > 0 && (writer.hasLegacyPosition() || hasLegacyStart)) {
-        var partition = new TopicPartition(source.topic(), writer.partition);
-        checked.put(partition, writer);
-        unreadOffsets.put(partition, offset);
-      }
-    }
-    if (checked.isEmpty()) {
+  /** Each of {@code writers} is at such a position or start. Throws if a broker does not answer. */
+  void checkPositions(List<PartitionWriter> writers) {
+    if (writers.isEmpty()) {
       return;
     }
-    var records = readPrecedingRecords(unreadOffsets);
-    checked.forEach(
-        (partition, writer) -> {
-          var record = records.get(partition);
-          if (unreadOffsets.containsKey(partition)
-              || (record != null && !(writer.hasLegacyPosition() && isStored(writer, record)))) {
-            writer.storePositionError(createError(writer));
-          }
-        });
-  }
-
-  private KafkaError createError(PartitionWriter writer) {
-    long offset = writer.getReadOffset();
-    return new KafkaError(
-        KafkaError.Kind.UNVERIFIED,
-        writer.partition,
-        0L,
-        offset,
-        "an earlier release stored offset "
-            + offset
-            + (writer.hasLegacyPosition()
-                ? " without a leader epoch, and the record before it was not found in the table; if the broker has lost records and reused their offsets, the table lacks the new ones before that offset"
-                : " as the table's start without a topic id; if the topic is a mirror or was created again, the table lacks its records before that offset"),
-        null,
-        cluster.getWallMicros());
-  }
-
-  /** Removes each partition from {@code offsets} whose broker answers before the timeout. */
-  private Map<TopicPartition, ConsumerRecord<ByteBuffer, ByteBuffer>> readPrecedingRecords(
-      Map<TopicPartition, Long> offsets) {
-    Map<TopicPartition, ConsumerRecord<ByteBuffer, ByteBuffer>> records = new HashMap<>();
     Consumer<ByteBuffer, ByteBuffer> consumer = connection.createLookupConsumer();
     try {
-      consumer.assign(offsets.keySet());
-      offsets.forEach(
-          (partition, offset) ->
-              consumer.seek(partition, Math.max(0, offset - CHECKED_OFFSET_COUNT)));
-      long startNanos = System.nanoTime();
-      while (!offsets.isEmpty() && System.nanoTime() - startNanos < TIMEOUT_NANOS) {
-        Map<TopicPartition, Long> nextOffsets = new HashMap<>();
-        try {
-          var polled = consumer.poll(POLL_TIMEOUT);
-          for (var record : polled) {
-            var partition = new TopicPartition(record.topic(), record.partition());
-            if (record.offset() < offsets.getOrDefault(partition, 0L)) {
-              records.put(partition, record);
-            }
-          }
-          polled
-              .nextOffsets()
-              .forEach((partition, next) -> nextOffsets.put(partition, next.offset()));
-        } catch (OffsetOutOfRangeException failure) {
-          // The session reports a position that is out of range itself.
-          failure
-              .offsetOutOfRangePartitions()
-              .forEach((partition, offset) -> nextOffsets.put(partition, offset + 1));
-          nextOffsets.forEach(consumer::seek);
+      for (PartitionWriter writer : writers) {
+        var partition = new TopicPartition(source.topic(), writer.partition);
+        consumer.assign(List.of(partition));
+        long firstOffset =
+            requireNonNull(consumer.beginningOffsets(List.of(partition), TIMEOUT).get(partition));
+        long endOffset =
+            requireNonNull(consumer.endOffsets(List.of(partition), TIMEOUT).get(partition));
+        long offset = writer.getReadOffset();
+        // The session finds a position that is out of range itself.
+        if (offset > firstOffset && (offset <= endOffset || !writer.hasLegacyPosition())) {
+          checkPosition(writer, new RecordLookup(consumer, partition, firstOffset));
         }
-        nextOffsets.forEach(
-            (partition, nextOffset) -> {
-              if (nextOffset >= offsets.getOrDefault(partition, 0L)) {
-                offsets.remove(partition);
-                consumer.pause(List.of(partition));
-              }
-            });
       }
-      return records;
     } finally {
       consumer.close(CloseOptions.timeout(Duration.ZERO));
     }
+  }
+
+  private void checkPosition(PartitionWriter writer, RecordLookup lookup) {
+    long offset = writer.getReadOffset();
+    long resumeOffset =
+        writer.hasLegacyPosition() ? findFirstUnreadOffset(writer, lookup) : lookup.firstOffset;
+    if (resumeOffset == offset) {
+      return;
+    }
+    String cause =
+        "an earlier release stored offset "
+            + offset
+            + (writer.hasLegacyPosition()
+                ? " without a leader epoch, and the table lacks the record before it; the right offset is "
+                    + resumeOffset
+                    + " if the broker has lost records and reused their offsets, and otherwise "
+                    + offset
+                : " as the table's start without a topic id; the right offset is "
+                    + offset
+                    + " in the original topic, and at least "
+                    + resumeOffset
+                    + " in a mirror or a new topic");
+    writer.rejectPosition(
+        new StopException(KafkaError.Kind.UNKNOWN_POSITION, offset, resumeOffset, cause));
+  }
+
+  /**
+   * A broker that has lost records reuses their offsets in a new leader epoch. In a table with a
+   * primary key, only the latest record can be compared, because later ones replace earlier rows.
+   */
+  private long findFirstUnreadOffset(PartitionWriter writer, RecordLookup lookup) {
+    long offset = writer.getReadOffset();
+    do {
+      var record = lookup.findRecordBefore(offset, table.primaryKey().isEmpty());
+      if (record == null || record.offset() < writer.startOffset || isStored(writer, record)) {
+        break;
+      }
+      offset = Math.max(writer.startOffset, lookup.findEpochStart(record));
+    } while (table.primaryKey().isEmpty());
+    return offset;
+  }
+
+  /** Reads single records of the partition that {@code consumer} is assigned. */
+  private record RecordLookup(
+      Consumer<ByteBuffer, ByteBuffer> consumer, TopicPartition partition, long firstOffset) {
+    @Nullable ConsumerRecord<ByteBuffer, ByteBuffer> findRecordBefore(
+        long endOffset, boolean skipsTombstones) {
+      ConsumerRecord<ByteBuffer, ByteBuffer> latest = null;
+      consumer.seek(partition, Math.max(firstOffset, endOffset - CHECKED_OFFSET_COUNT));
+      for (var record = readRecord(endOffset); record != null; record = readRecord(endOffset)) {
+        latest = skipsTombstones && record.value() == null ? latest : record;
+      }
+      return latest;
+    }
+
+    /**
+     * Returns the offset after the last record with an earlier leader epoch than {@code record}.
+     */
+    long findEpochStart(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
+      long low = firstOffset;
+      long high = record.offset();
+      while (low < high) {
+        long middle = (low + high) >>> 1;
+        consumer.seek(partition, middle);
+        var found = readRecord(high);
+        if (found == null || found.leaderEpoch().equals(record.leaderEpoch())) {
+          high = middle;
+        } else {
+          low = found.offset() + 1;
+        }
+      }
+      return low;
+    }
+
+    /** Returns the next record, or null if there is none below {@code endOffset}. */
+    private @Nullable ConsumerRecord<ByteBuffer, ByteBuffer> readRecord(long endOffset) {
+      long startNanos = System.nanoTime();
+      while (consumer.position(partition, TIMEOUT) < endOffset) {
+        var records = consumer.poll(POLL_TIMEOUT).records(partition);
+        if (!records.isEmpty()) {
+          return records.getFirst().offset() < endOffset ? records.getFirst() : null;
+        } else if (System.nanoTime() - startNanos > TIMEOUT.toNanos()) {
+          throw new TimeoutException("no record of " + partition + " arrived");
+        }
+      }
+      return null;
+    }
+  }
+
+  /** Returns whether retention can have removed the row of {@code record}. */
+  private boolean canBeExpired(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
+    int partition = record.partition() % table.partitionCount();
+    return requireNonNull(
+                    PartitionRange.findRange(
+                        cluster.getOffsets(List.of(table)), table.id(), partition))
+                .startOffset()
+            > 0
+        && cluster.getWallMicros() / 1000 - record.timestamp() > table.retentionMillis();
   }
 
   /** A record of the partition's first leader epoch cannot have replaced a lost one. */
@@ -160,11 +181,10 @@ final class LegacyPositionCheck {
     Mutation change;
     try {
       change =
-          new ChangeDecoder(
-                  table, rows, connection.createJsonConverter(table, new SchemaTimeout(Map::of)))
+          new ChangeDecoder(table, rows, connection.createJsonConverter(table))
               .appendRecord(record.key(), record.value(), _ -> false, () -> null);
     } catch (TermflowException _) {
-      return writer.getErrorEndOffset() == record.offset() + 1;
+      return writer.getErrorEndOffset() > record.offset();
     }
     if (!(change instanceof MergeRows merge)) {
       return false;
@@ -176,7 +196,8 @@ final class LegacyPositionCheck {
             .filter(column -> !merge.keptColumns().contains(column))
             .toList();
     if (table.primaryKey().isEmpty()) {
-      return storedRows.hasRecentRow(record.partition() % table.partitionCount(), row, columns);
+      return storedRows.hasRecentRow(record.partition() % table.partitionCount(), row, columns)
+          || canBeExpired(record);
     }
     List<Value> stored =
         storedRows.findCurrentRow(table.primaryKey().stream().map(row::get).toList());

@@ -64,12 +64,16 @@ final class PartitionWriter {
   /** The offset at which the table started. */
   final long startOffset;
 
-  /** The timestamp of the latest record that this session has read, or 0. */
-  long latestRecordMillis;
+  /** The id under which the topic's positions are stored. */
+  final String topicId;
+
+  /** The consumer's position, which is ahead of {@link #position} while records are queued. */
+  long polledOffset;
 
   private final ConnectorContext cluster;
   private final Relation.Table table;
   private final int groupCount;
+  private final boolean skipsErrors;
   private final String streamName;
   private final AtomicLong errorCount;
 
@@ -79,6 +83,7 @@ final class PartitionWriter {
   /** By the index of the row in {@code batches}. */
   private final Map<Long, KafkaError> missingRowErrors = new HashMap<>();
 
+  private @Nullable StopException stop;
   private long changeCount;
   private List<Batch> batches = new ArrayList<>();
   private List<KafkaError> errors = new ArrayList<>();
@@ -112,8 +117,10 @@ final class PartitionWriter {
     this.partition = partition;
     this.errorCount = errorCount;
     groupCount = cluster.getLogGroupCount(table);
+    this.topicId = topicId;
     streamName = topicId + "/" + partition;
     KafkaSource source = Objects.requireNonNull(table.kafka());
+    skipsErrors = source.skipsErrors();
     startOffset =
         partition < source.startOffsets().size()
                 && TopicIdentity.isOriginalTopic(source, topicId, producers.keySet())
@@ -158,11 +165,87 @@ final class PartitionWriter {
     return submittedSequence > 0;
   }
 
-  /** Stores a report about the current position, once. */
-  void storePositionError(KafkaError error) {
-    writeErrors(List.of(error), formatProducer("kafka-position/") + "/" + position.offset, 0, 1)
-        .join();
-    errorCount.incrementAndGet();
+  /** Returns why the partition takes no records, or null. */
+  @Nullable StopException getStop() {
+    return stop;
+  }
+
+  /**
+   * Stores the added records, which must be exactly those before {@code cause}, and then writes
+   * nothing more. A position without new records stays as it is stored, because it can be invalid.
+   */
+  void stopBefore(StopException cause) {
+    if (!batches.isEmpty() || position.offset != storedOffset) {
+      storeRecords();
+    }
+    write.join();
+    stop = cause;
+  }
+
+  void clearStop() {
+    stop = null;
+  }
+
+  /**
+   * Reports {@code record} if the table skips errors, and otherwise throws a {@link StopException}.
+   */
+  void rejectRecord(
+      KafkaError.Kind kind, ConsumerRecord<ByteBuffer, ByteBuffer> record, String message) {
+    if (!skipsErrors) {
+      throw new StopException(kind, record, message);
+    }
+    addError(createError(kind, record, message));
+  }
+
+  /** Stops at the position, or reports {@code cause} and continues if the table skips errors. */
+  void rejectPosition(StopException cause) {
+    if (skipsErrors) {
+      // The offset that is proposed for an unknown position can repeat records.
+      storeSkip(
+          cause,
+          cause.kind == KafkaError.Kind.UNKNOWN_POSITION ? position.offset : cause.resumeOffset);
+    } else {
+      stopBefore(cause);
+    }
+  }
+
+  /** Stores the report of {@code cause}, and then the position {@code nextOffset}. */
+  void storeSkip(StopException cause, long nextOffset) {
+    if (!batches.isEmpty()) {
+      storeRecords();
+    }
+    write.join();
+    long offset = position.offset;
+    var report =
+        List.of(
+            new KafkaError(
+                cause.kind,
+                partition,
+                Math.min(offset, nextOffset),
+                Math.max(offset, nextOffset),
+                cause.describeCause(),
+                cause.value,
+                cluster.getWallMicros()));
+    if (cause.kind == KafkaError.Kind.GAP) {
+      if (nextOffset > reportedGapOffset) {
+        writeErrors(report, formatProducer(GAP_PRODUCER_PREFIX), reportedGapOffset, nextOffset)
+            .join();
+        errorCount.incrementAndGet();
+        reportedGapOffset = nextOffset;
+      }
+    } else if (cause.kind != KafkaError.Kind.TOPIC_REPLACED) {
+      // A replaced topic has one report for all partitions.
+      writeErrors(report, formatProducer("kafka-skip/") + "/" + offset + "/" + nextOffset, 0, 1)
+          .join();
+      errorCount.incrementAndGet();
+    }
+    position.moveTo(nextOffset);
+    if (cause.kind == KafkaError.Kind.TRUNCATED || nextOffset < offset) {
+      position.truncationCount++;
+      submittedErrorOffset = 0;
+      reportedGapOffset = 0;
+    }
+    storeRecords();
   }
 
   /** Returns the offset after the latest record that was reported as malformed. */
@@ -188,7 +271,7 @@ final class PartitionWriter {
   }
 
   boolean hasUnsubmittedRecords() {
-    return !position.createSnapshot().equals(submittedPosition);
+    return stop == null && !position.createSnapshot().equals(submittedPosition);
   }
 
   void addError(KafkaError error) {
@@ -306,37 +389,6 @@ final class PartitionWriter {
     write.join();
   }
 
-  /** Stores the report of a gap, and then the position {@code gap.endOffset()}. */
-  void storeGap(KafkaError gap) {
-    storeRecords();
-    long nextOffset = Objects.requireNonNull(gap.endOffset());
-    if (nextOffset > reportedGapOffset) {
-      writeErrors(List.of(gap), formatProducer(GAP_PRODUCER_PREFIX), reportedGapOffset, nextOffset)
-          .join();
-      errorCount.incrementAndGet();
-      reportedGapOffset = nextOffset;
-    }
-    position.offset = nextOffset;
-    storeRecords();
-  }
-
-  /**
-   * Stores the report of a truncation, once per position, and then the position {@code
-   * truncation.firstOffset()}, from which the broker uses its offsets again.
-   */
-  void storeTruncation(KafkaError truncation) {
-    storeRecords();
-    writeErrors(
-            List.of(truncation), formatProducer("kafka-truncation/") + "/" + position.offset, 0, 1)
-        .join();
-    errorCount.incrementAndGet();
-    position.rewindTo(Objects.requireNonNull(truncation.firstOffset()));
-    position.truncationCount++;
-    submittedErrorOffset = 0;
-    reportedGapOffset = 0;
-    storeRecords();
-  }
-
   /**
    * Reports, once, that the records to read again after a truncate event are deleted up to {@code
    * endOffset}.
@@ -358,13 +410,17 @@ final class PartitionWriter {
 
   /** Stores reports about the whole topic as the only write of {@code producer}. */
   static void storeTopicErrors(
-      ConnectorContext cluster, Relation.Table table, List<KafkaError> errors, String producer) {
+      ConnectorContext cluster,
+      Relation.Table table,
+      List<KafkaError> errors,
+      String producer,
+      long sequence) {
     writeErrors(
             cluster,
             table,
             1,
             errors,
-            new WriteId(producer, 1, new Continuation(0, table.partitionCount())))
+            new WriteId(producer, sequence, new Continuation(0, table.partitionCount())))
         .join();
   }
 

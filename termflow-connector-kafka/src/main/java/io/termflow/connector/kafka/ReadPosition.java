@@ -21,6 +21,10 @@ final class ReadPosition {
   long epochStartOffset;
   int truncationCount;
   long caughtUpMillis;
+
+  /** An operator has accepted that compaction may have removed unread records below this offset. */
+  long acceptedGapEndOffset;
+
   boolean hasTextKeys;
   @Nullable ChangePosition latestChange;
   @Nullable ChangePosition truncate;
@@ -109,8 +113,8 @@ final class ReadPosition {
     return brokerEpoch < leaderEpoch ? Math.min(epochEndOffset, epochStartOffset) : epochEndOffset;
   }
 
-  /** Moves back to {@code newOffset}, whose leader epoch is not known yet. */
-  void rewindTo(long newOffset) {
+  /** Moves to {@code newOffset}, whose leader epoch is not known yet. */
+  void moveTo(long newOffset) {
     offset = newOffset;
     samples.tailMap(newOffset, false).clear();
     recordEpoch(NO_EPOCH, newOffset);

@@ -15,13 +15,13 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -58,13 +58,20 @@ final class ReaderSession implements AutoCloseable {
   private final @Nullable Integer maxPollRecordCount;
   private final AtomicLong errorCount;
   private final Map<TopicPartition, PartitionWriter> writers = new LinkedHashMap<>();
-  private final SchemaTimeout schemaTimeout;
+  private final CompactionCheck compactionCheck;
+  private final StopTracker stops;
+  private final PollFilter filter;
+
+  /** The broker's end offsets of the stopped partitions, which the consumer does not fetch. */
+  private final Map<TopicPartition, Long> stoppedEndOffsets = new HashMap<>();
+
   private final RecordConverter converter;
 
   private Consumer<ByteBuffer, ByteBuffer> consumer;
   private int maxFetchBytes;
   private String topicId = "";
   private Relation.Table latestTable;
+  private boolean isTableAltered;
   private long catalogVersion;
 
   private @Nullable CompletableFuture<TopicDescription> metadataRequest;
@@ -90,14 +97,15 @@ final class ReaderSession implements AutoCloseable {
     this.maxPollRecordCount = maxPollRecordCount;
     this.errorCount = errorCount;
     source = Objects.requireNonNull(table.kafka());
-    schemaTimeout = new SchemaTimeout(() -> StartOffsets.findEnds(admin, writers.keySet()));
+    compactionCheck = new CompactionCheck(admin, table);
+    stops = new StopTracker(cluster, table);
+    filter = new PollFilter(cluster, table, compactionCheck, stops, connection.getSchemaRegistry());
     converter =
         new RecordConverter(
             cluster,
             table,
             connection,
-            new CompactionCheck(admin, table),
-            schemaTimeout,
+            compactionCheck,
             writers,
             this::getConsumer,
             () -> applyMetadata(connection.describeTopic(admin).join()));
@@ -119,6 +127,11 @@ final class ReaderSession implements AutoCloseable {
    * storesEachPoll}, it also ends after a while, so that the reader can try larger writes.
    */
   void copyRecords(KafkaReader reader, boolean storesEachPoll) {
+    refreshTable();
+    if (isTableAltered) {
+      reader.setTable(latestTable);
+      return;
+    }
     applyMetadata(connection.describeTopic(admin).join());
     long startNanos = System.nanoTime();
     while (!reader.isStopped()
@@ -126,7 +139,7 @@ final class ReaderSession implements AutoCloseable {
       refreshMetadata();
       applyFetchSize(connection.computeMaxFetchBytes(reader.getFrontendReaderCount()));
       pollRecords();
-      if (converter.requiresNewSession() || !latestTable.equals(table)) {
+      if (converter.requiresNewSession() || isTableAltered) {
         reader.setTable(latestTable);
         writers.values().forEach(PartitionWriter::storeRecords);
         return;
@@ -142,9 +155,18 @@ final class ReaderSession implements AutoCloseable {
       }
       if (System.nanoTime() - statusNanos >= STATUS_INTERVAL_NANOS) {
         statusNanos = System.nanoTime();
-        reader.reportProgress(describePartitions());
+        reader.reportProgress(describePartitions(), !listStoppedPartitions().isEmpty());
+        stops.reportStops(
+            Objects.requireNonNull(latestTable.kafka()),
+            writers.values(),
+            partition -> getReaderIndex(partition) == readerIndex,
+            this::getLag);
       }
     }
+  }
+
+  private static Relation.Table removeStops(Relation.Table table) {
+    return table.withKafka(Objects.requireNonNull(table.kafka()).withoutStops());
   }
 
   /** Replaces only the consumer, because a new session would lack the unstored Debezium history. */
@@ -166,6 +188,8 @@ final class ReaderSession implements AutoCloseable {
   private void refreshMetadata() {
     if (metadataRequest != null && metadataRequest.isDone()) {
       applyMetadata(metadataRequest.join());
+      StartOffsets.findEnds(admin, listStoppedPartitions())
+          .forEach((partition, end) -> stoppedEndOffsets.put(partition, end.offset()));
       metadataRequest = null;
       metadataNanos = System.nanoTime();
     } else if (metadataRequest == null
@@ -193,11 +217,9 @@ final class ReaderSession implements AutoCloseable {
     }
     Map<String, ProducerPosition> producers = PartitionWriter.listProducers(cluster, table);
     String storedId = TopicIdentity.chooseStoredId(topicId, producers.keySet());
-    if (storedId.equals(topicId)) {
-      reportReplacedTopic(producers.keySet());
-    } else if (storedId.equals(TopicIdentity.UNKNOWN)) {
+    if (!storedId.equals(topicId) && storedId.equals(TopicIdentity.UNKNOWN)) {
       PartitionWriter.storeTopicErrors(
-          cluster, table, List.of(), TopicIdentity.ALIAS_PRODUCER_PREFIX + topicId);
+          cluster, table, List.of(), TopicIdentity.ALIAS_PRODUCER_PREFIX + topicId, 1);
     }
     long tableOffset = converter.findTableOffset();
     added.forEach(
@@ -212,8 +234,12 @@ final class ReaderSession implements AutoCloseable {
                     producers,
                     tableOffset,
                     errorCount)));
-    new LegacyPositionCheck(cluster, table, connection)
-        .checkPositions(added.stream().map(this::getWriter).toList(), producers.values());
+    new StartCheck(cluster, table, connection, admin, errorCount)
+        .checkWriters(
+            added.stream().map(this::getWriter).toList(),
+            topic,
+            Objects.requireNonNull(latestTable.kafka()),
+            producers);
     consumer.assign(writers.keySet());
     converter.preparePartitions();
     seekPartitions(added);
@@ -244,43 +270,51 @@ final class ReaderSession implements AutoCloseable {
             position.offset <= end.offset() ? currentEpoch : ReadPosition.NO_EPOCH,
             position.offset);
       }
-      consumer.seek(
-          partition,
-          new OffsetAndMetadata(
-              position.offset, Optional.of(position.leaderEpoch).filter(epoch -> epoch >= 0), ""));
+      seekPartition(partition, position.offset, position.leaderEpoch);
     }
   }
 
-  private void reportReplacedTopic(Set<String> producers) {
-    String report = "kafka-topic/" + topicId;
-    if (!producers.contains(report) && !TopicIdentity.isOriginalTopic(source, topicId, producers)) {
-      KafkaError error =
-          new KafkaError(
-              KafkaError.Kind.TOPIC_REPLACED,
-              null,
-              null,
-              null,
-              "topic \""
-                  + source.topic()
-                  + "\" was deleted and created again; unread records of the old one are lost, and the new one is read from its start",
-              null,
-              cluster.getWallMicros());
-      PartitionWriter.storeTopicErrors(cluster, table, List.of(error), report);
-      errorCount.incrementAndGet();
+  private void seekPartition(TopicPartition partition, long offset, int leaderEpoch) {
+    getWriter(partition).polledOffset = offset;
+    consumer.seek(
+        partition,
+        new OffsetAndMetadata(offset, Optional.of(leaderEpoch).filter(epoch -> epoch >= 0), ""));
+  }
+
+  private List<TopicPartition> listStoppedPartitions() {
+    return writers.keySet().stream()
+        .filter(partition -> getWriter(partition).getStop() != null)
+        .toList();
+  }
+
+  /** A stopped partition is fetched again from its position, once its stop is cleared. */
+  private void pauseStoppedPartitions() {
+    writers.forEach(
+        (partition, writer) -> {
+          if (stops.updateStop(writer)) {
+            converter.discardRecords(partition);
+            // Paused partitions are validated too, which would report a truncation in each poll.
+            boolean isInvalid = Objects.requireNonNull(writer.getStop()).kind.invalidatesPosition();
+            seekPartition(
+                partition,
+                writer.getReadOffset(),
+                isInvalid ? ReadPosition.NO_EPOCH : writer.position.leaderEpoch);
+          }
+        });
+    // While the converter has queued records, it decides which other partitions are paused.
+    if (converter.getQueuedBytes() == 0) {
+      consumer.resume(consumer.paused());
     }
+    consumer.pause(listStoppedPartitions());
   }
 
   private void pollRecords() {
     if (writers.isEmpty()) {
       LockSupport.parkNanos(IDLE_POLL_TIMEOUT.toNanos());
+      refreshTable();
       return;
     }
-    // A waiting key change needs the other partitions, and its sequencer decides which are paused.
-    if (converter.getQueuedBytes() == 0) {
-      consumer.resume(consumer.paused());
-      consumer.pause(
-          schemaTimeout.listPausedPartitions(partition -> getWriter(partition).getReadOffset()));
-    }
+    pauseStoppedPartitions();
     connection.beginPoll(countUnstoredBytes() + converter.getQueuedBytes());
     ConsumerRecords<ByteBuffer, ByteBuffer> records;
     try {
@@ -290,11 +324,14 @@ final class ReaderSession implements AutoCloseable {
                   ? BUSY_POLL_TIMEOUT
                   : IDLE_POLL_TIMEOUT);
     } catch (OffsetOutOfRangeException failure) {
-      handleMissingOffsets(failure);
+      refreshTable();
+      if (!isTableAltered) {
+        handleMissingOffsets(failure);
+      }
       return;
     }
     refreshTable();
-    if (!latestTable.equals(table)) {
+    if (isTableAltered) {
       return;
     }
     if (!records.nextOffsets().isEmpty() && connection.pollMetadataUpdate()) {
@@ -304,8 +341,39 @@ final class ReaderSession implements AutoCloseable {
     Checks.checkState(
         records.nextOffsets().keySet().containsAll(records.partitions()),
         "the consumer returned records without their next offset");
-    schemaTimeout.recordPoll(records.nextOffsets());
-    converter.addRecords(records);
+    PollFilter.FilteredPoll poll = filter.filterRecords(records, writers);
+    converter.addRecords(poll.records());
+    if (converter.requiresNewSession()) {
+      return;
+    }
+    poll.stops()
+        .forEach(
+            (partition, stop) -> {
+              PartitionWriter writer = getWriter(partition);
+              seekPartition(
+                  partition,
+                  stop.firstOffset,
+                  Objects.requireNonNull(records.nextOffsets().get(partition))
+                      .leaderEpoch()
+                      .orElse(ReadPosition.NO_EPOCH));
+              // Behind queued records, the next poll finds the same cause.
+              if (writer.getStop() == null && writer.getReadOffset() == stop.firstOffset) {
+                writer.stopBefore(stop);
+              }
+            });
+    compactionCheck.recordPoll(
+        writers.values(), writer -> getLag(writer) == 0, cluster.getWallMicros() / 1000);
+  }
+
+  /**
+   * Returns the number of offsets after the position of {@code writer}, or -1 if that is unknown.
+   */
+  private long getLag(PartitionWriter writer) {
+    var partition = new TopicPartition(source.topic(), writer.partition);
+    OptionalLong lag = consumer.currentLag(partition);
+    return lag.isEmpty()
+        ? -1
+        : Math.max(0, writer.polledOffset + lag.getAsLong() - writer.getReadOffset());
   }
 
   /** Follows each poll, so that a record sent after ADD COLUMN is decoded with that column. */
@@ -317,6 +385,8 @@ final class ReaderSession implements AutoCloseable {
               .filter(current -> current.id() == table.id())
               .findFirst()
               .orElse(table);
+      // The readers' own reports of stops are no alteration.
+      isTableAltered = !removeStops(latestTable).equals(removeStops(table));
       catalogVersion = version;
     }
   }
@@ -337,15 +407,12 @@ final class ReaderSession implements AutoCloseable {
       long offset = writer.getReadOffset();
       long startOffset = Objects.requireNonNull(startOffsets.get(partition));
       if (offset < startOffset) {
-        writer.storeGap(
-            new KafkaError(
+        writer.rejectPosition(
+            new StopException(
                 KafkaError.Kind.GAP,
-                partition.partition(),
                 offset,
                 startOffset,
-                "Kafka deleted " + (startOffset - offset) + " offsets before the table read them",
-                null,
-                cluster.getWallMicros()));
+                "Kafka deleted " + (startOffset - offset) + " offsets before the table read them"));
       } else {
         OffsetAndMetadata divergence =
             failure instanceof LogTruncationException truncation
@@ -356,21 +423,16 @@ final class ReaderSession implements AutoCloseable {
                 ? writer.position.findFirstLostOffset(
                     divergence.leaderEpoch().orElse(ReadPosition.NO_EPOCH), divergence.offset())
                 : Math.min(offset, Objects.requireNonNull(endOffsets.get(partition)));
-        writer.storeTruncation(
-            new KafkaError(
+        writer.rejectPosition(
+            new StopException(
                 KafkaError.Kind.TRUNCATED,
-                partition.partition(),
-                firstOffset,
                 offset,
-                "the broker lost records of partition "
-                    + partition.partition()
-                    + " that the table has read; reading continues at offset "
-                    + firstOffset,
-                null,
-                cluster.getWallMicros()));
+                firstOffset,
+                "the broker lost its records from offset "
+                    + firstOffset
+                    + " on, which the table has read and keeps, and gives their offsets to new records"));
       }
     }
-    schemaTimeout.resetTimeout();
     seekPartitions(failure.partitions());
   }
 
@@ -378,16 +440,13 @@ final class ReaderSession implements AutoCloseable {
     List<PartitionStatus> partitions = new ArrayList<>();
     writers.forEach(
         (partition, writer) -> {
-          OptionalLong lag = consumer.currentLag(partition);
+          long lag = getLag(writer);
+          Long endOffset = lag < 0 ? null : writer.getReadOffset() + lag;
+          if (writer.getStop() != null && stoppedEndOffsets.containsKey(partition)) {
+            endOffset = stoppedEndOffsets.get(partition);
+          }
           partitions.add(
-              new PartitionStatus(
-                  partition.partition(),
-                  writer.getStoredOffset(),
-                  lag.isPresent()
-                      ? writer.getReadOffset()
-                          + converter.getQueuedCount(partition)
-                          + lag.getAsLong()
-                      : null));
+              new PartitionStatus(partition.partition(), writer.getStoredOffset(), endOffset));
         });
     return partitions;
   }

@@ -60,7 +60,6 @@ final class RecordConverter implements AutoCloseable {
   private final RecordDecoder decoder;
   private final ChangeDecoder changeDecoder;
   private final CompactionCheck compactionCheck;
-  private final SchemaTimeout schemaTimeout;
   private final StoredRows storedRows;
   private final KeyChangeSequencer keyChanges;
   private final RepeatFilter repeats;
@@ -80,7 +79,6 @@ final class RecordConverter implements AutoCloseable {
       Relation.Table table,
       KafkaConnection connection,
       CompactionCheck compactionCheck,
-      SchemaTimeout schemaTimeout,
       Map<TopicPartition, PartitionWriter> writers,
       Supplier<Consumer<ByteBuffer, ByteBuffer>> consumer,
       Runnable metadataRefresh) {
@@ -88,13 +86,12 @@ final class RecordConverter implements AutoCloseable {
     this.table = table;
     this.connection = connection;
     this.compactionCheck = compactionCheck;
-    this.schemaTimeout = schemaTimeout;
     this.writers = writers;
     this.consumer = consumer;
     this.metadataRefresh = metadataRefresh;
     source = Objects.requireNonNull(table.kafka());
     decoder = new RecordDecoder(table, source);
-    JsonConverter jsonConverter = connection.createJsonConverter(table, schemaTimeout);
+    JsonConverter jsonConverter = connection.createJsonConverter(table);
     changeDecoder = new ChangeDecoder(table, decoder, jsonConverter);
     storedRows = new StoredRows(cluster, table);
     var keyParser = new KeyChangeParser(table, jsonConverter);
@@ -106,8 +103,7 @@ final class RecordConverter implements AutoCloseable {
             writers.values(),
             cluster.getMemoryBudget());
     keyChanges =
-        new KeyChangeSequencer(
-            consumer, writers, keyParser, storedRows, schemaTimeout, this::decodeRecords);
+        new KeyChangeSequencer(consumer, writers, keyParser, storedRows, this::decodeRecords);
   }
 
   @Override
@@ -172,25 +168,23 @@ final class RecordConverter implements AutoCloseable {
       List<ConsumerRecord<ByteBuffer, ByteBuffer>> records,
       OffsetAndMetadata next,
       @Nullable Supplier<@Nullable List<Value>> previousRow) {
-    schemaTimeout.selectPartition(partition);
     PartitionWriter writer = getWriter(partition);
+    if (writer.getStop() != null) {
+      return true;
+    }
     ReadPosition position = writer.position;
     // One write must store both events of a key change.
     boolean canSplit = previousRow == null;
     int batchEndIndex =
         source.isDebezium() ? sharedKeys.beginBatch(writer, records, canSplit) : records.size();
-    long nowMicros = cluster.getWallMicros();
-    if (compactionCheck.checkRecords(writer, records, next.offset(), nowMicros)
-        && source.isDebezium()) {
+    if (source.isDebezium()
+        && compactionCheck.canBeCompacted(
+            writer, records, next.offset(), cluster.getWallMicros() / 1000)) {
       OptionalLong lag = consumer.get().currentLag(partition);
       position.compactedEndOffset =
           lag.isPresent()
               ? consumer.get().position(partition, OFFSET_TIMEOUT) + lag.getAsLong()
               : Long.MAX_VALUE;
-    }
-    // A split batch stores rows before the loop ends, and 0 means that no row is stored.
-    if (position.caughtUpMillis == 0) {
-      position.caughtUpMillis = nowMicros / 1000;
     }
     decoder.beginBatch(records.size());
     if (source.isDebezium()) {
@@ -229,6 +223,7 @@ final class RecordConverter implements AutoCloseable {
         writer.storeRecords();
       }
       Mutation change;
+      int rowCount = decoder.getRowCount();
       try {
         change =
             changeDecoder.appendRecord(
@@ -239,6 +234,14 @@ final class RecordConverter implements AutoCloseable {
                         || repeats.checkEvent(position, record.value(), event),
                 () -> findOldRow(partition, record, previousRow));
       } catch (TermflowException failure) {
+        if (!source.skipsErrors()) {
+          decoder.discardRowsFrom(Math.min(rowCount, decoder.getRowCount()));
+          splitBatch(writer, record.offset(), 0);
+          writer.stopBefore(
+              new StopException(
+                  KafkaError.Kind.MALFORMED, record, String.valueOf(failure.getMessage())));
+          return true;
+        }
         writer.addError(createMalformed(record, failure.getMessage()));
         if (changeDecoder.hasAddedOldKey()) {
           writer.addChange(MergeRows.DELETE, null);
@@ -296,10 +299,6 @@ final class RecordConverter implements AutoCloseable {
     position.recordEpoch(
         next.leaderEpoch().orElse(ReadPosition.NO_EPOCH),
         records.isEmpty() ? next.offset() : records.getLast().offset() + 1);
-    if (consumer.get().currentLag(partition).orElse(1) + keyChanges.getQueuedCount(partition)
-        <= 0) {
-      position.caughtUpMillis = nowMicros / 1000;
-    }
     return true;
   }
 

@@ -13,6 +13,7 @@ import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.URLEncoder;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.HashMap;
@@ -21,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.NameValidator;
@@ -34,8 +36,15 @@ final class SchemaRegistry {
   private static final int MAX_RESPONSE_BYTES = 1 << 20;
   private static final int MAX_CACHED_COUNT = 64;
   private static final int MAX_REFERENCE_COUNT = 256;
-  private static final int SCHEMA_NOT_FOUND = 40403;
+  private static final long FAILURE_MAX_AGE_NANOS = 250_000_000;
+
+  /** The registry lacks the subject, the version or the schema. */
+  private static final Set<Integer> NOT_FOUND_CODES = Set.of(40401, 40402, 40403);
+
   private static final ObjectMapper JSON = new ObjectMapper();
+
+  /** The prefix of a subject that is not in the default context. */
+  private static final Pattern CONTEXT_PATTERN = Pattern.compile(":\\.[^:]*:");
 
   /** With an "@" after the authority, a part of a password would be parsed as the host or port. */
   private static final Pattern URL_PATTERN = Pattern.compile("(?i)https?://([^/?#@]*@)?[^@]*");
@@ -54,13 +63,15 @@ final class SchemaRegistry {
 
   private final String url;
   private final @Nullable String userInfo;
-  private final LinkedHashMap<Integer, Schema> schemas = new LinkedHashMap<>();
-  private final SchemaTimeout timeout;
+  private final String topic;
+  private final LinkedHashMap<SchemaId, Schema> schemas = new LinkedHashMap<>();
+  private final Map<SchemaId, TermflowException> failures = new HashMap<>();
+  private long failureNanos = System.nanoTime();
   private Map<String, JsonNode> prefetchedResponses = new HashMap<>();
 
-  SchemaRegistry(String url, @Nullable String userInfo, SchemaTimeout timeout) {
+  SchemaRegistry(String url, @Nullable String userInfo, String topic) {
     checkUrl(url);
-    this.timeout = timeout;
+    this.topic = topic;
     this.url = url.replaceFirst("/$", "");
     this.userInfo = userInfo;
   }
@@ -84,11 +95,41 @@ final class SchemaRegistry {
    * Only an unknown id or an invalid schema is a {@link TermflowException}; an outage must not skip
    * the record.
    */
-  Schema getSchema(int schemaId) {
-    if (schemas.size() > MAX_CACHED_COUNT) {
+  Schema getSchema(SchemaId id) {
+    if (failures.get(id) instanceof TermflowException failure) {
+      throw failure;
+    }
+    try {
+      return schemas.computeIfAbsent(id, this::fetchSchema);
+    } catch (TermflowException failure) {
+      failures.put(id, failure);
+      throw failure;
+    }
+  }
+
+  /** Until the next call, {@link #getSchema} repeats each of its results. */
+  void beginPoll() {
+    while (schemas.size() > MAX_CACHED_COUNT) {
       schemas.pollFirstEntry();
     }
-    return schemas.computeIfAbsent(schemaId, this::fetchSchema);
+    if (System.nanoTime() - failureNanos > FAILURE_MAX_AGE_NANOS) {
+      failures.clear();
+      failureNanos = System.nanoTime();
+    }
+  }
+
+  /**
+   * Returns the error if the registry lacks the schema of {@code data}, which it can still receive.
+   */
+  @Nullable String findMissingSchema(@Nullable ByteBuffer data, boolean isKey) {
+    try {
+      if (SchemaId.parsePrefix(data, isKey) instanceof SchemaId id) {
+        getSchema(id);
+      }
+      return null;
+    } catch (TermflowException failure) {
+      return failure.getSqlState() == SqlState.UNDEFINED_OBJECT ? failure.getMessage() : null;
+    }
   }
 
   /** Adds the response of {@code path} to the prefetched ones. Throws only on a timeout. */
@@ -107,11 +148,20 @@ final class SchemaRegistry {
     prefetchedResponses = responses;
   }
 
-  private Schema fetchSchema(int schemaId) {
+  private Schema fetchSchema(SchemaId schemaId) {
+    // The subject makes the registry search the contexts, in each of which a number has its own
+    // meaning.
+    String path =
+        schemaId.guid() != null
+            ? "/schemas/guids/" + schemaId
+            : "/schemas/ids/"
+                + schemaId
+                + "?subject="
+                + encodeName(topic + (schemaId.isKey() ? "-key" : "-value"));
     try {
       Schema.Parser parser =
           new Schema.Parser(NameValidator.NO_VALIDATION).setValidateDefaults(false);
-      return parseSchema("/schemas/ids/" + schemaId, parser, new HashSet<>());
+      return parseSchema(path, "", parser, new HashSet<>());
     } catch (AvroRuntimeException failure) {
       throw new TermflowException(
           SqlState.INVALID_BINARY_REPRESENTATION,
@@ -119,12 +169,15 @@ final class SchemaRegistry {
     }
   }
 
-  /** Parses the schemas that the one at {@code path} refers to, and then that one. */
-  private Schema parseSchema(String path, Schema.Parser parser, Set<String> visitedPaths) {
+  /**
+   * Parses the schemas that the one at {@code path} refers to, and then that one. {@code context}
+   * is the prefix of its subject, if that is known.
+   */
+  private Schema parseSchema(
+      String path, String context, Schema.Parser parser, Set<String> visitedPaths) {
     JsonNode response =
         Objects.requireNonNullElseGet(
-            prefetchedResponses.get(url + path),
-            () -> timeout.waitForResult(path, () -> fetchResponse(path)));
+            prefetchedResponses.get(url + path), () -> fetchResponse(path));
     if (prefetchedResponses.size() < MAX_CACHED_COUNT) {
       prefetchedResponses.put(url + path, response);
     }
@@ -135,14 +188,20 @@ final class SchemaRegistry {
     if (!type.equals("AVRO")) {
       throw new AvroRuntimeException("its type is " + type);
     }
+    Matcher qualifier = CONTEXT_PATTERN.matcher(response.path("subject").asText());
+    String ownContext = qualifier.lookingAt() ? qualifier.group() : context;
     for (JsonNode reference : response.path("references")) {
-      String subject =
-          URLEncoder.encode(reference.path("subject").asText(), StandardCharsets.UTF_8)
-              .replace("+", "%20");
+      String subject = reference.path("subject").asText();
+      // A deleted subject still defines the types of the records that are in the topic.
       String referencePath =
-          "/subjects/" + subject + "/versions/" + reference.path("version").asInt();
+          "/subjects/"
+              + encodeName(
+                  CONTEXT_PATTERN.matcher(subject).lookingAt() ? subject : ownContext + subject)
+              + "/versions/"
+              + reference.path("version").asInt()
+              + "?deleted=true";
       if (visitedPaths.add(referencePath)) {
-        parseSchema(referencePath, parser, visitedPaths);
+        parseSchema(referencePath, ownContext, parser, visitedPaths);
       }
     }
     return parser.parse(response.path("schema").asText());
@@ -168,7 +227,7 @@ final class SchemaRegistry {
             && (status == HttpURLConnection.HTTP_OK
                 || status == HttpURLConnection.HTTP_NOT_FOUND)) {
           JsonNode response = JSON.readTree(body.readNBytes(MAX_RESPONSE_BYTES));
-          if (response.path("error_code").asInt() == SCHEMA_NOT_FOUND) {
+          if (NOT_FOUND_CODES.contains(response.path("error_code").asInt())) {
             throw new TermflowException(
                 SqlState.UNDEFINED_OBJECT, "the schema registry has no schema " + path);
           } else if (response.has("schema")) {
@@ -182,6 +241,10 @@ final class SchemaRegistry {
     } catch (IOException failure) {
       throw new KafkaException(formatFailure(path), failure);
     }
+  }
+
+  private static String encodeName(String name) {
+    return URLEncoder.encode(name, StandardCharsets.UTF_8).replace("+", "%20");
   }
 
   private static String formatFailure(String path) {

@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult;
@@ -27,11 +26,9 @@ final class StartOffsets {
 
   /** Returns an offset within the current range of each partition. */
   static List<Long> listOffsets(
-      Admin admin, String topic, int partitionCount, KafkaSource.Start start) {
-    List<TopicPartition> partitions =
-        IntStream.range(0, partitionCount)
-            .mapToObj(index -> new TopicPartition(topic, index))
-            .toList();
+      Admin admin, String topic, List<Integer> indexes, KafkaSource.Start start) {
+    int partitionCount = indexes.size();
+    List<TopicPartition> partitions = listPartitions(topic, indexes);
     // Only 'latest' moves back to the start of an open transaction.
     IsolationLevel level =
         Long.valueOf(Long.MAX_VALUE).equals(start.offset())
@@ -67,6 +64,17 @@ final class StartOffsets {
           .ifPresent(end -> ends.put(partition, end));
     }
     return ends;
+  }
+
+  /** Returns the offset of each partition of {@code indexes}, including uncommitted records. */
+  static List<Long> fetchOffsets(
+      Admin admin, String topic, List<Integer> indexes, OffsetSpec spec) {
+    return fetchOffsets(
+        admin, listPartitions(topic, indexes), spec, IsolationLevel.READ_UNCOMMITTED);
+  }
+
+  private static List<TopicPartition> listPartitions(String topic, List<Integer> indexes) {
+    return indexes.stream().map(index -> new TopicPartition(topic, index)).toList();
   }
 
   private static List<Long> fetchOffsets(

@@ -53,20 +53,20 @@ final class PartitionWriterTest {
   @Test
   void gapIsReportedOnceIfRowsAndErrorsAreInDifferentLogGroups() {
     var log = new SeparateGroupsLog();
-    var gap = new KafkaError(KafkaError.Kind.GAP, 0, 1L, 5L, "deleted", null, 0);
+    var gap = new StopException(KafkaError.Kind.GAP, 1, 5, "deleted");
     Batch row = Batch.fromRows(TABLE.getColumnTypes(), List.of(List.of(Value.of(1))));
     var first = new PartitionWriter(log, TABLE, "topic", 0, Map.of(), 0, new AtomicLong());
     first.addRows(row, 1);
     first.storeRecords();
     log.isRowGroupAvailable = false;
-    assertThrows(CompletionException.class, () -> first.storeGap(gap));
+    assertThrows(CompletionException.class, () -> first.storeSkip(gap, 5));
 
     log.isRowGroupAvailable = true;
     var second =
         new PartitionWriter(
             log, TABLE, "topic", 0, PartitionWriter.listProducers(log, TABLE), 0, new AtomicLong());
     assertEquals(1, second.getReadOffset());
-    second.storeGap(gap);
+    second.storeSkip(gap, 5);
     second.addRows(row, 6);
     second.storeRecords();
     assertEquals(6, second.getStoredOffset());
@@ -79,9 +79,9 @@ final class PartitionWriterTest {
     var writer = new PartitionWriter(log, TABLE, "topic", 3, Map.of(), 0, new AtomicLong());
     writer.addError(new KafkaError(KafkaError.Kind.MALFORMED, 3, 0L, 1L, "invalid", "x", 0));
     writer.addRows(Batch.fromRows(TABLE.getColumnTypes(), List.of()), 1);
-    writer.storeGap(new KafkaError(KafkaError.Kind.GAP, 3, 1L, 5L, "deleted", null, 0));
-    writer.storeTruncation(new KafkaError(KafkaError.Kind.TRUNCATED, 3, 2L, 5L, "lost", null, 0));
-    PartitionWriter.storeTopicErrors(log, TABLE, List.of(), "kafka-topic/topic");
+    writer.storeSkip(new StopException(KafkaError.Kind.GAP, 1, 5, "deleted"), 5);
+    writer.storeSkip(new StopException(KafkaError.Kind.TRUNCATED, 5, 2, "lost"), 2);
+    PartitionWriter.storeTopicErrors(log, TABLE, List.of(), "kafka-topic/topic", 1);
     assertEquals(5, log.producers.size());
     for (String producer : log.producers.keySet()) {
       int partition = KafkaService.getProducerPartition(TABLE, 1, producer);
@@ -123,6 +123,11 @@ final class PartitionWriterTest {
               continuation.partition(),
               rowCountsByPartition.merge(continuation.partition(), rowCount, Integer::sum),
               rowCount));
+    }
+
+    @Override
+    public long getWallMicros() {
+      return 0;
     }
 
     @Override

@@ -45,9 +45,7 @@ final class SchemaRegistryTest {
       })
   void invalidUrlIsRefusedWithoutItsText(String url) {
     TermflowException failure =
-        assertThrows(
-            TermflowException.class,
-            () -> new SchemaRegistry(url, null, new SchemaTimeout(Map::of)));
+        assertThrows(TermflowException.class, () -> new SchemaRegistry(url, null, "topic"));
     assertEquals(SqlState.CONFIG_FILE_ERROR, failure.getSqlState());
     assertFalse(String.valueOf(failure.getMessage()).contains("s3cret"));
     assertNull(failure.getCause());
@@ -61,7 +59,7 @@ final class SchemaRegistryTest {
         "http://user:a%2Fb@127.0.0.1"
       })
   void validUrlIsAccepted(String url) {
-    assertDoesNotThrow(() -> new SchemaRegistry(url, null, new SchemaTimeout(Map::of)));
+    assertDoesNotThrow(() -> new SchemaRegistry(url, null, "topic"));
   }
 
   @Test
@@ -81,14 +79,15 @@ final class SchemaRegistryTest {
     server.start();
     try {
       SchemaRegistry registry =
-          new SchemaRegistry(
-              "http://127.0.0.1:" + server.getAddress().getPort(),
-              null,
-              new SchemaTimeout(Map::of));
-      assertEquals(List.of("RED"), registry.getSchema(1).getTypes().getLast().getEnumSymbols());
+          new SchemaRegistry("http://127.0.0.1:" + server.getAddress().getPort(), null, "topic");
+      assertEquals(
+          List.of("RED"),
+          registry.getSchema(new SchemaId(1, null, false)).getTypes().getLast().getEnumSymbols());
       assertEquals(
           "schema 2 is not a valid Avro schema: its type is JSON",
-          assertThrows(TermflowException.class, () -> registry.getSchema(2)).getMessage());
+          assertThrows(
+                  TermflowException.class, () -> registry.getSchema(new SchemaId(2, null, false)))
+              .getMessage());
     } finally {
       server.stop(0);
     }

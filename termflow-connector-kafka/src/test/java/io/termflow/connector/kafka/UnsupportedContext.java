@@ -2,6 +2,7 @@ package io.termflow.connector.kafka;
 
 import io.termflow.connector.ConnectorContext;
 import io.termflow.core.budget.Budget;
+import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.message.LogMessage.LogPositions;
 import io.termflow.protocol.message.LogMessage.Mutation;
 import io.termflow.protocol.message.LogMessage.PartitionData;
@@ -23,6 +24,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A test overrides the methods that it expects to be called. */
 class UnsupportedContext implements ConnectorContext {
+  @Override
+  public void changeCatalog(CatalogMessage.CatalogChange change) {
+    throw new UnsupportedOperationException();
+  }
+
   @Override
   public long getWallMicros() {
     throw new UnsupportedOperationException();

@@ -135,7 +135,8 @@ public final class ClusterState {
                 ViewInputs.findError(this, view),
                 ViewInputs.findErrorState(this, view),
                 served == null ? null : served.epoch(),
-                served != null && nodes.isLost(served.epoch(), served.holderIndex())));
+                served != null && nodes.isLost(served.epoch(), served.holderIndex()),
+                ViewInputs.findStoppedInputError(this, viewId) != null));
         if (served != null) {
           nodes.collectLiveEndpoints(served.epoch(), workers);
         }
@@ -458,6 +459,7 @@ public final class ClusterState {
           CatalogMessage.SetPartitionCount _,
           ReplacePlainView _,
           AttachKafkaSource _,
+          CatalogMessage.InputChange _,
           CatalogMessage.RoleChange _ ->
           catalog.applyChange(change);
     }

@@ -172,7 +172,10 @@ public final class ViewInputs {
         : failure.row().sqlState();
   }
 
-  /** Returns the view's own error, or else that of an upstream view, preferably a suspended one. */
+  /**
+   * Returns the view's own error, or else that of an upstream view, preferably a suspended one, or
+   * else that of a stopped table.
+   */
   public static @Nullable String findError(ClusterState state, ViewRecord view) {
     String conflict = findRangeConflict(state, view);
     String ownError = conflict != null ? conflict : findOwnError(state, view);
@@ -183,7 +186,20 @@ public final class ViewInputs {
         .filter(input -> findOwnError(state, input) != null)
         .min(Comparator.comparing(input -> getReportedState(state, input) != ViewState.SUSPENDED))
         .map(input -> describeInputError(state, input))
-        .orElse(null);
+        .orElse(findStoppedInputError(state, view.viewId()));
+  }
+
+  /** Returns why the connector of one of the view's base tables has stopped, or null. */
+  public static @Nullable String findStoppedInputError(ClusterState state, long viewId) {
+    if (!state.getCatalog().hasStoppedTable()) {
+      return null;
+    }
+    for (Relation.Table table : listBaseTables(state, viewId)) {
+      if (table.findInputError() instanceof String error) {
+        return error;
+      }
+    }
+    return null;
   }
 
   public static String describeInputError(ClusterState state, ViewRecord input) {

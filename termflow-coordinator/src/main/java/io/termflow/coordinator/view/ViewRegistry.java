@@ -177,6 +177,7 @@ public final class ViewRegistry implements Membership.Listener {
           CatalogMessage.SetPartitionCount _,
           AttachKafkaSource _,
           CatalogMessage.PublishRestore _,
+          CatalogMessage.InputChange _,
           ReplacePlainView _,
           Rebalance _,
           CatalogMessage.RoleChange _ -> {}

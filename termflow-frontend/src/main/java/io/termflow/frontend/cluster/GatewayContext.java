@@ -2,6 +2,7 @@ package io.termflow.frontend.cluster;
 
 import io.termflow.connector.ConnectorContext;
 import io.termflow.core.budget.Budget;
+import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.message.LogMessage.LogPositions;
 import io.termflow.protocol.message.LogMessage.Mutation;
 import io.termflow.protocol.message.LogMessage.PartitionData;
@@ -57,6 +58,11 @@ public final class GatewayContext implements ConnectorContext {
   @Override
   public long getCatalogVersion() {
     return cluster.getEpochs(List.of(), cancellations.get()).catalogVersion();
+  }
+
+  @Override
+  public void changeCatalog(CatalogMessage.CatalogChange change) {
+    cluster.changeCatalog(change);
   }
 
   @Override

@@ -89,6 +89,7 @@ final class CatalogExecutor {
       case BoundStatement.SetComment set ->
           List.of(catalog.getRelation(set.comment().relationId()));
       case BoundStatement.SetPartitionCount alter -> List.of(alter.table());
+      case BoundStatement.SetInputSettings alter -> List.of(alter.table());
       case BoundStatement.SetRetention alter -> List.of(alter.table());
       case BoundStatement.SetParallelism alter -> List.of(alter.view());
       case BoundStatement.SetErrorPolicy alter -> List.of(alter.view());

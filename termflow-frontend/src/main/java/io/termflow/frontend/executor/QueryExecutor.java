@@ -322,6 +322,11 @@ final class QueryExecutor {
                 + epoch.lastError());
       } else if (epoch.errorState() != null) {
         reportStaleView("materialized view \"" + view.name() + "\" is stale: " + epoch.lastError());
+      } else if (epoch.hasStoppedInput()) {
+        // The view still has every row of the log, and so all that a FLUSH covers.
+        session.client.sendWarning(
+            SqlState.WARNING,
+            "materialized view \"" + view.name() + "\" is stale: " + epoch.lastError());
       }
     }
   }

@@ -121,6 +121,13 @@ public final class StatementDispatcher implements StatementExecutor {
           new CatalogExecutor(execution)
               .applyChange(
                   "ALTER TABLE", new SetPartitionCount(alter.table().id(), alter.partitionCount()));
+      case BoundStatement.SetInputSettings alter ->
+          new CatalogExecutor(execution)
+              .applyChange(
+                  "ALTER TABLE",
+                  new CatalogMessage.SetInputSettings(
+                      alter.table().id(), alter.settings(), alter.removedNames()));
+      case BoundStatement.ResumeTable resume -> ConnectorExecutor.resumeTable(execution, resume);
       case BoundStatement.SetRetention alter ->
           new CatalogExecutor(execution)
               .applyChange(

@@ -24,8 +24,8 @@ public final class KafkaMetrics {
       };
       metrics.addGauge(
           "kafka_reader_up",
-          "0 while the reader fails",
-          reader.state() == ReaderState.FAILING ? 0 : 1,
+          "0 while the reader fails or its table is stopped",
+          reader.state() == ReaderState.FAILING || reader.state() == ReaderState.STOPPED ? 0 : 1,
           labels);
       metrics.addCounter(
           "kafka_errors",

@@ -30,7 +30,10 @@ public final class DeferredDefinitions {
       case BoundStatement.DropRelations drop -> "DROP " + drop.kind().getKeywords();
       case BoundStatement.AlterSchema alter -> alter.commandTag();
       case BoundStatement.SetComment _ -> "COMMENT";
-      case BoundStatement.SetRetention _, BoundStatement.SetPartitionCount _ -> "ALTER TABLE";
+      case BoundStatement.SetRetention _,
+          BoundStatement.SetInputSettings _,
+          BoundStatement.SetPartitionCount _ ->
+          "ALTER TABLE";
       case BoundStatement.SetParallelism _,
           BoundStatement.SetErrorPolicy _,
           BoundStatement.ResetView _ ->

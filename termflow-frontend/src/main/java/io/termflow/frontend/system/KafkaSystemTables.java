@@ -8,10 +8,11 @@ import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
 import io.termflow.frontend.query.BatchSource;
-import io.termflow.protocol.message.KafkaMessage.ReaderStatus;
+import io.termflow.protocol.model.InputStop;
 import io.termflow.protocol.model.Relation;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /** The tables of the schema termflow that describe the input from Kafka. */
@@ -35,11 +36,9 @@ final class KafkaSystemTables {
           define(
               ClusterTables.SCHEMA,
               "kafka_partitions",
-              "table_name, kafka_partition integer, reader_id integer, next_offset bigint, end_offset bigint",
+              "table_name, kafka_partition integer, reader_id integer, next_offset bigint, end_offset bigint, stop_error, resume_offset bigint",
               snapshot ->
-                  snapshot.getKafkaReaders().stream()
-                      .map(KafkaService.PlacedReader::status)
-                      .flatMap(KafkaSystemTables::listPartitions)),
+                  snapshot.getKafkaReaders().stream().flatMap(KafkaSystemTables::listPartitions)),
           new SystemTable(
               ClusterTables.SCHEMA,
               "kafka_errors",
@@ -58,16 +57,22 @@ final class KafkaSystemTables {
 
   private KafkaSystemTables() {}
 
-  private static Stream<List<?>> listPartitions(ReaderStatus reader) {
-    return reader.partitions().stream()
+  private static Stream<List<?>> listPartitions(KafkaService.PlacedReader reader) {
+    Relation.Table table = reader.table();
+    return reader.status().partitions().stream()
         .map(
-            partition ->
-                createRow(
-                    reader.tableName(),
-                    partition.partition(),
-                    reader.readerIndex(),
-                    partition.nextOffset(),
-                    partition.endOffset()));
+            partition -> {
+              InputStop stop =
+                  Objects.requireNonNull(table.kafka()).findStop(partition.partition());
+              return createRow(
+                  reader.status().tableName(),
+                  partition.partition(),
+                  reader.status().readerIndex(),
+                  partition.nextOffset(),
+                  partition.endOffset(),
+                  stop == null ? null : stop.describeStop(table.name()),
+                  stop == null ? null : stop.resumeOffset());
+            });
   }
 
   private static BatchSource prependTableName(Relation.Table table, BatchSource errors) {

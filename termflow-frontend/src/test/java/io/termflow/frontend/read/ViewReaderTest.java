@@ -90,7 +90,8 @@ class ViewReaderTest {
                     new Epochs(
                         catalogVersion,
                         List.of(
-                            new ViewEpoch(VIEW_ID, ViewState.RUNNING, 1, null, null, EPOCH, false)),
+                            new ViewEpoch(
+                                VIEW_ID, ViewState.RUNNING, 1, null, null, EPOCH, false, false)),
                         List.copyOf(liveWorkers.values()));
                 CompletableFuture<R> response = new CompletableFuture<>();
                 loop.schedule(2, () -> response.complete((R) epochs));

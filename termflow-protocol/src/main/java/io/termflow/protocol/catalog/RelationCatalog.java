@@ -48,6 +48,11 @@ public final class RelationCatalog {
   private final Map<Long, ReplacedPlan> replacedPlans = new TreeMap<>();
   private final RoleTable roles = new RoleTable();
   private long version = 1;
+
+  /** The version of which {@link #hasStoppedTable} was computed. */
+  private long stopCheckVersion = -1;
+
+  private boolean hasStoppedTable;
   private long lastRelationId;
 
   public long getVersion() {
@@ -193,6 +198,7 @@ public final class RelationCatalog {
           setPartitionCount(tableId, partitionCount);
       case CatalogMessage.AttachKafkaSource(long tableId, KafkaSource source) ->
           attachKafkaSource(tableId, source);
+      case CatalogMessage.InputChange inputChange -> changeInput(inputChange);
       case CatalogMessage.SetErrorPolicy(long viewId, boolean skipsFailingRows) ->
           setErrorPolicy(viewId, skipsFailingRows);
       case CatalogMessage.PublishRestore restore -> publishRestore(restore);
@@ -454,6 +460,24 @@ public final class RelationCatalog {
     putRelation(getTable(tableId).withKafka(source));
   }
 
+  private void changeInput(CatalogMessage.InputChange change) {
+    Relation.Table table = getTable(change.tableId());
+    if (table.kafka() == null) {
+      throw new TermflowException(
+          SqlState.WRONG_OBJECT_TYPE, "table \"" + table.name() + "\" has no connector");
+    }
+    putRelation(table.withKafka(change.applyTo(table.kafka())));
+  }
+
+  /** Returns whether the connector of any table has stopped. */
+  public boolean hasStoppedTable() {
+    if (stopCheckVersion != version) {
+      stopCheckVersion = version;
+      hasStoppedTable = listTables().stream().anyMatch(table -> table.findInputError() != null);
+    }
+    return hasStoppedTable;
+  }
+
   private Relation.Table getTable(long tableId) {
     if (getRelation(tableId) instanceof Relation.Table table) {
       return table;
@@ -506,6 +530,7 @@ public final class RelationCatalog {
     roles.loadRoles(image.roles());
     replacedPlans.putAll(image.replacedPlans());
     version = image.version();
+    stopCheckVersion = -1;
     lastRelationId = image.lastRelationId();
   }
 }

@@ -9,6 +9,7 @@ import io.termflow.protocol.model.AccessLevel;
 import io.termflow.protocol.model.Comment;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.InputBinding;
+import io.termflow.protocol.model.InputStop;
 import io.termflow.protocol.model.KafkaSource;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Password;
@@ -101,6 +102,44 @@ public sealed interface CatalogMessage extends Message {
   /** Starts the Kafka input of a table, at the positions that its log has. */
   @StoredName("AttachKafkaSource")
   record AttachKafkaSource(long tableId, KafkaSource source) implements CatalogChange {}
+
+  /** Changes the input of a Kafka table. Concurrent changes of other parts stay in effect. */
+  sealed interface InputChange extends CatalogChange {
+    long tableId();
+
+    KafkaSource applyTo(KafkaSource source);
+  }
+
+  @StoredName("SetInputSettings")
+  record SetInputSettings(long tableId, Map<String, String> settings, List<String> removedNames)
+      implements InputChange {
+    @Override
+    public KafkaSource applyTo(KafkaSource source) {
+      return source.withSettings(settings, removedNames);
+    }
+  }
+
+  /** From a reader. It has no effect unless the source still has {@code resumeCount}. */
+  @StoredName("ReportInputStops")
+  record ReportInputStops(
+      long tableId, long resumeCount, List<InputStop> stops, List<Integer> clearedPartitions)
+      implements InputChange {
+    @Override
+    public KafkaSource applyTo(KafkaSource source) {
+      return source.resumeCount() == resumeCount
+          ? source.withStops(stops, clearedPartitions, resumeCount)
+          : source;
+    }
+  }
+
+  /** Restarts the readers, after the stored positions of {@code movedPartitions} have changed. */
+  @StoredName("ResumeInput")
+  record ResumeInput(long tableId, List<Integer> movedPartitions) implements InputChange {
+    @Override
+    public KafkaSource applyTo(KafkaSource source) {
+      return source.withStops(List.of(), movedPartitions, source.resumeCount() + 1);
+    }
+  }
 
   /** Drops a plain view without dependents and creates {@code view}, with a new id, atomically. */
   @StoredName("ReplacePlainView")
@@ -243,6 +282,7 @@ public sealed interface CatalogMessage extends Message {
    * {@code term} is the current one; {@code committed} is null before the first commit.
    *
    * @param isLost whether no copy of a chunk of {@code committed} is left
+   * @param hasStoppedInput whether the connector of one of the view's base tables has stopped
    */
   record ViewEpoch(
       long viewId,
@@ -251,7 +291,8 @@ public sealed interface CatalogMessage extends Message {
       @Nullable String lastError,
       @Nullable SqlState errorState,
       @Nullable CommittedEpoch committed,
-      boolean isLost) {
+      boolean isLost,
+      boolean hasStoppedInput) {
     /** Returns whether a later epoch is expected to replace the lost {@code committed}. */
     public boolean isRebuilding() {
       return isLost && errorState == null;

@@ -22,6 +22,7 @@ public sealed interface KafkaMessage extends Message {
     STARTING,
     RUNNING,
     FAILING,
+    STOPPED,
     UNREACHABLE
   }
 
@@ -33,7 +34,16 @@ public sealed interface KafkaMessage extends Message {
       ReaderState state,
       @Nullable String lastError,
       long errorCount,
-      List<PartitionStatus> partitions) {}
+      List<PartitionStatus> partitions) {
+    /** Returns the status that users see: every reader of a stopped table shows its cause. */
+    public ReaderStatus withStopsOf(Relation.Table table) {
+      String error = table.findInputError();
+      return error == null
+          ? this
+          : new ReaderStatus(
+              tableId, tableName, readerIndex, ReaderState.STOPPED, error, errorCount, partitions);
+    }
+  }
 
   /** {@code nextOffset} is durable. {@code endOffset} is the broker's, if that is known. */
   record PartitionStatus(int partition, long nextOffset, @Nullable Long endOffset) {}

@@ -2,6 +2,8 @@ package io.termflow.protocol.model;
 
 import io.termflow.core.schema.Added;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  *     first release stored, its digits are a date
  * @param topicId of the topic that had the name at CREATE TABLE, to which {@code startOffsets}
  *     apply; null in a table of an earlier release
+ * @param settings the options that ALTER TABLE can change, by name, if the user has set them
+ * @param stops ordered by partition
+ * @param resumeCount rises with each ALTER TABLE ... RESUME, which restarts the readers
  */
 public record KafkaSource(
     String topic,
@@ -32,8 +37,92 @@ public record KafkaSource(
     @Added List<Long> startOffsets,
     @Added long timestampUnitNanos,
     @Added @Nullable Start start,
-    @Added @Nullable String topicId) {
+    @Added @Nullable String topicId,
+    @Added Map<String, String> settings,
+    @Added List<InputStop> stops,
+    @Added long resumeCount) {
+  public static final String ON_ERROR = "on_error";
+  public static final String ALLOW_COMPACTION = "allow_compaction";
+
+  /** A source without settings and stops. */
+  public KafkaSource(
+      String topic,
+      @Nullable String bootstrapServers,
+      @Nullable String connection,
+      Format format,
+      int delimiter,
+      int readerCount,
+      String timeZone,
+      boolean isDebezium,
+      @Nullable String schemaRegistryUrl,
+      List<Long> startOffsets,
+      long timestampUnitNanos,
+      @Nullable Start start,
+      @Nullable String topicId) {
+    this(
+        topic,
+        bootstrapServers,
+        connection,
+        format,
+        delimiter,
+        readerCount,
+        timeZone,
+        isDebezium,
+        schemaRegistryUrl,
+        startOffsets,
+        timestampUnitNanos,
+        start,
+        topicId,
+        Map.of(),
+        List.of(),
+        0);
+  }
+
+  /** Returns whether the readers report and pass what they cannot apply, instead of stopping. */
+  public boolean skipsErrors() {
+    return settings.getOrDefault(ON_ERROR, isDebezium ? "skip" : "stop").equals("skip");
+  }
+
+  /** Returns the value of the Boolean setting {@code name}, which is false by default. */
+  public boolean isEnabled(String name) {
+    return "true".equals(settings.get(name));
+  }
+
+  public @Nullable InputStop findStop(int partition) {
+    return stops.stream().filter(stop -> stop.partition() == partition).findFirst().orElse(null);
+  }
+
   public KafkaSource withResolvedStart(String newTopicId, List<Long> offsets) {
+    return copyWith(offsets, newTopicId, settings, stops, resumeCount);
+  }
+
+  public KafkaSource withSettings(Map<String, String> changed, List<String> removedNames) {
+    Map<String, String> merged = new TreeMap<>(settings);
+    removedNames.forEach(merged::remove);
+    merged.putAll(changed);
+    return copyWith(startOffsets, topicId, merged, stops, resumeCount);
+  }
+
+  /** {@code added} replace the stops of their partitions. */
+  public KafkaSource withStops(
+      List<InputStop> added, List<Integer> clearedPartitions, long newResumeCount) {
+    Map<Integer, InputStop> merged = new TreeMap<>();
+    stops.forEach(stop -> merged.put(stop.partition(), stop));
+    clearedPartitions.forEach(merged::remove);
+    added.forEach(stop -> merged.put(stop.partition(), stop));
+    return copyWith(startOffsets, topicId, settings, List.copyOf(merged.values()), newResumeCount);
+  }
+
+  public KafkaSource withoutStops() {
+    return copyWith(startOffsets, topicId, settings, List.of(), resumeCount);
+  }
+
+  private KafkaSource copyWith(
+      List<Long> newStartOffsets,
+      @Nullable String newTopicId,
+      Map<String, String> newSettings,
+      List<InputStop> newStops,
+      long newResumeCount) {
     return new KafkaSource(
         topic,
         bootstrapServers,
@@ -44,10 +133,13 @@ public record KafkaSource(
         timeZone,
         isDebezium,
         schemaRegistryUrl,
-        offsets,
+        newStartOffsets,
         timestampUnitNanos,
         start,
-        newTopicId);
+        newTopicId,
+        newSettings,
+        newStops,
+        newResumeCount);
   }
 
   /** Where CREATE TABLE starts each partition: at {@code offset}, or else at {@code timeMillis}. */

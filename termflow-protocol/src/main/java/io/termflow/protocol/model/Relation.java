@@ -327,6 +327,16 @@ public sealed interface Relation {
           hasFixedProducers && count == partitionCount);
     }
 
+    /** Returns why the table's connector has stopped, or null. */
+    public @Nullable String findInputError() {
+      if (kafka == null || kafka.stops().isEmpty()) {
+        return null;
+      }
+      int otherCount = kafka.stops().size() - 1;
+      return kafka.stops().getFirst().describeStop(name)
+          + (otherCount == 0 ? "" : " (termflow.kafka_partitions has " + otherCount + " more)");
+    }
+
     public Table withKafka(@Nullable KafkaSource source) {
       return new Table(
           id,

@@ -46,6 +46,8 @@ statement
     | 'DROP' 'INDEX' 'CONCURRENTLY'? ifExists? qualifiedName ('CASCADE' | 'RESTRICT')? # dropIndex
     | 'ALTER' relationKind ifExists? qualifiedName
       ('SET' optionList | isReset='RESET' optionList?)                           # alterRelation
+    | 'ALTER' 'TABLE' ifExists? qualifiedName
+      'RESUME' ('PARTITION' partitionNumber=INTEGER 'AT' 'OFFSET' nextOffset=INTEGER)? # resumeTable
     | 'DROP' (relationKind | 'VIEW') ifExists? qualifiedName (',' qualifiedName)*
       (cascade='CASCADE' | 'RESTRICT')?                                        # dropRelations
     | 'COPY' qualifiedName identifierList? direction=('FROM' | 'TO') copyTail  # copyTable
@@ -322,7 +324,7 @@ identifier : IDENTIFIER | QUOTED_IDENTIFIER | nonReserved ;
 label : identifier | reserved ;
 
 nonReserved
-    : 'ADD' | 'CLOSE' | 'COMMENT' | 'CONCURRENTLY' | 'INDEX' | 'RELEASE' | 'RENAME' | 'SAVEPOINT' | 'UNLISTEN'
+    : 'ADD' | 'CLOSE' | 'COMMENT' | 'CONCURRENTLY' | 'INDEX' | 'RELEASE' | 'RENAME' | 'RESUME' | 'SAVEPOINT' | 'UNLISTEN'
     | 'ABORT' | 'ALTER' | 'AT' | 'BEGIN' | 'BETWEEN' | 'BY' | 'CALL' | 'CASCADE' | 'CHAIN' | 'CHAR'
     | 'CHARACTER' | 'CHARACTERISTICS' | 'COMMIT' | 'COMMITTED' | 'CONFLICT' | 'COPY' | 'CSV' | 'CUBE'
     | 'CURRENT' | 'DATA' | 'DAY' | 'DEALLOCATE' | 'DELETE' | 'DELIMITER' | 'DISCARD' | 'DOUBLE' | 'DROP'

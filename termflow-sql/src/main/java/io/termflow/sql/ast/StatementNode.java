@@ -14,6 +14,7 @@ public sealed interface StatementNode
         StatementNode.CreateView,
         StatementNode.CreatePlainView,
         StatementNode.AlterRelation,
+        StatementNode.ResumeTable,
         StatementNode.AlterSchema,
         StatementNode.DropIndex,
         StatementNode.Comment,
@@ -101,6 +102,11 @@ public sealed interface StatementNode
   /** SET (options) or RESET [(options)]. */
   record AlterRelation(
       QualifiedName name, boolean isView, boolean isIfExists, boolean isReset, List<Option> options)
+      implements StatementNode {}
+
+  /** {@code partition} and {@code offset} are digits, or both null. */
+  record ResumeTable(
+      QualifiedName name, boolean isIfExists, @Nullable String partition, @Nullable String offset)
       implements StatementNode {}
 
   /** {@code kind} is null for CREATE INDEX. */

@@ -101,6 +101,7 @@ public final class Binder {
       case StatementNode.CreatePlainView create ->
           new DefinitionBinder(context).bindCreatePlainView(create);
       case StatementNode.AlterRelation alter -> new DefinitionBinder(context).bindAlter(alter);
+      case StatementNode.ResumeTable resume -> KafkaOptions.bindResume(context, resume);
       case StatementNode.AlterSchema alter -> new SchemaBinder(context).bindAlter(alter);
       case StatementNode.Comment comment -> new SchemaBinder(context).bindComment(comment);
       case StatementNode.DropIndex drop -> new SchemaBinder(context).bindDropIndex(drop);

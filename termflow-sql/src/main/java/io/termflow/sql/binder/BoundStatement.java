@@ -12,6 +12,7 @@ import io.termflow.sql.ast.RelationKind;
 import io.termflow.sql.ast.UtilityStatement;
 import io.termflow.sql.logical.LogicalPlan;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -96,6 +97,13 @@ public sealed interface BoundStatement {
 
   /** {@code retentionMillis} is -1 for unlimited. */
   record SetPartitionCount(Relation.Table table, int partitionCount) implements BoundStatement {}
+
+  record SetInputSettings(
+      Relation.Table table, Map<String, String> settings, List<String> removedNames)
+      implements BoundStatement {}
+
+  /** {@code offsets} has the next offset of at most one partition. */
+  record ResumeTable(Relation.Table table, Map<Integer, Long> offsets) implements BoundStatement {}
 
   record SetRetention(Relation.Table table, long retentionMillis) implements BoundStatement {}
 

@@ -190,6 +190,9 @@ final class DefinitionBinder {
       throw createSyntaxError("ALTER TABLE ... RESET requires a list of options");
     }
     Options options = createOptions(alter.options());
+    if (relation instanceof Relation.Table table && KafkaOptions.changesSettings(table, alter)) {
+      return KafkaOptions.bindSettings(table, options, alter.isReset());
+    }
     if (relation instanceof Relation.View view
         && alter.options().stream().anyMatch(option -> option.name().equals("on_error"))) {
       if (alter.options().size() > 1) {

@@ -7,19 +7,99 @@ import io.termflow.dataflow.value.Utf8;
 import io.termflow.dataflow.value.ValueFormat;
 import io.termflow.protocol.model.KafkaSource;
 import io.termflow.protocol.model.Relation;
+import io.termflow.sql.ast.RelationKind;
+import io.termflow.sql.ast.StatementNode;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Binds the options of {@code CREATE TABLE ... WITH (connector = 'kafka', ...)}. */
+/** Binds the options of a table with {@code connector = 'kafka'}, and their changes. */
 final class KafkaOptions {
   private static final int DEFAULT_READER_COUNT = 2;
   private static final int MAX_READER_COUNT = 64;
   private static final String SERVER = "[\\w.\\[\\]:-]+:\\d{1,5}";
 
+  private static final List<String> BOOLEAN_VALUES = List.of("true", "false");
+
+  /** The options that ALTER TABLE can change, with their valid values. */
+  private static final Map<String, List<String>> SETTINGS =
+      new TreeMap<>(
+          Map.of(
+              KafkaSource.ON_ERROR,
+              List.of("stop", "skip"),
+              KafkaSource.ALLOW_COMPACTION,
+              BOOLEAN_VALUES));
+
   private KafkaOptions() {}
+
+  static boolean changesSettings(Relation.Table table, StatementNode.AlterRelation alter) {
+    return table.kafka() != null
+        && alter.options().stream().anyMatch(option -> SETTINGS.containsKey(option.name()));
+  }
+
+  static BoundStatement bindSettings(Relation.Table table, Options options, boolean isReset) {
+    List<String> removedNames =
+        SETTINGS.keySet().stream()
+            .filter(name -> isReset && options.takeList(name) != null)
+            .toList();
+    Map<String, String> settings = takeSettings(options);
+    if (options.takeList("retention") != null || options.takeList("partitions") != null) {
+      throw TermflowException.createUnsupported(
+          "changing retention or partitions together with an option of the Kafka input");
+    }
+    options.checkAllTaken();
+    return new BoundStatement.SetInputSettings(table, settings, removedNames);
+  }
+
+  static BoundStatement bindResume(BindContext context, StatementNode.ResumeTable resume) {
+    if (resume.isIfExists() && context.findRelation(resume.name()) == null) {
+      return new BoundStatement.Skipped(
+          "ALTER TABLE",
+          "relation " + Errors.quoteName(resume.name()) + " does not exist, skipping");
+    }
+    var table =
+        (Relation.Table)
+            DefinitionBinder.checkKind(
+                context.getRelation(resume.name()), resume.name(), RelationKind.TABLE);
+    if (table.kafka() == null) {
+      throw new TermflowException(
+          SqlState.WRONG_OBJECT_TYPE,
+          "table " + Errors.quoteName(resume.name()) + " has no connector to resume");
+    }
+    try {
+      return new BoundStatement.ResumeTable(
+          table,
+          resume.partition() == null || resume.offset() == null
+              ? Map.of()
+              : Map.of(Integer.valueOf(resume.partition()), Long.valueOf(resume.offset())));
+    } catch (NumberFormatException _) {
+      throw new TermflowException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "partition " + resume.partition() + " or offset " + resume.offset() + " is out of range");
+    }
+  }
+
+  private static Map<String, String> takeSettings(Options options) {
+    Map<String, String> settings = new TreeMap<>();
+    SETTINGS.forEach(
+        (name, values) -> {
+          if (values.equals(BOOLEAN_VALUES)) {
+            if (options.takeList(name) instanceof List<String> list) {
+              settings.put(name, Boolean.toString(options.parseBoolean(name, list)));
+            }
+          } else if (takeMatching(
+                  options, name, "(?i)" + String.join("|", values), String.join(" or ", values))
+              instanceof String text) {
+            settings.put(name, text.toLowerCase(Locale.ROOT));
+          }
+        });
+    return settings;
+  }
 
   /** Returns null for a table without a connector. */
   static @Nullable KafkaSource takeSource(
@@ -91,24 +171,24 @@ final class KafkaOptions {
                 "(milli|micro|nano)?seconds",
                 "seconds, milliseconds, microseconds or nanoseconds");
     return new KafkaSource(
-        topic,
-        servers,
-        connection,
-        KafkaSource.Format.valueOf(format.toUpperCase(Locale.ROOT)),
-        delimiter == null ? ',' : delimiter.charAt(0),
-        readerCount,
-        zone.getId(),
-        "debezium".equalsIgnoreCase(envelope),
-        registryUrl,
-        List.of(),
-        (unit == null ? TimeUnit.MILLISECONDS : TimeUnit.valueOf(unit.toUpperCase(Locale.ROOT)))
-            .toNanos(1),
-        takeStart(options, zone),
-        null);
+            topic,
+            servers,
+            connection,
+            KafkaSource.Format.valueOf(format.toUpperCase(Locale.ROOT)),
+            delimiter == null ? ',' : delimiter.charAt(0),
+            readerCount,
+            zone.getId(),
+            "debezium".equalsIgnoreCase(envelope),
+            registryUrl,
+            List.of(),
+            (unit == null ? TimeUnit.MILLISECONDS : TimeUnit.valueOf(unit.toUpperCase(Locale.ROOT)))
+                .toNanos(1),
+            takeStart(options, zone),
+            null)
+        .withSettings(takeSettings(options), List.of());
   }
 
-  /** Returns null for the start of the topic. */
-  private static KafkaSource.@Nullable Start takeStart(Options options, ZoneId zone) {
+  private static KafkaSource.Start takeStart(Options options, ZoneId zone) {
     String offset =
         takeMatching(
             options, "start_offset", "earliest|latest|\\d{1,18}", "earliest, latest or an offset");
@@ -125,15 +205,13 @@ final class KafkaOptions {
               .getLong();
       return new KafkaSource.Start(null, Math.max(0, Math.ceilDiv(micros, 1000)));
     }
-    return offset == null
-        ? null
-        : new KafkaSource.Start(
-            switch (offset) {
-              case "earliest" -> 0L;
-              case "latest" -> Long.MAX_VALUE;
-              default -> Long.parseLong(offset);
-            },
-            0);
+    return new KafkaSource.Start(
+        switch (Objects.requireNonNullElse(offset, "earliest")) {
+          case "earliest" -> 0L;
+          case "latest" -> Long.MAX_VALUE;
+          default -> Long.parseLong(offset);
+        },
+        0);
   }
 
   /** The error omits the value, which could be a misplaced secret. */

@@ -157,6 +157,12 @@ final class StatementBuilder {
               alter.ifExists() != null,
               alter.isReset != null,
               OptionBuilder.buildOptions(alter.optionList()));
+      case PostgresParser.ResumeTableContext resume ->
+          new StatementNode.ResumeTable(
+              buildQualifiedName(resume.qualifiedName()),
+              resume.ifExists() != null,
+              resume.partitionNumber == null ? null : resume.partitionNumber.getText(),
+              resume.nextOffset == null ? null : resume.nextOffset.getText());
       case DropRelationsContext drop ->
           new DropRelations(
               drop.qualifiedName().stream().map(NameBuilder::buildQualifiedName).toList(),
