@@ -13,7 +13,7 @@ with exit_on_setup_failure(), KafkaBroker(17668) as broker, Cluster("avro_backlo
     broker.run_command("create", "readings", 3)
     broker.send_records("readings", [encode_avro(1 if index % 500 else 99, index, os.urandom(500).hex()) for index in range(RECORD_COUNT)])
     cluster.run_sql(f"CREATE TABLE readings (id int) WITH ({broker.format_options('readings', 'avro')}, "
-                    f"schema_registry_url = '{SchemaRegistry({1: SCHEMA}).url}')")
+                    f"on_error = 'skip', schema_registry_url = '{SchemaRegistry({1: SCHEMA}).url}')")
     start_time, offset = time.time(), 0
     while offset < RECORD_COUNT and time.time() - start_time < 50:
         if not IS_CONTROL:

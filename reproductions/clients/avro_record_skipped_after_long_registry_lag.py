@@ -1,4 +1,3 @@
-# Expected failure: LOSS-38
 """Exits 1 if an Avro record is skipped because the registry receives its schema only after the reader's timeout, or after 60 s.
 
 With --control the registry receives it after 2 s.

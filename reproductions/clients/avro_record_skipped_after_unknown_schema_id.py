@@ -14,8 +14,8 @@ with exit_on_setup_failure(), KafkaBroker(17668) as broker, Cluster("avro_unknow
     broker.run_command("create", "readings", 1)
     broker.send_records("readings", [encode_avro(1 if IS_CONTROL else 100 + index, 0) for index in range(INVALID_COUNT)])
     cluster.run_sql(f"CREATE TABLE readings (id int) WITH ({broker.format_options('readings', 'avro')}, "
-                    f"schema_registry_url = '{SchemaRegistry(schemas).url}')")
-    # The invalid records share one timeout.
+                    f"on_error = 'skip', schema_registry_url = '{SchemaRegistry(schemas).url}')")
+    # The invalid records reach the age at which they are skipped together.
     wait_for_offset(cluster, "readings", INVALID_COUNT)
     broker.send_records("readings", [encode_avro(2, 7)])
     threading.Timer(2, schemas.update, [{2: SCHEMA}]).start()

@@ -33,6 +33,8 @@ with exit_on_setup_failure(), CompactingBroker(17968) as broker, Cluster("first_
         time.sleep(1)
         broker.send_records("items", [create_record(RECORD_COUNT + index)])
     cluster.start_node("frontend-0")
+    assert "delete.retention.ms" in wait_for_stop(cluster, "items")
+    cluster.run_sql("ALTER TABLE items RESUME")
     wait_for_offset(cluster, "items", RECORD_COUNT + 14)
     deleted_rows = cluster.run_sql("SELECT id FROM items WHERE id < 2")
     errors = cluster.run_sql("SELECT kind, first_offset, end_offset, message FROM termflow.kafka_errors")

@@ -1,9 +1,9 @@
-# Expected failure: LOSS-17
 """Exits 1 if a Kafka table from `backup --skip-kafka-rows` of release 6d0b823e skips records of a mirrored topic.
 
 Such a backup has no topic id. Needs TERMFLOW_SECOND_RELEASE.
 """
 from operator_support import *
+from clients_support import wait_for_stop
 
 OLD_RECORDS = ['{"id": -1}'] if IS_CONTROL else ['{"id": -1}'] * 100
 RECORDS = [f'{{"id": {row_id}}}' for row_id in range(150)]
@@ -26,6 +26,9 @@ def has_bug():
         with KafkaBroker(22790) as mirror, Cluster("mirror_target", 22700, workers=1) as target:
             mirror.send_records("events", RECORDS)
             print(require_command(target, "restore", backup_path))
+            if not IS_CONTROL:
+                assert "UNKNOWN_POSITION" in wait_for_stop(target, "events") and target.run_sql(COUNT_QUERY) == [(0,)]
+                target.run_sql("ALTER TABLE events RESUME")
             wait_until(lambda: target.run_sql(COUNT_QUERY) == [(150,)], 25)
             actual = target.run_sql(COUNT_QUERY)
             print("termflow.kafka_errors:", target.run_sql("SELECT kind, message FROM termflow.kafka_errors"))

@@ -1,7 +1,7 @@
 """Exits 1 if records are skipped without a report after a Kafka broker lost its log's tail during an upgrade. Needs TERMFLOW_SECOND_RELEASE."""
 import json
 from operator_support import *
-from clients_support import KafkaBroker, wait_for_offset
+from clients_support import KafkaBroker, wait_for_offset, wait_for_stop
 
 
 def has_bug():
@@ -35,12 +35,16 @@ def has_bug():
         broker.start_broker()
         send_ids(range(1000, 1080))
         cluster.upgrade()
+        if not IS_CONTROL:
+            assert "the right offset is 100 if" in wait_for_stop(cluster, "gps")
+            cluster.run_sql("ALTER TABLE gps RESUME PARTITION 0 AT OFFSET 100")
 
         check_setup(wait_until(lambda: cluster.run_sql("SELECT 1 FROM gps WHERE id = 1079"), 60), "the reader did not resume")
         row_count = cluster.run_sql("SELECT count(*) FROM gps WHERE id >= 1000")[0][0]
         errors = cluster.run_sql("SELECT table_name FROM termflow.kafka_errors")
-        print(f"expected: 80 new rows, or an error report; actual: {row_count} rows, errors of {errors}")
-        return errors != ([] if row_count == 80 else [("gps",)])
+        stopped = cluster.run_sql("SELECT table_name FROM termflow.kafka_readers WHERE state = 'STOPPED'")
+        print(f"expected: 80 new rows, and an error report; actual: {row_count} rows, errors of {errors}, {stopped=}")
+        return row_count != 80 or errors != ([] if IS_CONTROL else [("gps",)]) or stopped != []
 
 
 run_main(has_bug)

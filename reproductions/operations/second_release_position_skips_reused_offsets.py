@@ -1,8 +1,7 @@
-# Expected failure: LOSS-16
 """Exits 1 if records are skipped after a Kafka broker lost its log's tail during an upgrade. Needs TERMFLOW_SECOND_RELEASE."""
 import json
 from operator_support import *
-from clients_support import KafkaBroker, wait_for_offset
+from clients_support import KafkaBroker, wait_for_offset, wait_for_stop
 
 
 def has_bug():
@@ -28,6 +27,9 @@ def has_bug():
         broker.start_broker()
         send_ids(range(1000, 1080))
         cluster.upgrade()
+        if not IS_CONTROL:
+            assert "the right offset is 100 if" in wait_for_stop(cluster, "gps")
+            cluster.run_sql("ALTER TABLE gps RESUME")
 
         check_setup(wait_until(lambda: cluster.run_sql("SELECT 1 FROM gps WHERE id = 1079"), 60), "the reader did not resume")
         row_count = cluster.run_sql("SELECT count(*) FROM gps WHERE id >= 1000")[0][0]

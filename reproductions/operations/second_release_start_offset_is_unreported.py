@@ -3,6 +3,7 @@
 Such a backup has no topic id. Needs TERMFLOW_SECOND_RELEASE.
 """
 from operator_support import *
+from clients_support import wait_for_stop
 
 OLD_RECORDS = ['{"id": -1}'] if IS_CONTROL else ['{"id": -1}'] * 100
 RECORDS = [f'{{"id": {row_id}}}' for row_id in range(150)]
@@ -25,8 +26,11 @@ def has_bug():
         with KafkaBroker(22790) as mirror, Cluster("mirror_target", 22700, workers=1) as target:
             mirror.send_records("events", RECORDS)
             print(require_command(target, "restore", backup_path))
+            if not IS_CONTROL:
+                assert "UNKNOWN_POSITION" in wait_for_stop(target, "events") and target.run_sql(COUNT_QUERY) == [(0,)]
+                target.run_sql("ALTER TABLE events RESUME PARTITION 0 AT OFFSET 100")
             # The original topic could have the same records, of which the table must exclude the first 100.
-            expected = ([(150,)], []) if IS_CONTROL else ([(50,)], [("UNVERIFIED", 100)])
+            expected = ([(150,)], []) if IS_CONTROL else ([(50,)], [("UNKNOWN_POSITION", 100)])
 
             def read_state():
                 return target.run_sql(COUNT_QUERY), target.run_sql("SELECT kind, end_offset FROM termflow.kafka_errors")

@@ -577,10 +577,11 @@ final class KafkaInputTest {
     createTable(name, columns, format, "");
   }
 
+  /** The tests in tests/kafka cover the default, on_error = 'stop'. */
   private static void createTable(String name, String columns, String format, String options)
       throws SQLException {
     sql.execute(
-        "CREATE TABLE %1$s (%2$s) WITH (connector = 'kafka', topic = '%1$s', format = '%3$s', bootstrap_servers = '%4$s'%5$s)"
+        "CREATE TABLE %1$s (%2$s) WITH (connector = 'kafka', topic = '%1$s', format = '%3$s', bootstrap_servers = '%4$s', on_error = 'skip'%5$s)"
             .formatted(name, columns, format, broker.getAddress(), options));
   }
 

@@ -69,7 +69,7 @@ final class MissingRecordsTest {
   @Test
   void recordsAndErrorsAtReusedOffsetsCountAfterEachTruncation() throws Exception {
     broker.createTopic("reused", 1);
-    createTable("reused", "id integer", "");
+    createTable("reused", "id integer", ", on_error = 'skip'");
     sendRecord("reused", 0, null, "{\"id\":1}");
     Path segment = broker.getPartitionDirectory("reused", 0).resolve("0".repeat(20) + ".log");
     long syncedBytes = Files.size(segment);
@@ -107,9 +107,9 @@ final class MissingRecordsTest {
         .createTopics(List.of(new NewTopic("compacted", 1, (short) 1).configs(settings)))
         .all()
         .get();
-    createTable("compacted", "id integer PRIMARY KEY", "");
+    createTable("compacted", "id integer PRIMARY KEY", ", on_error = 'skip'");
     sql.execute("ALTER TABLE compacted RENAME TO keyed");
-    createTable("compacted", "id integer", "");
+    createTable("compacted", "id integer", ", on_error = 'skip'");
     sendRecord("compacted", 0, "1", "{\"id\":1}");
     sql.waitForResult("TABLE keyed UNION ALL TABLE compacted", "1\n1");
 

@@ -37,7 +37,7 @@ import io.termflow.protocol.message.ReconfigurationMessage.PreloadIndex;
 import io.termflow.protocol.message.ReconfigurationMessage.ReleasePartition;
 import io.termflow.protocol.message.ReconfigurationMessage.SealPartition;
 import io.termflow.protocol.model.Address;
-import io.termflow.protocol.model.KafkaPosition;
+import io.termflow.protocol.model.ConnectorPosition;
 import io.termflow.protocol.model.LogGroups;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.Role;
@@ -195,12 +195,7 @@ final class PartitionHandoverTest {
   @Test
   void adoptsConcurrentKafkaPositionsThatExceedOneEntry() {
     Relation.Table table = SimulatedLog.createTable(TABLE_ID, 1, false, -1);
-    var entry =
-        new KafkaPosition.HistoryEntry(Long.MAX_VALUE, KafkaPosition.ChangePosition.UNKNOWN, null);
-    var history = new KafkaPosition.StoredHistory(Collections.nCopies(10_000, entry), null);
-    var position =
-        new KafkaPosition(
-            1, -1, 0, 0, 0, false, null, null, false, 0, history, null, 0, 0, false, null);
+    var position = new ConnectorPosition(2, new byte[250_000]);
     log.await(client.getOffsets(List.of(table)));
 
     List<CompletableFuture<WriteResult>> writes = new ArrayList<>();
@@ -218,7 +213,7 @@ final class PartitionHandoverTest {
     assertEquals(
         40,
         log.await(client.getPositions(List.of(table))).producers().stream()
-            .filter(producer -> position.equals(producer.kafkaPosition()))
+            .filter(producer -> position.equals(producer.position()))
             .count());
     assertRows(table, 40);
   }

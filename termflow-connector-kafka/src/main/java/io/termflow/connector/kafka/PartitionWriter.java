@@ -17,7 +17,6 @@ import io.termflow.protocol.message.LogMessage.TruncateRows;
 import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.message.LogMessage.WriteResult;
 import io.termflow.protocol.message.Message;
-import io.termflow.protocol.model.KafkaPosition;
 import io.termflow.protocol.model.KafkaPosition.ChangePosition;
 import io.termflow.protocol.model.KafkaSource;
 import io.termflow.protocol.model.Relation;
@@ -64,6 +63,9 @@ final class PartitionWriter {
   /** The offset at which the table started. */
   final long startOffset;
 
+  /** The timestamp of the latest record that this session has polled, or 0. */
+  long latestRecordMillis;
+
   /** The id under which the topic's positions are stored. */
   final String topicId;
 
@@ -95,7 +97,7 @@ final class PartitionWriter {
   private volatile long storedOffset;
   private CompletableFuture<Long> tableOffset;
   private long submittedSequence;
-  private @Nullable KafkaPosition submittedPosition;
+  private @Nullable PartitionPosition submittedPosition;
   private long submittedErrorOffset;
   private long reportedGapOffset;
   private @Nullable ChangePosition reportedTruncate;
@@ -131,7 +133,7 @@ final class PartitionWriter {
     storedOffset = position.offset;
     tableOffset = CompletableFuture.completedFuture(initialTableOffset);
     submittedSequence = getSequence(stored);
-    submittedPosition = stored == null ? null : stored.kafkaPosition();
+    submittedPosition = PartitionPosition.decodePosition(stored);
     submittedErrorOffset = getSequence(producers.get(formatProducer(ERROR_PRODUCER_PREFIX)));
     reportedGapOffset = getSequence(producers.get(formatProducer(GAP_PRODUCER_PREFIX)));
   }
@@ -461,7 +463,10 @@ final class PartitionWriter {
   private WriteId createRowWriteId() {
     submittedPosition = position.createSnapshot();
     var continuation =
-        new Continuation(submittedSequence, partition % table.partitionCount(), submittedPosition);
+        new Continuation(
+            submittedSequence,
+            partition % table.partitionCount(),
+            submittedPosition.encodePosition());
     return new WriteId(ROW_PRODUCER_PREFIX + streamName, ++submittedSequence, continuation);
   }
 

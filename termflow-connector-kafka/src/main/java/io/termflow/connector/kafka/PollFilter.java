@@ -74,6 +74,9 @@ final class PollFilter {
                 nextOffsets.put(
                     partition, new OffsetAndMetadata(stop.firstOffset, next.leaderEpoch(), ""));
               }
+              if (!records.isEmpty()) {
+                writer.latestRecordMillis = records.getLast().timestamp();
+              }
               passed.put(partition, records);
               writer.polledOffset = stop == null ? next.offset() : stop.firstOffset;
             });

@@ -1,7 +1,6 @@
 package io.termflow.connector.kafka;
 
 import io.termflow.protocol.message.LogMessage.ProducerPosition;
-import io.termflow.protocol.model.KafkaPosition;
 import io.termflow.protocol.model.KafkaPosition.ChangePosition;
 import io.termflow.protocol.model.SharedKeys;
 import java.util.List;
@@ -11,7 +10,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** A reader's {@link KafkaPosition}, which runs ahead of the stored one. */
+/** A reader's {@link PartitionPosition}, which runs ahead of the stored one. */
 final class ReadPosition {
   static final int NO_EPOCH = -1;
   private static final int MAX_SAMPLE_COUNT = 256;
@@ -22,7 +21,6 @@ final class ReadPosition {
   int truncationCount;
   long caughtUpMillis;
 
-  /** An operator has accepted that compaction may have removed unread records below this offset. */
   long acceptedGapEndOffset;
 
   boolean hasTextKeys;
@@ -42,13 +40,14 @@ final class ReadPosition {
 
   /** {@code stored} is null before the partition's first write. */
   ReadPosition(@Nullable ProducerPosition stored, long startOffset) {
-    KafkaPosition position = stored == null ? null : stored.kafkaPosition();
+    PartitionPosition position = PartitionPosition.decodePosition(stored);
     if (position != null) {
       offset = position.offset();
       leaderEpoch = position.leaderEpoch();
       epochStartOffset = position.epochStartOffset();
       truncationCount = position.truncationCount();
       caughtUpMillis = position.caughtUpMillis();
+      acceptedGapEndOffset = position.acceptedGapEndOffset();
       hasTextKeys = position.hasTextKeys();
       latestChange = position.latestChange();
       truncate = position.truncate();
@@ -69,14 +68,15 @@ final class ReadPosition {
     }
   }
 
-  KafkaPosition createSnapshot() {
+  PartitionPosition createSnapshot() {
     long sourceMillis = latestChange == null ? 0 : latestChange.timeMillis();
-    return new KafkaPosition(
+    return new PartitionPosition(
         offset,
         leaderEpoch,
         epochStartOffset,
         truncationCount,
         caughtUpMillis,
+        acceptedGapEndOffset,
         hasTextKeys,
         latestChange,
         truncate,

@@ -76,7 +76,7 @@ final class StartCheck {
                 .noneMatch(
                     producer ->
                         producer.producer().startsWith(PartitionWriter.ROW_PRODUCER_PREFIX)
-                            && producer.kafkaPosition() == null);
+                            && producer.position() == null);
 
     List<PartitionWriter> unresolved = new ArrayList<>();
     List<PartitionWriter> unverified = new ArrayList<>();

@@ -237,7 +237,7 @@ final class RestoreExecutor {
             new Continuation(
                 0,
                 KafkaService.getProducerPartition(table, groupCount, saved.producer()),
-                saved.kafkaPosition())));
+                saved.position())));
   }
 
   private void addRows(long tableId, Batch batch, boolean areDeleted) {

@@ -8,7 +8,7 @@ import io.termflow.log.state.LogCommand;
 import io.termflow.log.state.LogCommand.LogEntry;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Message.Done;
-import io.termflow.protocol.model.KafkaPosition;
+import io.termflow.protocol.model.ConnectorPosition;
 import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
@@ -97,9 +97,9 @@ final class CommandAppender {
   private static int estimateBytes(LogCommand command) {
     if (command instanceof LogCommand.CommitStatement commit
         && commit.blocks().size() + commit.outcomes().size() <= MAX_ESTIMATED_ITEM_COUNT) {
-      KafkaPosition position = commit.kafkaPosition();
+      ConnectorPosition position = commit.position();
       return commit.lastPiece().length
-          + (position == null ? 0 : RecordCodec.encode(KafkaPosition.class, position).length)
+          + (position == null ? 0 : position.bytes().length)
           + 32 * (commit.blocks().size() + commit.outcomes().size())
           + 3 * commit.producer().name().length();
     }

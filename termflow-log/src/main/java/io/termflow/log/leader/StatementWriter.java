@@ -243,7 +243,7 @@ final class StatementWriter {
     if (refusal != null) {
       throw new TermflowException(refusal.sqlState(), refusal.message());
     }
-    if (!Objects.equals(last.kafkaPosition(), writeId.getPosition())) {
+    if (!Objects.equals(last.position(), writeId.getPosition())) {
       checkContinuation(statement);
     }
     if (writeId.digest() instanceof WriteDigest digest

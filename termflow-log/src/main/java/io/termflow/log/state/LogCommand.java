@@ -5,6 +5,7 @@ import io.termflow.core.schema.StoredName;
 import io.termflow.log.storage.PartitionId;
 import io.termflow.protocol.message.LogMessage.BlockAddress;
 import io.termflow.protocol.message.LogMessage.StatementOutcome;
+import io.termflow.protocol.model.ConnectorPosition;
 import io.termflow.protocol.model.KafkaPosition;
 import io.termflow.protocol.model.WriteDigest;
 import java.util.List;
@@ -52,9 +53,42 @@ public sealed interface LogCommand {
       byte[] lastPiece,
       @Added List<BlockAddress> blocks,
       @Added List<StatementOutcome> outcomes,
-      @Added @Nullable KafkaPosition kafkaPosition,
-      @Added @Nullable WriteDigest digest)
+      @Added @Nullable KafkaPosition legacyPosition,
+      @Added @Nullable WriteDigest digest,
+      @Added @Nullable ConnectorPosition position)
       implements LogCommand {
+    public CommitStatement {
+      position = ConnectorPosition.migrateLegacy(legacyPosition, position);
+      legacyPosition = null;
+    }
+
+    public CommitStatement(
+        long statementId,
+        PartitionId partition,
+        ProducerKey producer,
+        long sequence,
+        long tagRowCount,
+        long baseRowCount,
+        byte[] lastPiece,
+        List<BlockAddress> blocks,
+        List<StatementOutcome> outcomes,
+        @Nullable ConnectorPosition position,
+        @Nullable WriteDigest digest) {
+      this(
+          statementId,
+          partition,
+          producer,
+          sequence,
+          tagRowCount,
+          baseRowCount,
+          lastPiece,
+          blocks,
+          outcomes,
+          null,
+          digest,
+          position);
+    }
+
     public long countBlockRows() {
       return blocks.stream().mapToLong(BlockAddress::rowCount).sum();
     }

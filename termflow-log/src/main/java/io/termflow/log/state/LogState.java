@@ -332,7 +332,7 @@ public final class LogState {
               null,
               commit.outcomes(),
               producers.getOwner(commit.producer()),
-              commit.kafkaPosition(),
+              commit.position(),
               commit.digest()));
     }
   }

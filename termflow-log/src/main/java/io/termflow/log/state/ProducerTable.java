@@ -10,6 +10,7 @@ import io.termflow.protocol.message.LogMessage.ProducerPosition;
 import io.termflow.protocol.message.LogMessage.StatementOutcome;
 import io.termflow.protocol.message.LogMessage.WriteResult;
 import io.termflow.protocol.message.PackedOutcomes;
+import io.termflow.protocol.model.ConnectorPosition;
 import io.termflow.protocol.model.KafkaPosition;
 import io.termflow.protocol.model.WriteDigest;
 import java.util.ArrayList;
@@ -38,10 +39,25 @@ public final class ProducerTable {
       @Nullable Refusal refusal,
       @Added List<StatementOutcome> outcomes,
       @Added @Nullable ProducerOwner owner,
-      @Added @Nullable KafkaPosition kafkaPosition,
-      @Added @Nullable WriteDigest digest) {
+      @Added @Nullable KafkaPosition legacyPosition,
+      @Added @Nullable WriteDigest digest,
+      @Added @Nullable ConnectorPosition position) {
     public LastWrite {
       outcomes = PackedOutcomes.packOutcomes(outcomes);
+      position = ConnectorPosition.migrateLegacy(legacyPosition, position);
+      legacyPosition = null;
+    }
+
+    public LastWrite(
+        ProducerKey producer,
+        long sequence,
+        @Nullable WriteResult result,
+        @Nullable Refusal refusal,
+        List<StatementOutcome> outcomes,
+        @Nullable ProducerOwner owner,
+        @Nullable ConnectorPosition position,
+        @Nullable WriteDigest digest) {
+      this(producer, sequence, result, refusal, outcomes, owner, null, digest, position);
     }
 
     public long getMoveCount() {
@@ -50,7 +66,7 @@ public final class ProducerTable {
 
     public LastWrite withOwner(ProducerOwner newOwner) {
       return new LastWrite(
-          producer, sequence, result, refusal, outcomes, newOwner, kafkaPosition, digest);
+          producer, sequence, result, refusal, outcomes, newOwner, position, digest);
     }
 
     public @Nullable ProducerHandover toHandover() {
@@ -120,7 +136,7 @@ public final class ProducerTable {
                     write.sequence(),
                     Objects.requireNonNull(write.result()).rowCount(),
                     write.outcomes(),
-                    write.kafkaPosition(),
+                    write.position(),
                     write.digest()))
         .toList();
   }

@@ -11,6 +11,7 @@ import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.protocol.message.Message.Done;
 import io.termflow.protocol.model.Address;
+import io.termflow.protocol.model.ConnectorPosition;
 import io.termflow.protocol.model.KafkaPosition;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
@@ -58,7 +59,7 @@ public sealed interface LogMessage extends Message {
               + "\"; a retry must be identical, and a new write needs a higher sequence");
     }
 
-    public @Nullable KafkaPosition getPosition() {
+    public @Nullable ConnectorPosition getPosition() {
       return continuation == null ? null : continuation.position();
     }
   }
@@ -68,7 +69,7 @@ public sealed interface LogMessage extends Message {
    * {@code previousSequence}, which is 0 before its first write. The log stores {@code position}
    * with the write, and a write with the same sequence is a repeat only if it has the same one.
    */
-  record Continuation(long previousSequence, int partition, @Nullable KafkaPosition position) {
+  record Continuation(long previousSequence, int partition, @Nullable ConnectorPosition position) {
     public Continuation(long previousSequence, int partition) {
       this(previousSequence, partition, null);
     }
@@ -106,10 +107,24 @@ public sealed interface LogMessage extends Message {
       long sequence,
       long rowCount,
       @Added List<StatementOutcome> outcomes,
-      @Added @Nullable KafkaPosition kafkaPosition,
-      @Added @Nullable WriteDigest digest) {
+      @Added @Nullable KafkaPosition legacyPosition,
+      @Added @Nullable WriteDigest digest,
+      @Added @Nullable ConnectorPosition position) {
     public ProducerPosition {
       outcomes = PackedOutcomes.packOutcomes(outcomes);
+      position = ConnectorPosition.migrateLegacy(legacyPosition, position);
+      legacyPosition = null;
+    }
+
+    public ProducerPosition(
+        long tableId,
+        String producer,
+        long sequence,
+        long rowCount,
+        List<StatementOutcome> outcomes,
+        @Nullable ConnectorPosition position,
+        @Nullable WriteDigest digest) {
+      this(tableId, producer, sequence, rowCount, outcomes, null, digest, position);
     }
 
     /** Returns what one statement reported. A write without outcomes is a single statement. */

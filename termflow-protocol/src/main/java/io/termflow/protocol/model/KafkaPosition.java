@@ -5,25 +5,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How far a table has read one Kafka partition. The log stores it atomically with the rows.
- *
- * @param offset of the next record
- * @param leaderEpoch a leader epoch whose log contained everything below {@code offset}, or -1
- * @param epochStartOffset the records that were read from this offset on have {@code leaderEpoch}
- * @param truncationCount how often the broker has lost records that were read
- * @param caughtUpMillis when the reader first read a record or was last at the partition's end, or
- *     0
- * @param hasTextKeys whether record keys that are valid JSON are the text of the key column
- * @param latestChange no Debezium event that was read is after it; null before the first
- * @param truncate the latest Debezium truncate of a topic with several partitions
- * @param isTruncatePending whether {@code truncate} can still delete later rows of this partition
- * @param rewindOffset no change below it is after the pending {@code truncate}
- * @param creations the latest Debezium creations that omitted values, by the hash of their key
- * @param deletions the latest deletions of key changes that were stored before their creation
- * @param deletionKeyHash of the latest record's key if that is a Debezium deletion, or else 0
- * @param compactedEndOffset a record below it can have superseded one that was never read
- * @param hasOtherScalarKeys whether a Debezium record key was one value other than its row's key
- * @param sharedKeys null unless this partition's events have recently changed them
+ * The layout in which release 9ed61b1f stored the position of a Kafka partition. Stored records
+ * have no lengths, so only this declaration can read past one. Each is converted to a {@link
+ * ConnectorPosition} as it is read, and none is written. The layout must never change.
  */
 public record KafkaPosition(
     long offset,

@@ -1,5 +1,6 @@
 package io.termflow.testkit.format;
 
+import io.termflow.connector.kafka.PartitionPosition;
 import io.termflow.coordinator.state.Change;
 import io.termflow.coordinator.state.ClusterState;
 import io.termflow.frontend.backup.BackupRecord;
@@ -25,7 +26,8 @@ final class StoredRoots {
         "coordinator-change", Change.class,
         "coordinator-position", MembershipMessage.CoordinatorPosition.class,
         "coordinator-snapshot", Class.forName(ClusterState.class.getName() + "$Image"),
-        "log-entry", LogCommand.LogEntry.class,
+        "kafka-position", PartitionPosition.class,
+"log-entry", LogCommand.LogEntry.class,
         "log-rows", LogMessage.EncodedRows.class,
         "log-snapshot", Class.forName(LogState.class.getName() + "$LogSnapshot"));
   }

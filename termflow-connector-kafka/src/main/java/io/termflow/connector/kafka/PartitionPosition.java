@@ -1,0 +1,99 @@
+package io.termflow.connector.kafka;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.core.codec.RecordCodec;
+import io.termflow.protocol.message.LogMessage.ProducerPosition;
+import io.termflow.protocol.model.ConnectorPosition;
+import io.termflow.protocol.model.KafkaPosition;
+import io.termflow.protocol.model.KafkaPosition.ChangePosition;
+import io.termflow.protocol.model.KafkaPosition.StoredHistory;
+import io.termflow.protocol.model.SharedKeys;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How far a table has read one Kafka partition. The log stores it atomically with the rows.
+ *
+ * @param offset of the next record
+ * @param leaderEpoch a leader epoch whose log contained everything below {@code offset}, or -1
+ * @param epochStartOffset the records that were read from this offset on have {@code leaderEpoch}
+ * @param truncationCount how often the broker has lost records that were read
+ * @param caughtUpMillis when the reader first read a record or was last at the partition's end, or
+ *     0
+ * @param acceptedGapEndOffset RESUME has accepted that compaction removed unread records below it
+ * @param hasTextKeys whether record keys that are valid JSON are the text of the key column
+ * @param latestChange no Debezium event that was read is after it; null before the first
+ * @param truncate the latest Debezium truncate of a topic with several partitions
+ * @param isTruncatePending whether {@code truncate} can still delete later rows of this partition
+ * @param rewindOffset no change below it is after the pending {@code truncate}
+ * @param creations the latest Debezium creations that omitted values, by the hash of their key
+ * @param deletions the latest deletions of key changes that were stored before their creation
+ * @param deletionKeyHash of the latest record's key if that is a Debezium deletion, or else 0
+ * @param compactedEndOffset a record below it can have superseded one that was never read
+ * @param hasOtherScalarKeys whether a Debezium record key was one value other than its row's key
+ * @param sharedKeys null unless this partition's events have recently changed them
+ */
+public record PartitionPosition(
+    long offset,
+    int leaderEpoch,
+    long epochStartOffset,
+    int truncationCount,
+    long caughtUpMillis,
+    long acceptedGapEndOffset,
+    boolean hasTextKeys,
+    @Nullable ChangePosition latestChange,
+    @Nullable ChangePosition truncate,
+    boolean isTruncatePending,
+    long rewindOffset,
+    @Nullable StoredHistory creations,
+    @Nullable StoredHistory deletions,
+    long deletionKeyHash,
+    long compactedEndOffset,
+    boolean hasOtherScalarKeys,
+    @Nullable SharedKeys sharedKeys) {
+  private static final int FORMAT_VERSION = 2;
+
+  /** Returns null before the first write, and for the releases that stored only a sequence. */
+  static @Nullable PartitionPosition decodePosition(@Nullable ProducerPosition producer) {
+    ConnectorPosition stored = producer == null ? null : producer.position();
+    if (stored == null) {
+      return null;
+    }
+    return switch (stored.formatVersion()) {
+      case FORMAT_VERSION -> RecordCodec.decode(PartitionPosition.class, stored.bytes());
+      case ConnectorPosition.LEGACY_VERSION ->
+          convertLegacy(RecordCodec.decode(KafkaPosition.class, stored.bytes()));
+      default ->
+          throw new TermflowException(
+              SqlState.FEATURE_NOT_SUPPORTED,
+              "a stored Kafka position has format version "
+                  + stored.formatVersion()
+                  + "; use the newer release that wrote it");
+    };
+  }
+
+  ConnectorPosition encodePosition() {
+    return new ConnectorPosition(FORMAT_VERSION, RecordCodec.encode(PartitionPosition.class, this));
+  }
+
+  private static PartitionPosition convertLegacy(KafkaPosition legacy) {
+    return new PartitionPosition(
+        legacy.offset(),
+        legacy.leaderEpoch(),
+        legacy.epochStartOffset(),
+        legacy.truncationCount(),
+        legacy.caughtUpMillis(),
+        0,
+        legacy.hasTextKeys(),
+        legacy.latestChange(),
+        legacy.truncate(),
+        legacy.isTruncatePending(),
+        legacy.rewindOffset(),
+        legacy.creations(),
+        legacy.deletions(),
+        legacy.deletionKeyHash(),
+        legacy.compactedEndOffset(),
+        legacy.hasOtherScalarKeys(),
+        legacy.sharedKeys());
+  }
+}
