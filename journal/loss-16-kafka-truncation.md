@@ -1,4 +1,4 @@
-# LOSS-16: records were skipped after a broker lost its tail (open)
+# LOSS-16: records were skipped after a broker lost its tail
 
 Found by an independent tester of the clients.
 
@@ -31,18 +31,14 @@ and a rewind would then store records twice.
 - The epoch in a producer of its own: a stale reader can store a later epoch, and then lose the race for the position.
   The stored pair would hide the truncation.
 
-## Limits
+## The remainder
 
-If a broker lost its tail during the upgrade and has grown past the position, the records at the reused offsets are
-reported, but not read: `reproductions/operations/second_release_position_skips_reused_offsets.py` is the expected failure.
-An intact position is reported too if its last record has no row, as after retention. A truncation of a broker whose epochs were restored to lower numbers is found only while the partition is shorter
+The earlier release stored an offset and rows, but not which record gave which row, so the reader cannot always tell reused offsets from
+records that it has read. It reported `UNVERIFIED` and read on, which skipped the new records. It now [stops](kafka-stops.md) as `UNKNOWN_POSITION`, and
+proposes the start of the record's leader epoch, which it finds by a binary search. `RESUME` then gives all 80 rows.
+
+A truncation of a broker whose epochs were restored to lower numbers is found only while the partition is shorter
 than the position; that was not reproduced.
-
-## Why the remainder has no fix
-
-The earlier release stored an offset and rows, but not which record gave which row. Take a partition whose latest leader epoch starts below the position,
-and whose records of that epoch have no equal row. Either they replaced lost ones, and must be read. Or they were read, and retention removed their rows,
-or that release decoded them differently; reading them then stores them twice. The broker and the table can be the same in both cases.
 
 ## Cost
 

@@ -1,4 +1,4 @@
-# LOSS-17: another topic of the same name went unreported (open)
+# LOSS-17: another topic of the same name went unreported
 
 Found by independent testers of the clients and of the operator's tools.
 
@@ -19,19 +19,15 @@ definition.
 
 ## Limits
 
-- A backup without rows that an earlier release took has no id, so nothing can tell its topic from a mirror.
-  Its start offsets apply, and each one that excludes a record is reported as `UNVERIFIED`, unless `start_offset` named it.
-  `reproductions/operations/second_release_backup_skips_mirrored_records.py` is the expected failure: the records are not read.
-- A full restore against a mirror reports `TOPIC_REPLACED`, and reads the saved records again. The mirror's offsets have
-  no known relation to the saved ones.
 - Records do not name their topic's id. The reader asks for it after each change of the consumer's metadata. If the asked
   broker lags behind the partition's leader for as long as it takes to delete, create and fill the topic, records could be
   stored twice. One broker cannot show this, and it was not tried with several.
 
-## Why the remainder has no fix
+## The remainder
 
-Such a backup has the topic's name and start offsets, and no topic id, position or row. A mirror with 150 of the table's records and an original topic whose first 100 records
-precede the table's start can have the same content. The same backup must then give 150 rows in one case and 50 in the other.
+A backup without rows that an earlier release took has the topic's name and start offsets, and no id. A mirror and the original topic can have the same
+content, and the same backup must give 150 rows from one and 50 from the other. The reader applied the offsets and reported `UNVERIFIED`.
+It now resolves `'earliest'` and `start_time` again, and otherwise [stops](kafka-stops.md), as does any table whose topic has another id.
 
 ## Tests
 

@@ -1,4 +1,4 @@
-# LOSS-38: Avro records were skipped while the schema registry lagged (open)
+# LOSS-38: Avro records were skipped while the schema registry lagged
 
 An independent tester listed it as a lead.
 
@@ -13,8 +13,8 @@ below the partitions' end offsets at its start. A later record gets a wait of it
 
 **Cost.** While records with ever different unknown ids keep arriving, their reader advances only every 15 s.
 
-**Open.** A record is still `MALFORMED` if the registry denies its schema for over 15 s. No fix is possible: a lagging registry and an id that never
-exists give the same answers for any finite time. Waiting without a limit lets one invalid record stop the table, and storing the record later breaks its partition's order.
+**Final fix.** A lagging registry and an id that never exists give the same answers for any finite time, so any timeout loses records.
+`SchemaTimeout` is deleted. The partition [stops](kafka-stops.md) before the record, and continues by itself when the schema arrives.
 
 **Tests.** In `reproductions/clients`: `avro_record_skipped_while_registry_lags.py` and `avro_record_skipped_after_unknown_schema_id.py`.
-`avro_record_skipped_after_long_registry_lag.py` is the expected failure.
+The final fix has `avro_record_skipped_after_long_registry_lag.py`, and `tests/kafka/test_stops.py`.

@@ -1,4 +1,4 @@
-# WRONG-52: a Debezium timestamp(3) beside a timestamp(6) was stored in 1970 (open)
+# WRONG-52: a Debezium timestamp(3) beside a timestamp(6) was stored in 1970
 
 An independent tester of the clients found it.
 
@@ -12,9 +12,8 @@ unless its milliseconds are one of those days or in the years 1800 to 2200.
 
 **Cost.** Milliseconds outside those years are read as microseconds, and reported.
 
-**Open.** The milliseconds of 2024 are also the microseconds of January 1970, and the record has nothing else to decide by. A column that declares a
-lower precision than its source's, against the manual, misreads January 1969 to January 1971; from November 1969 to March 1970 without a report.
-No fix is possible: both sources send the same bytes to the same table definition, so every rule misreads one of them.
-`debezium_microseconds_near_1970_read_as_milliseconds.py` is the expected failure.
+**Final fix.** The milliseconds of 2024 are also the microseconds of January 1970, so every rule misreads one of them. The rule above is
+deleted. `timestamp_unit` names units of single columns, a definition that needs one fails with `22023`, and a stored table
+[stops](kafka-stops.md) at an ambiguous number.
 
-**Tests.** `reproductions/clients/debezium_mixed_timestamp_precisions.py` and `debezium_microseconds_in_rounded_column.py`.
+**Tests.** `tests/kafka/test_decoding.py` and `DebeziumValuesTest`.

@@ -45,7 +45,7 @@ groups:
         expr: min by (table) (termflow_kafka_reader_up) == 0
         for: 1m
         labels: {severity: page}
-        annotations: {summary: "Table {{ $labels.table }} cannot read Kafka; see termflow.kafka_readers."}
+        annotations: {summary: "Table {{ $labels.table }} cannot read Kafka, or is stopped; see termflow.kafka_readers."}
       - alert: TermflowKafkaRecordsNotStored
         expr: sum by (table) (increase(termflow_kafka_errors_total[10m])) > 0
         labels: {severity: warning}

@@ -6,7 +6,6 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.DecimalNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -14,21 +13,18 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Value;
-import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.value.Utf8;
 import io.termflow.protocol.message.LogMessage.MergeRows;
 import io.termflow.protocol.model.KafkaPosition.ChangePosition;
 import io.termflow.protocol.model.Relation;
 import java.io.IOException;
-import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.time.DateTimeException;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Supplier;
@@ -46,7 +42,7 @@ final class DebeziumDecoder {
           UNAVAILABLE,
           "{\"" + UNAVAILABLE + "\":\"" + UNAVAILABLE + "\"}",
           Base64.getEncoder().encodeToString(Utf8.encode(UNAVAILABLE)),
-          formatBytes(Utf8.encode(UNAVAILABLE)),
+          DebeziumValues.formatBytes(Utf8.encode(UNAVAILABLE)),
           UUID.nameUUIDFromBytes(Utf8.encode(UNAVAILABLE)).toString());
 
   private static final ObjectMapper JSON = new ObjectMapper();
@@ -66,11 +62,13 @@ final class DebeziumDecoder {
 
   private final Relation.Table table;
   private final RecordDecoder rows;
+  private final DebeziumValues values;
   private final Map<String, Integer> columnsByName = new HashMap<>();
 
   DebeziumDecoder(Relation.Table table, RecordDecoder rows) {
     this.table = table;
     this.rows = rows;
+    values = new DebeziumValues(Objects.requireNonNull(table.kafka()));
     table
         .listVisiblePositions()
         .forEach(column -> columnsByName.put(table.columns().get(column).name(), column));
@@ -208,9 +206,15 @@ final class DebeziumDecoder {
   }
 
   byte[] convertMember(Event event, String member, boolean isKeyOnly, List<Integer> unavailable) {
+    JsonNode row = getMember(event.payload(), member);
+    JsonNode source = event.payload().path("source");
+    if (member.equals("after") && !isKeyOnly) {
+      rows.getMemberHistory().recordDebeziumRow(row, source);
+    }
     return convertRow(
-        getMember(event.payload(), member),
+        row,
         mapFields(event.schema()).getOrDefault(member, MissingNode.getInstance()),
+        source,
         isKeyOnly,
         unavailable);
   }
@@ -234,7 +238,8 @@ final class DebeziumDecoder {
       }
       if (field.getValue().isTextual() && type.scale() instanceof Integer scale) {
         field.setValue(
-            convertDecimal(field.getValue(), JSON.createObjectNode().put("scale", scale)));
+            DebeziumValues.convertDecimal(
+                field.getValue(), JSON.createObjectNode().put("scale", scale)));
       } else if (field.getValue().isIntegralNumber()
           && TemporalNumbers.formatNumber(type.name(), field.getValue().asLong())
               instanceof String formatted) {
@@ -246,6 +251,7 @@ final class DebeziumDecoder {
         record.path("payload").isObject() && record.has("schema")
             ? record.path("schema")
             : rowSchema,
+        MissingNode.getInstance(),
         true,
         new ArrayList<>());
   }
@@ -255,7 +261,11 @@ final class DebeziumDecoder {
    * the other columns, which a delete event fills with arbitrary values.
    */
   private byte[] convertRow(
-      JsonNode row, JsonNode schema, boolean isKeyOnly, List<Integer> unavailable) {
+      JsonNode row,
+      JsonNode schema,
+      JsonNode source,
+      boolean isKeyOnly,
+      List<Integer> unavailable) {
     Map<String, JsonNode> fields = mapFields(schema);
     ObjectNode converted = JSON.createObjectNode();
     for (Map.Entry<String, JsonNode> member : row.properties()) {
@@ -270,10 +280,11 @@ final class DebeziumDecoder {
         try {
           converted.set(
               name,
-              convertValue(
+              values.convertValue(
                   member.getValue(),
                   fields.getOrDefault(name, MissingNode.getInstance()),
-                  table.columns().get(column).type().kind()));
+                  table.columns().get(column).type(),
+                  source));
         } catch (IllegalArgumentException
             | ArithmeticException
             | DateTimeException
@@ -283,77 +294,6 @@ final class DebeziumDecoder {
       }
     }
     return Utf8.encode(converted.toString());
-  }
-
-  /** {@code schema} is missing unless the record is JSON with its schema. */
-  private static JsonNode convertValue(JsonNode value, JsonNode schema, TypeKind kind) {
-    String typeName = schema.path("name").asText();
-    if (value.isNull()) {
-      return value;
-    }
-    if (value.isArray() && kind.isArray()) {
-      ArrayNode elements = JSON.createArrayNode();
-      value.forEach(
-          element ->
-              elements.add(convertValue(element, schema.path("items"), kind.getElementKind())));
-      return elements;
-    }
-    if (value.isIntegralNumber() && value.canConvertToLong()) {
-      String text = formatInteger(value.asLong(), typeName, kind);
-      return text == null ? value : TextNode.valueOf(text);
-    }
-    if (value.isTextual() && typeName.equals("org.apache.kafka.connect.data.Decimal")) {
-      return convertDecimal(value, schema.path("parameters"));
-    }
-    if (typeName.equals("io.debezium.data.VariableScaleDecimal")
-        || (kind == TypeKind.NUMERIC && value.has("scale"))) {
-      return convertDecimal(value.path("value"), value);
-    }
-    if (kind == TypeKind.BYTEA) {
-      if (!schema.isMissingNode() && !schema.path("type").asText().equals("bytes")) {
-        throw RowSplitter.createFormatError("a bytea value needs binary.handling.mode=bytes");
-      }
-      return TextNode.valueOf(formatBytes(decodeBytes(value)));
-    }
-    if (value.isTextual() && (kind == TypeKind.TIMESTAMPTZ || kind == TypeKind.TIMESTAMP)) {
-      return TextNode.valueOf(TemporalNumbers.convertIsoYear(value.asText()));
-    }
-    return value;
-  }
-
-  /** Returns null for a number that {@link RecordDecoder} interprets. */
-  private static @Nullable String formatInteger(long value, String typeName, TypeKind kind) {
-    String text = TemporalNumbers.formatNumber(typeName, value);
-    if (text == null && kind == TypeKind.TIME) {
-      throw RowSplitter.createFormatError(
-          "the unit of the time " + value + " is unknown; enable the converter's schemas");
-    }
-    return switch (kind) {
-      case DATE, TIME -> text;
-      case TIMESTAMP, TIMESTAMPTZ ->
-          text != null ? text : TemporalNumbers.findInfiniteTimestamp(value);
-      case INTERVAL -> text != null ? text : TemporalNumbers.formatDuration(value);
-      default -> null;
-    };
-  }
-
-  private static JsonNode convertDecimal(JsonNode unscaled, JsonNode parameters) {
-    return DecimalNode.valueOf(
-        new BigDecimal(
-            new BigInteger(decodeBytes(unscaled)),
-            Integer.parseInt(parameters.path("scale").asText())));
-  }
-
-  /** Bytes are base64 in JSON, and hexadecimal after the conversion from Avro. */
-  private static byte[] decodeBytes(JsonNode value) {
-    String text = value.asText();
-    return text.startsWith("\\x")
-        ? HexFormat.of().parseHex(text.substring(2))
-        : Base64.getDecoder().decode(text);
-  }
-
-  private static String formatBytes(byte[] bytes) {
-    return "\\x" + HexFormat.of().formatHex(bytes);
   }
 
   private static boolean isUnavailable(JsonNode value) {

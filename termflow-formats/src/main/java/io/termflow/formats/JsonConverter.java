@@ -1,10 +1,7 @@
 package io.termflow.formats;
 
-import io.termflow.protocol.model.Relation;
 import java.nio.ByteBuffer;
-import java.util.HashMap;
 import java.util.Map;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -23,23 +20,4 @@ public interface JsonConverter extends UnaryOperator<byte[]> {
 
   /** Returns, by field, the types of the row in {@code member} of {@code record}. */
   Map<String, FieldType> mapFieldTypes(byte[] record, String member);
-
-  /**
-   * Returns whether a row's member fills a column of {@code table} with an integer or an array of
-   * them.
-   */
-  static Predicate<String> createIntegerMemberPredicate(Relation.Table table) {
-    Map<String, Integer> columnsByName = new HashMap<>();
-    table
-        .listVisiblePositions()
-        .forEach(column -> columnsByName.put(table.columns().get(column).name(), column));
-    return member -> {
-      int column = JsonRecordSplitter.findColumn(columnsByName, member);
-      if (column < 0) {
-        return false;
-      }
-      var type = table.columns().get(column).type();
-      return JsonNumbers.isInteger(type.kind().isArray() ? type.getElementType() : type);
-    };
-  }
 }

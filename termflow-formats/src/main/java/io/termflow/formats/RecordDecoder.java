@@ -14,6 +14,7 @@ import io.termflow.dataflow.value.Utf8;
 import io.termflow.dataflow.value.ValueFormat;
 import io.termflow.protocol.model.KafkaSource;
 import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.TimestampUnit;
 import java.nio.ByteBuffer;
 import java.time.ZoneId;
 import java.util.Arrays;
@@ -43,12 +44,23 @@ public final class RecordDecoder {
   /** Builders cannot remove a value, so a row that fails halfway is completed and dropped later. */
   private final BitSet rejectedRows = new BitSet();
 
-  private boolean hasAmbiguousUnit;
+  private final TimestampUnit[] timestampUnits;
+  private final MemberHistory memberHistory;
 
   /** The part of {@link #estimateDecodedBytes} that is not in the current batch. */
   private long finishedBytes;
 
+  /** For single records, which are not compared with the topic's other ones. */
   public RecordDecoder(Relation.Table table, KafkaSource source) {
+    this(table, source, new MemberHistory(table));
+  }
+
+  public RecordDecoder(Relation.Table table, KafkaSource source, MemberHistory memberHistory) {
+    this.memberHistory = memberHistory;
+    timestampUnits =
+        table.columns().stream()
+            .map(column -> TimestampUnit.forColumn(source, column))
+            .toArray(TimestampUnit[]::new);
     this.table = table;
     this.source = source;
     List<Relation.ColumnDefinition> columns = table.columns();
@@ -115,11 +127,8 @@ public final class RecordDecoder {
         : ByteBuffer.wrap(splitter.fieldData, start, splitter.fieldEnds[column] - start);
   }
 
-  /** Returns whether the unit of a timestamp was guessed since the previous call. */
-  public boolean pollAmbiguousUnit() {
-    boolean result = hasAmbiguousUnit;
-    hasAmbiguousUnit = false;
-    return result;
+  MemberHistory getMemberHistory() {
+    return memberHistory;
   }
 
   boolean isLatestFieldNumber(int column) {
@@ -202,9 +211,8 @@ public final class RecordDecoder {
       byte[] text =
           Utf8.encode(
               isJsonArray
-                  ? convertArray(types[column].getElementType(), json)
-                  : JsonNumbers.convertNumber(
-                      types[column], json, source, () -> hasAmbiguousUnit = true));
+                  ? convertArray(column, json)
+                  : convertNumber(column, types[column], json));
       valueFormats[column].parseText(text, 0, text.length, builders[column]);
       return;
     }
@@ -219,8 +227,18 @@ public final class RecordDecoder {
     }
   }
 
+  private String convertNumber(int column, DataType type, String number) {
+    String text =
+        JsonNumbers.convertNumber(type, number, source.isDebezium(), timestampUnits[column]);
+    if (source.isDebezium() && !source.isEnabled(KafkaSource.ALLOW_ROUNDING)) {
+      DebeziumValues.checkRounding(text, type);
+    }
+    return text;
+  }
+
   /** Returns the array literal with the elements of a JSON array. */
-  private String convertArray(DataType elementType, String json) {
+  private String convertArray(int column, String json) {
+    DataType elementType = types[column].getElementType();
     StringJoiner literal = new StringJoiner(",", "{", "}");
     for (JsonText.Child child : JsonText.listChildren(json)) {
       String text = JsonText.unquoteValue(child.text());
@@ -228,9 +246,7 @@ public final class RecordDecoder {
         text = child.text();
       } else if (JsonText.getTypeName(child.text()).equals("number")
           && (JsonNumbers.isInteger(elementType) || JsonNumbers.isTemporal(elementType))) {
-        text =
-            JsonNumbers.convertNumber(
-                elementType, child.text(), source, () -> hasAmbiguousUnit = true);
+        text = convertNumber(column, elementType, child.text());
       }
       literal.add(text == null ? "NULL" : ArrayText.quoteElement(text));
     }

@@ -12,6 +12,7 @@ import io.termflow.protocol.model.Relation;
 import java.nio.ByteBuffer;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -104,19 +105,20 @@ final class ChangeDecoderTest {
       DataType type, boolean isDebezium, String key, String... values) {
     var source =
         new KafkaSource(
-            "topic",
-            null,
-            "connection",
-            KafkaSource.Format.JSON,
-            ',',
-            1,
-            "Asia/Tokyo",
-            isDebezium,
-            null,
-            List.of(),
-            1_000_000,
-            null,
-            null);
+                "topic",
+                null,
+                "connection",
+                KafkaSource.Format.JSON,
+                ',',
+                1,
+                "Asia/Tokyo",
+                isDebezium,
+                null,
+                List.of(),
+                1_000_000,
+                null,
+                null)
+            .withSettings(Map.of(KafkaSource.TIMESTAMP_UNIT, "milliseconds"), List.of());
     var column = new Relation.ColumnDefinition("id", type, true, null);
     var table = new Relation.Table(1, "events", List.of(column), List.of(0), 1, -1, source);
     var rows = new RecordDecoder(table, source);

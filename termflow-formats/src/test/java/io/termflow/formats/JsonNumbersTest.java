@@ -3,7 +3,7 @@ package io.termflow.formats;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.termflow.core.type.DataType;
-import io.termflow.protocol.model.KafkaSource;
+import io.termflow.protocol.model.TimestampUnit;
 import org.junit.jupiter.api.Test;
 
 final class JsonNumbersTest {
@@ -17,8 +17,7 @@ final class JsonNumbersTest {
     return JsonNumbers.convertNumber(
         DataType.TIMESTAMPTZ,
         "20270102",
-        new KafkaSource(
-            null, null, null, null, 0, 0, null, false, null, null, unitNanos, null, null),
-        () -> {});
+        false,
+        new TimestampUnit(unitNanos, TimestampUnit.Certainty.DECLARED));
   }
 }

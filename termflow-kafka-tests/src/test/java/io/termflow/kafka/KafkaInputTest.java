@@ -284,11 +284,16 @@ final class KafkaInputTest {
     String seconds = "SELECT extract(epoch FROM seen)::integer FROM started ORDER BY 1";
     for (String option :
         List.of("start_offset = 2", "start_time = '" + start.plusMillis(1500) + "'")) {
-      createTable("started", "seen timestamptz", "json", ", " + option);
+      createTable(
+          "started", "seen timestamptz", "json", ", timestamp_unit = 'milliseconds', " + option);
       sql.waitForResult(seconds, "2\n3");
       sql.execute("DROP TABLE started");
     }
-    createTable("started", "seen timestamptz", "json", ", start_offset = 'latest'");
+    createTable(
+        "started",
+        "seen timestamptz",
+        "json",
+        ", timestamp_unit = 'milliseconds', start_offset = 'latest'");
     produceValues("started", "{\"seen\":9000}");
     sql.waitForResult(seconds, "9");
     sql.execute("DROP TABLE started");

@@ -5,31 +5,28 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonStreamContext;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
-import io.termflow.formats.JsonConverter;
+import io.termflow.core.type.DataType;
+import io.termflow.formats.JsonNumbers;
 import io.termflow.formats.TemporalNumbers;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
-import java.util.HashMap;
 import java.util.HexFormat;
-import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
 import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.DecoderFactory;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Converts an Avro record in Confluent's framing to JSON, with logical types in SQL's text formats.
- * Unlike Avro's generic reader, it allocates nothing for a length that the record merely declares.
+ * Converts Avro data to JSON, with logical types in SQL's text formats. Unlike Avro's generic
+ * reader, it allocates nothing for a length that the record merely declares.
  */
 final class AvroTranscoder {
   private static final int MAX_JSON_BYTES = 16 << 20;
@@ -38,79 +35,42 @@ final class AvroTranscoder {
   private final BinaryDecoder input;
   private final int recordBytes;
   private final boolean isDebezium;
-  private final Predicate<String> isIntegerMember;
+  private final Function<String, @Nullable DataType> columnTypes;
   private final ByteArrayOutputStream output = new ByteArrayOutputStream();
 
   private AvroTranscoder(
-      byte[] record, int start, boolean isDebezium, Predicate<String> isIntegerMember) {
+      byte[] record,
+      int start,
+      boolean isDebezium,
+      Function<String, @Nullable DataType> columnTypes) {
     this.isDebezium = isDebezium;
-    this.isIntegerMember = isIntegerMember;
+    this.columnTypes = columnTypes;
     recordBytes = record.length;
     input = DecoderFactory.get().binaryDecoder(record, start, record.length - start, null);
   }
 
-  static JsonConverter createConverter(
-      Function<SchemaId, Schema> schemas, boolean isDebezium, Predicate<String> isIntegerMember) {
-    return new JsonConverter() {
-      @Override
-      public byte[] apply(byte[] record) {
-        return convertRecord(record, false);
-      }
-
-      @Override
-      public byte[] convertKey(byte[] key) {
-        return convertRecord(key, true);
-      }
-
-      @Override
-      public boolean isEncoded(ByteBuffer key) {
-        return SchemaId.parsePrefix(key, true) != null;
-      }
-
-      private byte[] convertRecord(byte[] record, boolean isKey) {
-        SchemaId id = parseSchemaId(record, isKey);
-        return new AvroTranscoder(record, id.getPrefixLength(), isDebezium, isIntegerMember)
-            .convertToJson(schemas.apply(id));
-      }
-
-      @Override
-      public Map<String, FieldType> mapFieldTypes(byte[] record, String member) {
-        Map<String, FieldType> fieldTypes = new HashMap<>();
-        listFields(schemas.apply(parseSchemaId(record, false))).stream()
-            .filter(row -> row.name().equals(member))
-            .flatMap(row -> listFields(row.schema()).stream())
-            .forEach(
-                field ->
-                    fieldTypes.put(field.name(), getFieldType(unwrapOptional(field.schema()))));
-        return fieldTypes;
-      }
-    };
+  /**
+   * Converts the data from {@code start} on. {@code columnTypes} returns null for a row's member
+   * without a column.
+   */
+  static byte[] convertRecord(
+      byte[] record,
+      int start,
+      Schema schema,
+      boolean isDebezium,
+      Function<String, @Nullable DataType> columnTypes) {
+    return new AvroTranscoder(record, start, isDebezium, columnTypes).convertToJson(schema);
   }
 
-  private static JsonConverter.FieldType getFieldType(Schema schema) {
-    return new JsonConverter.FieldType(
-        getTypeName(schema),
-        schema.getLogicalType() instanceof LogicalTypes.Decimal decimal
-            ? decimal.getScale()
-            : null);
-  }
-
-  private static List<Schema.Field> listFields(Schema schema) {
-    Schema type = unwrapOptional(schema);
-    return type.getType() == Schema.Type.RECORD ? type.getFields() : List.of();
-  }
-
-  private static Schema unwrapOptional(Schema schema) {
-    return schema.isUnion()
-        ? schema.getTypes().stream().filter(type -> !type.isNullable()).findFirst().orElse(schema)
-        : schema;
-  }
-
-  private static SchemaId parseSchemaId(byte[] record, boolean isKey) {
-    if (SchemaId.parsePrefix(ByteBuffer.wrap(record), isKey) instanceof SchemaId id) {
-      return id;
-    }
-    throw createError("it has no schema id at its start or in a header");
+  /** Returns the name of {@code field} in a row, which is an alias if only that names a column. */
+  static String getMemberName(
+      Schema.Field field, Schema row, Function<String, @Nullable DataType> columnTypes) {
+    return field.aliases().isEmpty() || columnTypes.apply(field.name()) != null
+        ? field.name()
+        : field.aliases().stream()
+            .filter(alias -> row.getField(alias) == null && columnTypes.apply(alias) != null)
+            .findFirst()
+            .orElse(field.name());
   }
 
   private byte[] convertToJson(Schema schema) {
@@ -151,8 +111,9 @@ final class AvroTranscoder {
       case FIXED -> writeBytes(schema, readBytes(schema.getFixedSize()), json);
       case RECORD -> {
         json.writeStartObject();
+        boolean isRow = isRow(json.getOutputContext());
         for (Schema.Field field : schema.getFields()) {
-          json.writeFieldName(field.name());
+          json.writeFieldName(isRow ? getMemberName(field, schema, columnTypes) : field.name());
           writeValue(field.schema(), json);
         }
         json.writeEndObject();
@@ -180,15 +141,20 @@ final class AvroTranscoder {
   }
 
   /** Debezium names its temporal types in the property connect.name. */
-  private static String getTypeName(Schema schema) {
+  static String getTypeName(Schema schema) {
     return schema.getLogicalType() != null
         ? schema.getLogicalType().getName()
         : Objects.requireNonNullElse(schema.getProp("connect.name"), "");
   }
 
-  private static void writeInteger(Schema schema, long value, JsonGenerator json)
-      throws IOException {
-    String text = TemporalNumbers.formatNumber(getTypeName(schema), value);
+  private void writeInteger(Schema schema, long value, JsonGenerator json) throws IOException {
+    String text;
+    try {
+      text = TemporalNumbers.formatNumber(getTypeName(schema), value);
+    } catch (ArithmeticException | DateTimeException failure) {
+      skipInvalidValue(failure.toString(), json);
+      return;
+    }
     if (text == null) {
       json.writeNumber(value);
     } else {
@@ -196,19 +162,40 @@ final class AvroTranscoder {
     }
   }
 
+  /** A value that is invalid for its logical type only matters if it fills a column. */
+  private void skipInvalidValue(String problem, JsonGenerator json) throws IOException {
+    JsonStreamContext context = json.getOutputContext();
+    while (!context.inRoot() && !isRow(context)) {
+      context = context.getParent();
+    }
+    if (context.inRoot() || columnTypes.apply(context.getCurrentName()) != null) {
+      throw createError(
+          (context.inRoot() ? "" : "field \"" + context.getCurrentName() + "\": ") + problem);
+    }
+    json.writeNull();
+  }
+
+  /**
+   * Returns whether the members of {@code context} fill columns. A Debezium key is such a row too.
+   */
+  private boolean isRow(JsonStreamContext context) {
+    int depth = context.getNestingDepth();
+    return context.inObject()
+        && (depth == 1
+            || (depth == 2
+                && isDebezium
+                && context.getParent().getCurrentName() instanceof String member
+                && (member.equals("before") || member.equals("after"))));
+  }
+
   /** Returns whether the value that is written in {@code context} fills an integer column. */
   private boolean isIntegerValue(JsonStreamContext context) {
     if (context.inArray()) {
       return isIntegerValue(context.getParent());
     }
-    int depth = context.getNestingDepth();
-    boolean isRow =
-        depth == 1
-            || (depth == 2
-                && isDebezium
-                && context.getParent().getCurrentName() instanceof String member
-                && (member.equals("before") || member.equals("after")));
-    return isRow && isIntegerMember.test(context.getCurrentName());
+    return isRow(context)
+        && columnTypes.apply(context.getCurrentName()) instanceof DataType type
+        && JsonNumbers.isInteger(type.kind().isArray() ? type.getElementType() : type);
   }
 
   /**
@@ -229,10 +216,13 @@ final class AvroTranscoder {
     }
   }
 
-  private static void writeBytes(Schema schema, byte[] bytes, JsonGenerator json)
-      throws IOException {
+  private void writeBytes(Schema schema, byte[] bytes, JsonGenerator json) throws IOException {
     if (schema.getLogicalType() instanceof LogicalTypes.Decimal decimal) {
-      json.writeNumber(new BigDecimal(new BigInteger(bytes), decimal.getScale()));
+      if (bytes.length == 0) {
+        skipInvalidValue("a decimal has no bytes", json);
+      } else {
+        json.writeNumber(new BigDecimal(new BigInteger(bytes), decimal.getScale()));
+      }
     } else {
       json.writeString(
           (LogicalTypes.uuid().equals(schema.getLogicalType()) ? "" : "\\x")
@@ -249,7 +239,7 @@ final class AvroTranscoder {
     return bytes;
   }
 
-  private static TermflowException createError(String problem) {
+  static TermflowException createError(String problem) {
     return new TermflowException(
         SqlState.INVALID_BINARY_REPRESENTATION, "invalid Avro record: " + problem);
   }

@@ -5,6 +5,7 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.budget.Budget;
 import io.termflow.formats.JsonConverter;
+import io.termflow.formats.MemberHistory;
 import io.termflow.protocol.model.KafkaSource;
 import io.termflow.protocol.model.Relation;
 import java.io.IOException;
@@ -117,14 +118,9 @@ final class KafkaConnection {
   }
 
   /** Returns null for a text format. */
-  @Nullable JsonConverter createJsonConverter(Relation.Table table) {
+  @Nullable JsonConverter createJsonConverter(Relation.Table table, MemberHistory memberHistory) {
     SchemaRegistry registry = getSchemaRegistry();
-    return registry == null
-        ? null
-        : AvroTranscoder.createConverter(
-            registry::getSchema,
-            source.isDebezium(),
-            JsonConverter.createIntegerMemberPredicate(table));
+    return registry == null ? null : new AvroConverter(table, registry::getSchema, memberHistory);
   }
 
   /** See {@link SchemaRegistry#setPrefetchedResponses}. */

@@ -49,6 +49,8 @@ public record KafkaError(
     TOPIC_REPLACED,
     /** An earlier release stored an offset, and the records before it can have changed. */
     UNKNOWN_POSITION,
+    /** The table has a column whose values it ignored in earlier records. */
+    MISSING_VALUES,
     /** The reader continued on an assumption that it cannot check. */
     UNVERIFIED;
 

@@ -3,6 +3,7 @@ package io.termflow.connector.kafka;
 import io.termflow.connector.ConnectorContext;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.formats.MemberHistory;
 import io.termflow.protocol.message.KafkaMessage.GetKafkaReaders;
 import io.termflow.protocol.message.KafkaMessage.GetKafkaTables;
 import io.termflow.protocol.message.KafkaMessage.KafkaReaders;
@@ -92,6 +93,20 @@ public final class KafkaService implements Connection.Handler {
                   IntStream.range(0, topic.partitions().size()).boxed().toList(),
                   start));
         });
+  }
+
+  /** Fails if {@code altered} adds a column for which the table has ignored values of its topic. */
+  public static void checkAddedColumns(ConnectorContext cluster, Relation.Table altered) {
+    for (Relation.Table table : cluster.callCoordinator(new GetKafkaTables()).tables()) {
+      if (table.id() == altered.id() && table.columns().size() < altered.columns().size()) {
+        var history = new MemberHistory(altered);
+        PartitionPosition.addMembers(
+            PartitionWriter.listProducers(cluster, table).values(), history);
+        if (history.findUnfilledColumn() instanceof String cause) {
+          throw new TermflowException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, cause);
+        }
+      }
+    }
   }
 
   /** Runs {@code call} for a statement, whose error then names the topic and no secret. */

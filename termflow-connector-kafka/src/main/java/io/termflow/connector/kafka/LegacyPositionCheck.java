@@ -6,6 +6,7 @@ import io.termflow.connector.ConnectorContext;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Value;
 import io.termflow.formats.ChangeDecoder;
+import io.termflow.formats.MemberHistory;
 import io.termflow.formats.RecordDecoder;
 import io.termflow.protocol.message.LogMessage.MergeRows;
 import io.termflow.protocol.message.LogMessage.Mutation;
@@ -181,7 +182,8 @@ final class LegacyPositionCheck {
     Mutation change;
     try {
       change =
-          new ChangeDecoder(table, rows, connection.createJsonConverter(table))
+          new ChangeDecoder(
+                  table, rows, connection.createJsonConverter(table, new MemberHistory(table)))
               .appendRecord(record.key(), record.value(), _ -> false, () -> null);
     } catch (TermflowException _) {
       return writer.getErrorEndOffset() > record.offset();

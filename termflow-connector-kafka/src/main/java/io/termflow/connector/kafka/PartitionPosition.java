@@ -3,12 +3,14 @@ package io.termflow.connector.kafka;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.codec.RecordCodec;
+import io.termflow.formats.MemberHistory;
 import io.termflow.protocol.message.LogMessage.ProducerPosition;
 import io.termflow.protocol.model.ConnectorPosition;
 import io.termflow.protocol.model.KafkaPosition;
 import io.termflow.protocol.model.KafkaPosition.ChangePosition;
 import io.termflow.protocol.model.KafkaPosition.StoredHistory;
 import io.termflow.protocol.model.SharedKeys;
+import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param caughtUpMillis when the reader first read a record or was last at the partition's end, or
  *     0
  * @param acceptedGapEndOffset RESUME has accepted that compaction removed unread records below it
+ * @param members of the rows in all partitions of the reader
  * @param hasTextKeys whether record keys that are valid JSON are the text of the key column
  * @param latestChange no Debezium event that was read is after it; null before the first
  * @param truncate the latest Debezium truncate of a topic with several partitions
@@ -40,6 +43,7 @@ public record PartitionPosition(
     int truncationCount,
     long caughtUpMillis,
     long acceptedGapEndOffset,
+    MemberHistory.Snapshot members,
     boolean hasTextKeys,
     @Nullable ChangePosition latestChange,
     @Nullable ChangePosition truncate,
@@ -72,6 +76,14 @@ public record PartitionPosition(
     };
   }
 
+  static void addMembers(Collection<ProducerPosition> producers, MemberHistory history) {
+    for (ProducerPosition producer : producers) {
+      if (decodePosition(producer) instanceof PartitionPosition position) {
+        history.addSnapshot(position.members());
+      }
+    }
+  }
+
   ConnectorPosition encodePosition() {
     return new ConnectorPosition(FORMAT_VERSION, RecordCodec.encode(PartitionPosition.class, this));
   }
@@ -84,6 +96,7 @@ public record PartitionPosition(
         legacy.truncationCount(),
         legacy.caughtUpMillis(),
         0,
+        MemberHistory.Snapshot.EMPTY,
         legacy.hasTextKeys(),
         legacy.latestChange(),
         legacy.truncate(),

@@ -1,5 +1,6 @@
 package io.termflow.connector.kafka;
 
+import io.termflow.formats.MemberHistory;
 import io.termflow.protocol.message.LogMessage.ProducerPosition;
 import io.termflow.protocol.model.KafkaPosition.ChangePosition;
 import io.termflow.protocol.model.SharedKeys;
@@ -8,6 +9,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A reader's {@link PartitionPosition}, which runs ahead of the stored one. */
@@ -22,6 +24,9 @@ final class ReadPosition {
   long caughtUpMillis;
 
   long acceptedGapEndOffset;
+
+  /** The session replaces this with the history that all of its partitions share. */
+  Supplier<MemberHistory.Snapshot> members = () -> MemberHistory.Snapshot.EMPTY;
 
   boolean hasTextKeys;
   @Nullable ChangePosition latestChange;
@@ -48,6 +53,7 @@ final class ReadPosition {
       truncationCount = position.truncationCount();
       caughtUpMillis = position.caughtUpMillis();
       acceptedGapEndOffset = position.acceptedGapEndOffset();
+      members = position::members;
       hasTextKeys = position.hasTextKeys();
       latestChange = position.latestChange();
       truncate = position.truncate();
@@ -77,6 +83,7 @@ final class ReadPosition {
         truncationCount,
         caughtUpMillis,
         acceptedGapEndOffset,
+        members.get(),
         hasTextKeys,
         latestChange,
         truncate,

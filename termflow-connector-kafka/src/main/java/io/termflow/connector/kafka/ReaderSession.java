@@ -4,6 +4,7 @@ import io.termflow.connector.ConnectorContext;
 import io.termflow.core.Checks;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.formats.MemberHistory;
 import io.termflow.protocol.message.KafkaMessage.GetKafkaTables;
 import io.termflow.protocol.message.KafkaMessage.PartitionStatus;
 import io.termflow.protocol.message.LogMessage.ProducerPosition;
@@ -59,6 +60,7 @@ final class ReaderSession implements AutoCloseable {
   private final AtomicLong errorCount;
   private final Map<TopicPartition, PartitionWriter> writers = new LinkedHashMap<>();
   private final CompactionCheck compactionCheck;
+  private final MemberHistory memberHistory;
   private final StopTracker stops;
   private final PollFilter filter;
 
@@ -98,6 +100,7 @@ final class ReaderSession implements AutoCloseable {
     this.errorCount = errorCount;
     source = Objects.requireNonNull(table.kafka());
     compactionCheck = new CompactionCheck(admin, table);
+    memberHistory = new MemberHistory(table);
     stops = new StopTracker(cluster, table);
     filter = new PollFilter(cluster, table, compactionCheck, stops, connection.getSchemaRegistry());
     converter =
@@ -106,6 +109,7 @@ final class ReaderSession implements AutoCloseable {
             table,
             connection,
             compactionCheck,
+            memberHistory,
             writers,
             this::getConsumer,
             () -> applyMetadata(connection.describeTopic(admin).join()));
@@ -234,12 +238,27 @@ final class ReaderSession implements AutoCloseable {
                     producers,
                     tableOffset,
                     errorCount)));
+    PartitionPosition.addMembers(producers.values(), memberHistory);
+    added.forEach(partition -> getWriter(partition).position.members = memberHistory::getSnapshot);
     new StartCheck(cluster, table, connection, admin, errorCount)
         .checkWriters(
             added.stream().map(this::getWriter).toList(),
             topic,
             Objects.requireNonNull(latestTable.kafka()),
             producers);
+    // ADD COLUMN checks this too, but a record can be stored between that check and its commit.
+    if (memberHistory.findUnfilledColumn() instanceof String cause) {
+      writers.values().stream()
+          .filter(writer -> writer.getStop() == null)
+          .forEach(
+              writer ->
+                  writer.stopBefore(
+                      new StopException(
+                          KafkaError.Kind.MISSING_VALUES,
+                          writer.getReadOffset(),
+                          writer.getReadOffset(),
+                          cause)));
+    }
     consumer.assign(writers.keySet());
     converter.preparePartitions();
     seekPartitions(added);

@@ -6,6 +6,7 @@ import io.termflow.core.batch.Value;
 import io.termflow.formats.ChangeDecoder;
 import io.termflow.formats.JsonConverter;
 import io.termflow.formats.KeyChangeParser;
+import io.termflow.formats.MemberHistory;
 import io.termflow.formats.RecordDecoder;
 import io.termflow.formats.RowChangeParser;
 import io.termflow.protocol.message.LogMessage.MergeRows;
@@ -36,8 +37,6 @@ final class RecordConverter implements AutoCloseable {
   private static final Duration OFFSET_TIMEOUT = Duration.ofSeconds(10);
   private static final String MISSING_ROW_MESSAGE =
       "the event omits unchanged large values, and the table lacks its row; set REPLICA IDENTITY FULL on the source table";
-  private static final String AMBIGUOUS_UNIT_MESSAGE =
-      "a number in a timestamp column with a precision up to 3 can be milliseconds or microseconds, and was read as milliseconds only if that gives a year from 1000 to 3000; enable the converter's schemas";
   private static final String UNORDERED_TRUNCATE_MESSAGE =
       "the truncate event is not applied, because its member \"source\" has no log position that orders it with the records of the topic's other partitions";
 
@@ -79,6 +78,7 @@ final class RecordConverter implements AutoCloseable {
       Relation.Table table,
       KafkaConnection connection,
       CompactionCheck compactionCheck,
+      MemberHistory memberHistory,
       Map<TopicPartition, PartitionWriter> writers,
       Supplier<Consumer<ByteBuffer, ByteBuffer>> consumer,
       Runnable metadataRefresh) {
@@ -90,8 +90,8 @@ final class RecordConverter implements AutoCloseable {
     this.consumer = consumer;
     this.metadataRefresh = metadataRefresh;
     source = Objects.requireNonNull(table.kafka());
-    decoder = new RecordDecoder(table, source);
-    JsonConverter jsonConverter = connection.createJsonConverter(table);
+    decoder = new RecordDecoder(table, source, memberHistory);
+    JsonConverter jsonConverter = connection.createJsonConverter(table, memberHistory);
     changeDecoder = new ChangeDecoder(table, decoder, jsonConverter);
     storedRows = new StoredRows(cluster, table);
     var keyParser = new KeyChangeParser(table, jsonConverter);
@@ -248,11 +248,6 @@ final class RecordConverter implements AutoCloseable {
           restoreSharedKey(writer, record, true);
         }
         continue;
-      } finally {
-        if (decoder.pollAmbiguousUnit()) {
-          writer.addError(
-              writer.createError(KafkaError.Kind.UNVERIFIED, record, AMBIGUOUS_UNIT_MESSAGE));
-        }
       }
       if (changeDecoder.hasAddedOldKey()) {
         writer.addChange(MergeRows.DELETE, null);

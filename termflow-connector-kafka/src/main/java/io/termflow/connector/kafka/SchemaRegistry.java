@@ -41,6 +41,7 @@ final class SchemaRegistry {
   /** The registry lacks the subject, the version or the schema. */
   private static final Set<Integer> NOT_FOUND_CODES = Set.of(40401, 40402, 40403);
 
+  private static final String REGISTRATION_PROPERTY = "termflow.registration.millis";
   private static final ObjectMapper JSON = new ObjectMapper();
 
   /** The prefix of a subject that is not in the default context. */
@@ -204,7 +205,20 @@ final class SchemaRegistry {
         parseSchema(referencePath, ownContext, parser, visitedPaths);
       }
     }
-    return parser.parse(response.path("schema").asText());
+    Schema schema = parser.parse(response.path("schema").asText());
+    if (response.has("ts")
+        && schema.getType() == Schema.Type.RECORD
+        && schema.getObjectProp(REGISTRATION_PROPERTY) == null) {
+      schema.addProp(REGISTRATION_PROPERTY, response.path("ts").asLong());
+    }
+    return schema;
+  }
+
+  /** Returns when the registry received {@code schema}, or 0 if it does not say. */
+  static long getRegistrationMillis(Schema schema) {
+    return schema.getObjectProp(REGISTRATION_PROPERTY) instanceof Number millis
+        ? millis.longValue()
+        : 0;
   }
 
   private JsonNode fetchResponse(String path) {

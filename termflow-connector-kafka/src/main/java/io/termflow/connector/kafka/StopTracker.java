@@ -196,6 +196,8 @@ final class StopTracker {
           + ", and "
           + resumeAt
           + "n at another one";
+    } else if (cause.kind == KafkaError.Kind.MISSING_VALUES) {
+      return "";
     }
     return (cause.isTransient ? "reading continues by itself once that changes; " : "")
         + resumeAt

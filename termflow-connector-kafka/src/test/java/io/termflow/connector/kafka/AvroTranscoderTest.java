@@ -2,6 +2,7 @@ package io.termflow.connector.kafka;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.termflow.core.type.DataType;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
@@ -56,9 +57,9 @@ final class AvroTranscoderTest {
       schema =
           Schema.createRecord(name, null, null, false, List.of(new Schema.Field(name, schema)));
     }
-    Schema root = schema;
     return new String(
-        AvroTranscoder.createConverter(_ -> root, isDebezium, "id"::equals).apply(bytes),
+        AvroTranscoder.convertRecord(
+            bytes, 5, schema, isDebezium, member -> member.equals("id") ? DataType.BIGINT : null),
         StandardCharsets.UTF_8);
   }
 }

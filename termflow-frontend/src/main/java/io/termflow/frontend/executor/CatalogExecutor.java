@@ -235,6 +235,9 @@ final class CatalogExecutor {
 
   Result alterSchema(BoundStatement.AlterSchema alter) {
     Relation relation = alter.relation();
+    if (relation instanceof Relation.Table table && table.kafka() != null) {
+      KafkaService.checkAddedColumns(new GatewayContext(cluster, execution.cancellation), table);
+    }
     List<Relation.ColumnDefinition> columns = new ArrayList<>();
     for (Relation.ColumnDefinition column : relation.columns()) {
       if (column.missingValue() == null) {

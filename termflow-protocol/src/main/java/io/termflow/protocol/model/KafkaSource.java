@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  *     count
  * @param timeZone for timestamps without an offset
  * @param startOffsets by Kafka partition, where reading starts; 0 for the partitions after these
- * @param timestampUnitNanos the unit of a number in a timestamp column; with 0, in a table that the
- *     first release stored, its digits are a date
+ * @param timestampUnitNanos the unit of a number in a timestamp column, unless {@code settings}
+ *     have one; with 0, in a table that the first release stored, its digits are a date
  * @param topicId of the topic that had the name at CREATE TABLE, to which {@code startOffsets}
  *     apply; null in a table of an earlier release
  * @param settings the options that ALTER TABLE can change, by name, if the user has set them
@@ -43,6 +43,10 @@ public record KafkaSource(
     @Added long resumeCount) {
   public static final String ON_ERROR = "on_error";
   public static final String ALLOW_COMPACTION = "allow_compaction";
+  public static final String ALLOW_MISSING_VALUES = "allow_missing_values";
+  public static final String ALLOW_ROUNDING = "allow_rounding";
+  public static final String DECIMAL_MODE = "decimal_mode";
+  public static final String TIMESTAMP_UNIT = "timestamp_unit";
 
   /** A source without settings and stops. */
   public KafkaSource(

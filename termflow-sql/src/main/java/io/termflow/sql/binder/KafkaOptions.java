@@ -7,6 +7,7 @@ import io.termflow.dataflow.value.Utf8;
 import io.termflow.dataflow.value.ValueFormat;
 import io.termflow.protocol.model.KafkaSource;
 import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.TimestampUnit;
 import io.termflow.sql.ast.RelationKind;
 import io.termflow.sql.ast.StatementNode;
 import java.time.ZoneId;
@@ -15,7 +16,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the options of a table with {@code connector = 'kafka'}, and their changes. */
@@ -26,12 +26,20 @@ final class KafkaOptions {
 
   private static final List<String> BOOLEAN_VALUES = List.of("true", "false");
 
-  /** The options that ALTER TABLE can change, with their valid values. */
+  /** The options that ALTER TABLE can change, with their valid values; none for any text. */
   private static final Map<String, List<String>> SETTINGS =
       new TreeMap<>(
           Map.of(
               KafkaSource.ON_ERROR,
               List.of("stop", "skip"),
+              KafkaSource.DECIMAL_MODE,
+              List.of("string"),
+              KafkaSource.TIMESTAMP_UNIT,
+              List.of(),
+              KafkaSource.ALLOW_MISSING_VALUES,
+              BOOLEAN_VALUES,
+              KafkaSource.ALLOW_ROUNDING,
+              BOOLEAN_VALUES,
               KafkaSource.ALLOW_COMPACTION,
               BOOLEAN_VALUES));
 
@@ -53,6 +61,11 @@ final class KafkaOptions {
           "changing retention or partitions together with an option of the Kafka input");
     }
     options.checkAllTaken();
+    if (settings.containsKey(KafkaSource.TIMESTAMP_UNIT)) {
+      checkTimestampUnits(
+          Objects.requireNonNull(table.kafka()).withSettings(settings, removedNames),
+          table.columns());
+    }
     return new BoundStatement.SetInputSettings(table, settings, removedNames);
   }
 
@@ -88,7 +101,11 @@ final class KafkaOptions {
     Map<String, String> settings = new TreeMap<>();
     SETTINGS.forEach(
         (name, values) -> {
-          if (values.equals(BOOLEAN_VALUES)) {
+          if (values.isEmpty()) {
+            if (options.takeText(name) instanceof String text) {
+              settings.put(name, text);
+            }
+          } else if (values.equals(BOOLEAN_VALUES)) {
             if (options.takeList(name) instanceof List<String> list) {
               settings.put(name, Boolean.toString(options.parseBoolean(name, list)));
             }
@@ -162,30 +179,64 @@ final class KafkaOptions {
       throw new TermflowException(
           SqlState.INVALID_PARAMETER_VALUE, "format avro needs the option \"schema_registry_url\"");
     }
-    String unit =
-        isCsv
-            ? null
-            : takeMatching(
-                options,
-                "timestamp_unit",
-                "(milli|micro|nano)?seconds",
-                "seconds, milliseconds, microseconds or nanoseconds");
-    return new KafkaSource(
-            topic,
-            servers,
-            connection,
-            KafkaSource.Format.valueOf(format.toUpperCase(Locale.ROOT)),
-            delimiter == null ? ',' : delimiter.charAt(0),
-            readerCount,
-            zone.getId(),
-            "debezium".equalsIgnoreCase(envelope),
-            registryUrl,
-            List.of(),
-            (unit == null ? TimeUnit.MILLISECONDS : TimeUnit.valueOf(unit.toUpperCase(Locale.ROOT)))
-                .toNanos(1),
-            takeStart(options, zone),
-            null)
-        .withSettings(takeSettings(options), List.of());
+    KafkaSource source =
+        new KafkaSource(
+                topic,
+                servers,
+                connection,
+                KafkaSource.Format.valueOf(format.toUpperCase(Locale.ROOT)),
+                delimiter == null ? ',' : delimiter.charAt(0),
+                readerCount,
+                zone.getId(),
+                "debezium".equalsIgnoreCase(envelope),
+                registryUrl,
+                List.of(),
+                TimestampUnit.MILLISECOND_NANOS,
+                takeStart(options, zone),
+                null)
+            .withSettings(takeSettings(options), List.of());
+    checkTimestampUnits(source, columns);
+    return source;
+  }
+
+  private static void checkTimestampUnits(
+      KafkaSource source, List<Relation.ColumnDefinition> columns) {
+    String option = source.settings().get(KafkaSource.TIMESTAMP_UNIT);
+    if (option == null) {
+      return;
+    } else if (source.format() == KafkaSource.Format.CSV) {
+      throw new TermflowException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "option \"timestamp_unit\" does not apply to format csv");
+    }
+    for (String name : TimestampUnit.parseOption(option).keySet()) {
+      if (!name.equals(TimestampUnit.ALL_COLUMNS)
+          && columns.stream()
+              .noneMatch(
+                  column -> column.name().equals(name) && TimestampUnit.isTimestamp(column))) {
+        throw new TermflowException(
+            SqlState.INVALID_PARAMETER_VALUE,
+            "option \"timestamp_unit\" names "
+                + Errors.quoteName(name)
+                + ", which is not a timestamp column of the table");
+      }
+    }
+    for (Relation.ColumnDefinition column : columns) {
+      if (source.format() == KafkaSource.Format.JSON
+          && !column.isDropped()
+          && TimestampUnit.forColumn(source, column).certainty()
+              == TimestampUnit.Certainty.AMBIGUOUS) {
+        throw new TermflowException(
+            SqlState.INVALID_PARAMETER_VALUE,
+            "the unit of column "
+                + Errors.quoteName(column.name())
+                + " is ambiguous, because Debezium sends milliseconds if its precision in the source is at most 3; declare it, as in timestamp_unit = '"
+                + option
+                + ", "
+                + column.name()
+                + " = milliseconds'");
+      }
+    }
   }
 
   private static KafkaSource.Start takeStart(Options options, ZoneId zone) {

@@ -1,0 +1,120 @@
+package io.termflow.connector.kafka;
+
+import io.termflow.core.type.DataType;
+import io.termflow.formats.JsonConverter;
+import io.termflow.formats.MemberHistory;
+import io.termflow.protocol.model.Relation;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import org.apache.avro.LogicalTypes;
+import org.apache.avro.Schema;
+import org.jspecify.annotations.Nullable;
+
+/** Converts the keys and values of one table from Avro in Confluent's framing to JSON. */
+final class AvroConverter implements JsonConverter {
+  private final Relation.Table table;
+  private final boolean isDebezium;
+  private final Function<SchemaId, Schema> schemas;
+  private final MemberHistory memberHistory;
+
+  /** Consecutive values mostly have one schema, which is then checked once. */
+  private @Nullable Schema checkedSchema;
+
+  AvroConverter(
+      Relation.Table table, Function<SchemaId, Schema> schemas, MemberHistory memberHistory) {
+    this.table = table;
+    this.schemas = schemas;
+    this.memberHistory = memberHistory;
+    isDebezium = Objects.requireNonNull(table.kafka()).isDebezium();
+  }
+
+  @Override
+  public byte[] apply(byte[] record) {
+    SchemaId id = parseSchemaId(record, false);
+    Schema schema = schemas.apply(id);
+    byte[] json =
+        AvroTranscoder.convertRecord(
+            record, id.getPrefixLength(), schema, isDebezium, this::findColumnType);
+    // A Debezium row is checked by its position in the source.
+    if (!isDebezium && schema != checkedSchema) {
+      recordColumns(id, unwrapOptional(schema));
+      checkedSchema = schema;
+    }
+    return json;
+  }
+
+  @Override
+  public byte[] convertKey(byte[] key) {
+    SchemaId id = parseSchemaId(key, true);
+    return AvroTranscoder.convertRecord(
+        key, id.getPrefixLength(), schemas.apply(id), isDebezium, this::findColumnType);
+  }
+
+  @Override
+  public boolean isEncoded(ByteBuffer key) {
+    return SchemaId.parsePrefix(key, true) != null;
+  }
+
+  @Override
+  public Map<String, FieldType> mapFieldTypes(byte[] record, String member) {
+    Map<String, FieldType> fieldTypes = new HashMap<>();
+    listFields(schemas.apply(parseSchemaId(record, false))).stream()
+        .filter(row -> row.name().equals(member))
+        .flatMap(row -> listFields(row.schema()).stream())
+        .forEach(
+            field -> fieldTypes.put(field.name(), getFieldType(unwrapOptional(field.schema()))));
+    return fieldTypes;
+  }
+
+  private void recordColumns(SchemaId id, Schema row) {
+    BitSet columns = new BitSet();
+    listFields(row).stream()
+        .mapToInt(
+            field ->
+                memberHistory.findColumn(
+                    AvroTranscoder.getMemberName(field, row, this::findColumnType)))
+        .filter(column -> column >= 0)
+        .forEach(columns::set);
+    memberHistory.recordColumns(
+        row.getFullName(),
+        columns,
+        new MemberHistory.SchemaVersion(
+            id.guid() == null ? id.number() : -1, SchemaRegistry.getRegistrationMillis(row)));
+  }
+
+  private @Nullable DataType findColumnType(String member) {
+    int column = memberHistory.findColumn(member);
+    return column < 0 ? null : table.columns().get(column).type();
+  }
+
+  private static FieldType getFieldType(Schema schema) {
+    return new FieldType(
+        AvroTranscoder.getTypeName(schema),
+        schema.getLogicalType() instanceof LogicalTypes.Decimal decimal
+            ? decimal.getScale()
+            : null);
+  }
+
+  private static List<Schema.Field> listFields(Schema schema) {
+    Schema type = unwrapOptional(schema);
+    return type.getType() == Schema.Type.RECORD ? type.getFields() : List.of();
+  }
+
+  private static Schema unwrapOptional(Schema schema) {
+    return schema.isUnion()
+        ? schema.getTypes().stream().filter(type -> !type.isNullable()).findFirst().orElse(schema)
+        : schema;
+  }
+
+  private static SchemaId parseSchemaId(byte[] record, boolean isKey) {
+    if (SchemaId.parsePrefix(ByteBuffer.wrap(record), isKey) instanceof SchemaId id) {
+      return id;
+    }
+    throw AvroTranscoder.createError("it has no schema id at its start or in a header");
+  }
+}
