@@ -51,7 +51,10 @@ def test_each_timestamp_column_has_its_declared_unit(cluster, kafka, create_topi
     numbers.append((-218_073_600_000_000, -62_135_596_800_000))
     kafka.send_records(
         topic,
-        [format_event(n, id=n, born=born, due=due, seen=1_709_294_400_000_001) for n, (born, due) in enumerate(numbers)],
+        [
+            format_event(n, id=n, born=born, due=due, seen=1_709_294_400_000_001)
+            for n, (born, due) in enumerate(numbers)
+        ],
     )
     columns = "id int PRIMARY KEY, born timestamp(0), due timestamp(3), seen timestamp"
     for units in ("microseconds", "microseconds, due = milliseconds", "other = seconds", "id = seconds", "days"):
