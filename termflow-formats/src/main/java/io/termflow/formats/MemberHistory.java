@@ -58,6 +58,10 @@ public final class MemberHistory {
   private final Set<Appearance> appearances = new LinkedHashSet<>();
   private final Map<String, BitSet> seenColumns = new HashMap<>();
   private final Map<String, Integer> filledColumns = new TreeMap<>();
+
+  /** The new {@link #filledColumns} of the latest row. They do not count if the table stops there. */
+  private final Map<String, Integer> pendingColumns = new HashMap<>();
+
   private @Nullable Snapshot snapshot = Snapshot.EMPTY;
 
   public MemberHistory(Relation.Table table) {
@@ -132,13 +136,14 @@ public final class MemberHistory {
   /** {@code row} and {@code source} are the members "after" and "source" of an event. */
   void recordDebeziumRow(JsonNode row, JsonNode source) {
     BitSet columns = new BitSet();
+    pendingColumns.clear();
     for (Map.Entry<String, JsonNode> member : row.properties()) {
       int column = findColumn(member.getKey());
       if (column >= 0) {
         columns.set(column);
       }
       if (!member.getValue().isNull() && !filledColumns.containsKey(member.getKey())) {
-        if (filledColumns.size() >= MAX_MEMBER_COUNT
+        if (filledColumns.size() + pendingColumns.size() >= MAX_MEMBER_COUNT
             || member.getKey().length() > MAX_NAME_LENGTH) {
           throw new TermflowException(
               SqlState.PROGRAM_LIMIT_EXCEEDED,
@@ -148,8 +153,7 @@ public final class MemberHistory {
                   + MAX_NAME_LENGTH
                   + " characters");
         }
-        filledColumns.put(member.getKey(), column);
-        snapshot = null;
+        pendingColumns.put(member.getKey(), column);
       }
     }
     // The lock of ALTER TABLE separates the log positions of its table's earlier and later changes.
@@ -157,6 +161,15 @@ public final class MemberHistory {
         "",
         columns,
         new SchemaVersion(source.path("lsn").asLong(-1), source.path("ts_ms").asLong()));
+  }
+
+  /** Follows the decoding of a valid row. */
+  void acceptRow() {
+    if (!pendingColumns.isEmpty()) {
+      filledColumns.putAll(pendingColumns);
+      pendingColumns.clear();
+      snapshot = null;
+    }
   }
 
   private void addAppearance(Appearance appearance) {

@@ -201,6 +201,7 @@ public final class RecordDecoder {
       finishedBytes += message.length();
       throw new TermflowException(failure.getSqlState(), message);
     }
+    memberHistory.acceptRow();
   }
 
   private void appendField(int column, int start, int end) {

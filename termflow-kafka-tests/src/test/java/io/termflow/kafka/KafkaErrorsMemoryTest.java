@@ -36,7 +36,7 @@ final class KafkaErrorsMemoryTest {
       try {
         SqlRunner sql = new SqlRunner(cluster.getLayout().sqlPort());
         sql.execute(
-            "CREATE TABLE events (id integer) WITH (connector = 'kafka', topic = 'events', format = 'json', bootstrap_servers = '%s')"
+            "CREATE TABLE events (id integer) WITH (connector = 'kafka', topic = 'events', format = 'json', on_error = 'skip', bootstrap_servers = '%s')"
                 .formatted(broker.getAddress()));
         sql.waitForResult(
             "SELECT sum(next_offset) FROM termflow.kafka_partitions", String.valueOf(RECORD_COUNT));
