@@ -59,7 +59,9 @@ public final class MemberHistory {
   private final Map<String, BitSet> seenColumns = new HashMap<>();
   private final Map<String, Integer> filledColumns = new TreeMap<>();
 
-  /** The new {@link #filledColumns} of the latest row. They do not count if the table stops there. */
+  /**
+   * The new {@link #filledColumns} of the latest row. They do not count if the table stops there.
+   */
   private final Map<String, Integer> pendingColumns = new HashMap<>();
 
   private @Nullable Snapshot snapshot = Snapshot.EMPTY;

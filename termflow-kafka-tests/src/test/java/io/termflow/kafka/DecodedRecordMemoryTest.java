@@ -118,7 +118,8 @@ final class DecodedRecordMemoryTest {
   void paddedValuesOfManyPartitionsAreStored() throws Exception {
     // Every other record is rejected after its large value is decoded.
     produceValues("lines", 50, index -> index + "," + (index % 2 == 0 ? index : "invalid"));
-    copyTopic("lines", PADDED_COLUMN + ", id integer", "format = 'csv', readers = 1, on_error = 'skip'");
+    copyTopic(
+        "lines", PADDED_COLUMN + ", id integer", "format = 'csv', readers = 1, on_error = 'skip'");
     assertEquals("250|62250", sql.execute("SELECT count(*), sum(id) FROM lines"));
     assertEquals("250", sql.execute("SELECT count(*) FROM termflow.kafka_errors"));
   }

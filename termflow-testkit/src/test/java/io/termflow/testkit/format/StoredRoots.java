@@ -21,14 +21,23 @@ final class StoredRoots {
 
   static Map<String, Class<?>> listRoots() throws ClassNotFoundException {
     return Map.of(
-        "backup-record", BackupRecord.class,
-        "cluster-identity", ClusterVersion.class,
-        "coordinator-change", Change.class,
-        "coordinator-position", MembershipMessage.CoordinatorPosition.class,
-        "coordinator-snapshot", Class.forName(ClusterState.class.getName() + "$Image"),
-        "kafka-position", PartitionPosition.class,
-"log-entry", LogCommand.LogEntry.class,
-        "log-rows", LogMessage.EncodedRows.class,
-        "log-snapshot", Class.forName(LogState.class.getName() + "$LogSnapshot"));
+        "backup-record",
+        BackupRecord.class,
+        "cluster-identity",
+        ClusterVersion.class,
+        "coordinator-change",
+        Change.class,
+        "coordinator-position",
+        MembershipMessage.CoordinatorPosition.class,
+        "coordinator-snapshot",
+        Class.forName(ClusterState.class.getName() + "$Image"),
+        "kafka-position",
+        PartitionPosition.class,
+        "log-entry",
+        LogCommand.LogEntry.class,
+        "log-rows",
+        LogMessage.EncodedRows.class,
+        "log-snapshot",
+        Class.forName(LogState.class.getName() + "$LogSnapshot"));
   }
 }
