@@ -1,19 +1,17 @@
-"""Follows docs/upgrades.md on a replicated cluster under load."""
+"""Follows docs/upgrades.md on a replicated cluster under load, and on a local cluster."""
 
 import contextlib
 import signal
 import statistics
 import subprocess
 import time
-from collections.abc import Callable
 from pathlib import Path
 
 import psycopg
 import pytest
 
 from harness import wait_until
-from history_support import NodeCluster
-from upgrades.next_build import NEW_COMPONENT_MESSAGE, NEW_PLAN_NODE, create_next_build, read_latest_version
+from upgrades.next_build import NEW_COMPONENT_MESSAGE, NEW_PLAN_NODE, read_latest_version
 from upgrades.workload import VIEWS, Workload, compute_expected_rows
 
 MAX_EXTRA_DELAY_SECONDS = 2
@@ -75,9 +73,7 @@ def check_start_is_refused(cluster, node_id, expected_message):
 
 @pytest.mark.timing
 @pytest.mark.memory(8)
-def test_rolling_upgrade(start_network_cluster: Callable[..., NodeCluster], tmp_path: Path) -> None:
-    next_build = tmp_path / "next"
-    create_next_build(next_build)
+def test_rolling_upgrade(start_network_cluster, next_build, tmp_path):
     old_version = read_latest_version()
     new_version = old_version + 1
     cluster = start_network_cluster(worker_count=3, java_options="-XX:TieredStopAtLevel=1")
@@ -152,3 +148,35 @@ def test_rolling_upgrade(start_network_cluster: Callable[..., NodeCluster], tmp_
     assert restoration.returncode == 0, restoration.stderr
     [(write_count,)] = cluster.run_sql("SELECT max(v) FROM events")
     assert sorted(cluster.run_sql("TABLE parity_sums")) == compute_expected_rows("parity_sums", write_count)
+
+
+def test_local_cluster_goes_back_until_the_upgrade_is_finalized(start_cluster, next_build):
+    cluster = start_cluster(java_options="-XX:TieredStopAtLevel=1")
+    cluster.run_sql("CREATE TABLE regions (k int PRIMARY KEY)")
+    cluster.run_sql("CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM regions")
+
+    def insert_and_check(key):
+        cluster.run_sql(f"INSERT INTO regions VALUES ({key})")
+        cluster.run_sql("FLUSH", TIMEOUT_SECONDS)
+        assert cluster.run_sql("TABLE total") == [(key,)]
+
+    for key, build in enumerate([next_build, CURRENT_BUILD, next_build], start=1):
+        cluster.restart(build)
+        insert_and_check(key)
+
+    cluster.run_sql("CREATE USER loader")
+    with (
+        psycopg.connect(f"postgresql://loader@127.0.0.1:{cluster.port}/termflow", autocommit=True) as loader,
+        pytest.raises(psycopg.errors.InsufficientPrivilege),
+    ):
+        loader.execute("CALL termflow.finalize_upgrade()")
+    for _ in range(2):
+        cluster.run_sql("CALL termflow.finalize_upgrade()")
+    cluster.run_sql(CREATE_WINDOW_VIEW)
+    insert_and_check(4)
+
+    with pytest.raises(RuntimeError, match="the upgrade is finalized"):
+        cluster.restart(CURRENT_BUILD)
+    cluster.restart(next_build)
+    insert_and_check(5)
+    assert cluster.run_sql("SELECT max(total) FROM running_sums") == [(15,)]
