@@ -14,5 +14,7 @@ right, but a consumer of events, such as a relay of alerts, missed every row tha
 - The owner's undo log covered 128 epochs, and only after a recent read of changes. Each older epoch needs a load of the whole checkpoint.
   The barrier now tells the tasks of a subscribed view to keep up to 2,048, within the same limit on row versions.
 
+After an outage of 105 seconds, a subscriber of a view with 500,000 rows received all 353 epochs and 926 updates in 14 seconds, in one run on a busy machine.
+
 **Tests.** `tests/subscriptions/test_resume.py`; `CheckpointLossTest.renewalKeepsTheFollowingEpochsUntilTheLagLimit` and
 `subscriberThatResumesLateCanCatchUpSlowly`. The history checker no longer accepts a jump of more than 64 epochs.

@@ -16,6 +16,10 @@ restarted, was told `INSERT 0 1` and lost its rows. The id also covered only one
 The checksum is CRC-32 and CRC-32C side by side. Both are JDK intrinsics, and their polynomials are coprime, so together they
 are a 64-bit CRC. It need not resist forgery, because a forger can write to the table anyway.
 
+**Cost.** Both CRCs together take 20 to 22 GB/s on one core, which is 2.5 ns for a CSV row of 52 bytes. The frontend spends about 400 ns on such a
+row. Five alternating runs of 4 million rows, on four cores of a busy machine, took 343 to 453 ns of frontend CPU per row with an id, and
+330 to 475 ns without one, so the difference is below the noise.
+
 ## The later writes of a query
 
 Writes to the id's table share its log entry, so the digest covers them. Writes to other tables, and those after a `FLUSH`, are
