@@ -4,6 +4,7 @@ import multiprocessing
 import multiprocessing.connection
 import os
 import re
+import signal
 import subprocess
 from multiprocessing.connection import Connection
 from pathlib import Path
@@ -90,6 +91,8 @@ class JobProcess:
 
 def run_jobs(session: pytest.Session, pending_jobs: list[Job], pool: ResourcePool) -> None:
     processes: list[JobProcess] = []
+    for signal_number in (signal.SIGHUP, signal.SIGTERM):  # The jobs' sessions receive neither.
+        signal.signal(signal_number, signal.default_int_handler)
     try:
         while (pending_jobs or processes) and not (session.shouldfail or session.shouldstop):
             allocations = pool.allocate_in_order([job.demand for job in pending_jobs])
