@@ -6,8 +6,6 @@ An independent tester found it in a fix of PROMISE-45. No release has it.
 
 **Cause.** The canceled statement released its reservation, while the log client kept its rows until the request ended.
 
-**Fix.** That change is undone, so the statement waits for its dry run.
-
-**Cost.** [PROMISE-45](promise-45-speculation-ignores-cancel.md) is open.
+**Fix.** The reservation is released when the request ends; see [PROMISE-45](promise-45-speculation-ignores-cancel.md).
 
 **Test.** `reproductions/clients/canceled_dry_runs_exhaust_heap.py`.

@@ -1,4 +1,4 @@
-# WRONG-6: a batch that failed halfway left rows (open)
+# WRONG-6: a batch that failed halfway left rows
 
 An independent tester of the clients found it.
 
@@ -7,7 +7,7 @@ pgJDBC reported them as failed. `SET LOCAL termflow.write_id; INSERT` in one que
 
 **Cause.** Outside `BEGIN`, every statement committed by itself.
 
-**Fix.** `ImplicitTransaction` buffers the writes of a query or pipeline, by table, and commits them at its end.
+**Fix.** `Transaction` buffers the writes of a query or pipeline, by table, and commits them at its end.
 `WithheldResponses` keeps their responses until then, or until the client asks for them.
 
 - A statement that is the only write and the last statement takes the direct path, as before.
@@ -20,6 +20,9 @@ pgJDBC reported them as failed. `SET LOCAL termflow.write_id; INSERT` in one que
 **Rejected.** Running each batch as a block would have refused schema scripts and batches on two tables, made a batch of
 updates quadratic, and returned `40001` to programs that never saw it.
 
+**Definitions** are now staged; see [staged definitions](staged-definitions.md). The rest of this section describes the earlier, partial fix, of which only
+the check before a `FLUSH` remains.
+
 **Definitions and `FLUSH`.** Drops, renames of relations, new materialized views and `FLUSH` commit the earlier writes, because no commit spans two logs or
 the catalog. A failing write after them left those rows, which pgJDBC reported as failed, with an SQLSTATE that means "not applied".
 
@@ -31,16 +34,15 @@ the catalog. A failing write after them left those rows, which pgJDBC reported a
 
 Running the skipped statements after one final commit was rejected. A subscriber would miss the state at each `FLUSH`, and a new view would fail on the rows that follow its creation.
 
-**What remains.** A statement that needs the result of a definition or `FLUSH` can be run only after the commit, and so can that definition or `FLUSH` itself. If it fails, the rows stay,
-and the error is `40003`. The same holds for a later statement that the speculation does not cover, a batch above the size limit of a transaction, a second write id, and a fault between the commits of two tables. pgJDBC marks every entry since its last
-`Sync` as failed, whatever the error. After an early commit, a query also sees what other clients have since done to the written rows, which PostgreSQL would have locked.
-Both need a commit that spans the log, the catalog and the views, or a refusal of scripts that work.
+**Limit.** `FLUSH` waits until the views contain the earlier writes, and other clients read those views, so its rows cannot be taken back. If a later
+statement that needs its result fails, the rows stay, and the error is `40003`. The same holds for a batch above the size limit of a transaction, a second write id,
+and a fault between the commits of two tables. pgJDBC marks every entry since its last `Sync` as failed, whatever the error.
 
 **Cost.** A pipeline's writes are invisible until its `Sync`. A pipeline that reads a result before its `Sync` can get `40001`.
 A query that follows an `UPDATE` of its table in the same batch is a dry run on the log leader. The statements before a definition or `FLUSH` that is not the last of its
 batch run twice, as do the writes that directly follow it.
 
-**Tests.** In `reproductions/clients/`: `failed_batch_leaves_rows.py`, `failed_query_keeps_write_before_ddl.py`, `random_batches_match_postgres.py`, and the
-expected failure `failed_query_keeps_write_before_view_read.py`; `TransactionTest`;
+**Tests.** In `reproductions/clients/`: `failed_batch_leaves_rows.py`, `failed_query_keeps_write_before_ddl.py`, `random_batches_match_postgres.py`, and
+`failed_query_keeps_write_before_view_read.py`, which requires `40003` and exactly the flushed row; `TransactionTest`;
 `JdbcClientTest`. Two tests of the latter asserted that the statements before a failure commit. They now assert that exactly the rows which
 pgJDBC reports as applied are stored. The audit's `PipelineCheck` allowed a prefix of a pipeline, and now requires all of it or none.

@@ -1,7 +1,6 @@
-# Expected failure: WRONG-6
-"""Exits 1 if a query keeps a write that a FLUSH has committed for a later read of a view, which fails. PostgreSQL keeps nothing.
+"""Exits 1 unless a query that fails after a FLUSH reports 40003 and keeps exactly the flushed write.
 
---control omits the FLUSH.
+--control omits the FLUSH, so the query must report its own error and keep nothing.
 """
 from operator_support import *
 
@@ -14,8 +13,9 @@ def has_bug():
         result = cluster.try_sql(f"INSERT INTO events VALUES (1); {flush} INSERT INTO events SELECT nullif(count, count) FROM total")
         check_setup(str(result).startswith("ERROR"), f"the query did not fail: {result}")
         rows = cluster.run_sql("TABLE events")
-        print(f"expected=[] actual={rows} after {result}")
-        return bool(rows)
+        expected = ("23502", []) if IS_CONTROL else ("40003", [(1,)])
+        print(f"{expected=} actual={rows} after {result}")
+        return (result.split()[1], rows) != expected
 
 
 run_main(has_bug)

@@ -1,4 +1,3 @@
-# Expected failure: PROMISE-45
 """Exits 1 if a canceled query of UPDATE and FLUSH statements waits for its speculative check, which a paused log server delays.
 
 --control does not pause the log server.

@@ -13,6 +13,7 @@ import io.termflow.protocol.message.CatalogMessage.AlterSchema;
 import io.termflow.protocol.message.CatalogMessage.AttachKafkaSource;
 import io.termflow.protocol.message.CatalogMessage.CatalogChange;
 import io.termflow.protocol.message.CatalogMessage.CreateRelation;
+import io.termflow.protocol.message.CatalogMessage.PublishDefinitions;
 import io.termflow.protocol.message.CatalogMessage.PublishTables;
 import io.termflow.protocol.message.CatalogMessage.ReplacePlainView;
 import io.termflow.protocol.model.Relation;
@@ -87,6 +88,18 @@ final class CatalogMemory implements AutoCloseable {
               + publish.comments().stream()
                   .mapToLong(comment -> estimateGrowth(comment.relationId(), comment::applyTo))
                   .sum()
+              - estimateDroppedBytes(publish.droppedIds());
+      case PublishDefinitions publish ->
+          publish.relations().stream()
+                  .mapToLong(
+                      relation ->
+                          relation.id() == 0
+                              ? estimateBytes(relation)
+                              : estimateGrowth(
+                                  relation.id(),
+                                  current -> RelationCatalog.mergeDefinition(current, relation)))
+                  .sum()
+              + publish.actions().stream().mapToLong(this::estimateGrowth).sum()
               - estimateDroppedBytes(publish.droppedIds());
       case AttachKafkaSource _ ->
           (long) BYTES_PER_ENCODED_BYTE * RecordCodec.encode(CatalogChange.class, change).length;

@@ -64,6 +64,7 @@ final class CatalogWitnesses {
               CatalogMessage.SetDraining _,
               CatalogMessage.Rebalance _ ->
               false;
+          case CatalogMessage.PublishDefinitions publication -> !publication.hasOnlyDrops();
           case CatalogMessage.PublishTables block ->
               !block.tables().isEmpty() || !block.comments().isEmpty();
           // If the current retention has no witness, an older copy can have a shorter one.

@@ -8,15 +8,16 @@ import io.termflow.frontend.service.Services;
 import io.termflow.frontend.wire.SqlServer;
 import io.termflow.logclient.EncodedBatches;
 import io.termflow.logclient.LogClient;
+import io.termflow.protocol.catalog.RelationCatalog;
 import io.termflow.protocol.message.CatalogMessage.CatalogChange;
 import io.termflow.protocol.message.CatalogMessage.CatalogChanged;
 import io.termflow.protocol.message.CatalogMessage.CatalogSnapshot;
 import io.termflow.protocol.message.CatalogMessage.ChangeCatalog;
 import io.termflow.protocol.message.CatalogMessage.CreateRelation;
-import io.termflow.protocol.message.CatalogMessage.DropRelations;
 import io.termflow.protocol.message.CatalogMessage.Epochs;
 import io.termflow.protocol.message.CatalogMessage.GetCatalog;
 import io.termflow.protocol.message.CatalogMessage.GetEpochs;
+import io.termflow.protocol.message.CatalogMessage.PublishDefinitions;
 import io.termflow.protocol.message.LogMessage.InsertEncodedRows;
 import io.termflow.protocol.message.LogMessage.InsertRows;
 import io.termflow.protocol.message.LogMessage.LogPositions;
@@ -33,7 +34,6 @@ import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.Role;
-import io.termflow.protocol.model.SqlRole;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.protocol.runtime.NodeEnvironment;
@@ -55,11 +55,10 @@ import java.util.concurrent.CountDownLatch;
 final class FrontendFixture implements AutoCloseable {
   private final SystemEnvironment coordinatorEnvironment;
   private final SystemEnvironment frontendEnvironment;
-  private final List<Relation> relations = new ArrayList<>();
+  private final RelationCatalog catalog = new RelationCatalog();
   private final MemoryLog log = new MemoryLog();
   private final Services services;
   private final SqlServer server;
-  private long catalogVersion;
 
   FrontendFixture(Path directory) throws IOException {
     coordinatorEnvironment = openEnvironment(directory, Role.COORDINATOR, List.of());
@@ -99,16 +98,16 @@ final class FrontendFixture implements AutoCloseable {
 
   /** Changes the catalog without the frontend's knowledge, as another frontend would. */
   synchronized CatalogChanged changeCatalog(CatalogChange change) {
-    catalogVersion++;
-    if (change instanceof CreateRelation(Relation.Table table, _)) {
-      relations.add(
-          new Relation.Table(
-              catalogVersion, table.name(), table.columns(), table.primaryKey(), 1, -1));
+    if (change instanceof PublishDefinitions publication) {
+      catalog.checkPublication(publication);
+      catalog.publishDefinitions(publication, Relation.View::predecessor, 0);
+    } else if (change instanceof CreateRelation(Relation.Table table, _)) {
+      catalog.createRelation(
+          new Relation.Table(0, table.name(), table.columns(), table.primaryKey(), 1, -1));
     } else {
-      relations.removeIf(
-          relation -> ((DropRelations) change).relationIds().contains(relation.id()));
+      catalog.applyChange(change);
     }
-    return new CatalogChanged(catalogVersion, catalogVersion);
+    return new CatalogChanged(catalog.getVersion(), catalog.getLastRelationId());
   }
 
   @Override
@@ -121,9 +120,9 @@ final class FrontendFixture implements AutoCloseable {
   private synchronized Message answerRequest(Request<?> request) {
     return switch (request) {
       case GetLeader _ -> new LeaderStatus(true, 1, List.of());
-      case GetEpochs _ -> new Epochs(catalogVersion, List.of(), List.of());
+      case GetEpochs _ -> new Epochs(catalog.getVersion(), List.of(), List.of());
       case GetCatalog _ ->
-          new CatalogSnapshot(catalogVersion, List.copyOf(relations), List.of(SqlRole.INITIAL));
+          new CatalogSnapshot(catalog.getVersion(), catalog.listRelations(), catalog.listRoles());
       case ChangeCatalog change -> changeCatalog(change.change());
       default -> throw TermflowException.createUnsupported(request.toString());
     };

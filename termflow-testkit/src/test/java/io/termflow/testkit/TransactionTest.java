@@ -191,7 +191,8 @@ final class TransactionTest {
       assertEquals("23505", failure.getSQLState());
       assertTrue(failure.getMessage().startsWith("Batch entry 4 "), failure.getMessage());
     }
-    assertEquals(";;", execute("TABLE events; TABLE items; TABLE created"));
+    assertEquals(";", execute("TABLE events; TABLE items"));
+    assertFails("42P01", "TABLE created");
   }
 
   @ParameterizedTest
@@ -286,9 +287,9 @@ final class TransactionTest {
     execute("CREATE MATERIALIZED VIEW total AS SELECT sum(id) FROM events");
     assertFails("40003", "INSERT INTO events VALUES (1); FLUSH; SELECT 1 / (sum - 1) FROM total");
     assertFails(
-        "40003", "INSERT INTO events VALUES (2); DROP TABLE events; INSERT INTO events VALUES (9)");
+        "2BP01", "INSERT INTO events VALUES (2); DROP TABLE events; INSERT INTO events VALUES (9)");
     assertFails("22012", "INSERT INTO events VALUES (3); FLUSH; COMMIT; SELECT 1 / 0");
-    assertEquals("1,2,3", execute("SELECT id FROM events ORDER BY id"));
+    assertEquals("1,3", execute("SELECT id FROM events ORDER BY id"));
   }
 
   @ParameterizedTest

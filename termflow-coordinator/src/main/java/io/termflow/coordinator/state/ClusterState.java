@@ -37,6 +37,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -440,6 +441,8 @@ public final class ClusterState {
             .forEach(name -> resets.renameView(name + Relation.REPLACEMENT_SUFFIX, name));
       }
       case CatalogMessage.ReplaceViews replacement -> replaceViews(replacement, wallMicros);
+      case CatalogMessage.PublishDefinitions publication ->
+          publishDefinitions(publication, wallMicros);
       case SetParallelism(long viewId, int parallelism) -> {
         checkParallelism(parallelism);
         resetView(
@@ -472,12 +475,55 @@ public final class ClusterState {
     }
   }
 
-  private void replaceViews(CatalogMessage.ReplaceViews change, long wallMicros) {
+  private void publishDefinitions(CatalogMessage.PublishDefinitions change, long wallMicros) {
+    catalog.checkPublication(change);
+    checkCaughtUp(change.replacements());
+    for (CatalogChange action : change.actions()) {
+      if (action instanceof SetParallelism(_, int parallelism)) {
+        checkParallelism(parallelism);
+      }
+    }
+    Map<Long, String> oldNames = new HashMap<>();
+    catalog.listRelations().forEach(relation -> oldNames.put(relation.id(), relation.name()));
+    catalog.publishDefinitions(change, view -> describePredecessor(view, true), wallMicros);
+    change
+        .replacements()
+        .replacementIds()
+        .forEach(
+            (replacedId, id) -> {
+              String name = requireNonNull(oldNames.get(replacedId));
+              resets.replaceView(replacedId, name, wallMicros);
+              oldNames.put(id, name);
+            });
+
+    Map<String, String> newNames = new HashMap<>();
+    catalog.getViewsById().forEach((id, view) -> newNames.put(oldNames.get(id), view.name()));
+    Map<Long, Long> replacementIds = change.replacements().replacementIds();
+    change.droppedIds().stream()
+        .filter(id -> !replacementIds.containsKey(id))
+        .forEach(id -> removeView(id, wallMicros));
+    resets.retainViews(newNames.keySet());
+    resets.renameViews(newNames);
+    for (long replacedId : replacementIds.keySet()) {
+      inheritParallelism(change.replacements(), replacedId, wallMicros);
+      removeView(replacedId, wallMicros);
+    }
+    change.listChangedIds().stream()
+        .filter(views::containsKey)
+        .forEach(id -> applyErrorPolicy(id, wallMicros));
+    change.actions().forEach(action -> applyCatalogChange(action, wallMicros));
+  }
+
+  private void checkCaughtUp(CatalogMessage.ReplaceViews change) {
     if (change.requiresCatchUp()) {
       change.replacementIds().entrySet().stream()
           .filter(entry -> !change.unreadableViewIds().contains(entry.getKey()))
           .forEach(entry -> checkCaughtUp(entry.getKey(), entry.getValue()));
     }
+  }
+
+  private void replaceViews(CatalogMessage.ReplaceViews change, long wallMicros) {
+    checkCaughtUp(change);
     catalog.replaceViews(
         change, view -> describePredecessor(view, change.requiresCatchUp()), wallMicros);
     change
@@ -486,21 +532,25 @@ public final class ClusterState {
             (replacedId, id) -> {
               String name = catalog.getRelation(id).name();
               resets.replaceView(replacedId, name, wallMicros);
-              ViewRecord replaced = views.get(replacedId);
-              if (replaced == null) {
-                return;
-              }
-              applyErrorPolicy(id, wallMicros);
-              int parallelism = replaced.getRequestedParallelism();
-              if (change.keepsProperty(replacedId, CatalogMessage.ViewProperty.PARALLELISM)
-                  && parallelism != getView(id).getRequestedParallelism()) {
-                resetView(
-                    getView(id).withRequestedParallelism(parallelism),
-                    describeParallelismChange(parallelism),
-                    wallMicros);
+              if (views.containsKey(replacedId)) {
+                applyErrorPolicy(id, wallMicros);
+                inheritParallelism(change, replacedId, wallMicros);
               }
             });
     removeViews(change.replacementIds().keySet(), wallMicros);
+  }
+
+  private void inheritParallelism(
+      CatalogMessage.ReplaceViews change, long replacedId, long wallMicros) {
+    int parallelism = requireNonNull(views.get(replacedId)).getRequestedParallelism();
+    ViewRecord replacement = getView(requireNonNull(change.replacementIds().get(replacedId)));
+    if (change.keepsProperty(replacedId, CatalogMessage.ViewProperty.PARALLELISM)
+        && parallelism != replacement.getRequestedParallelism()) {
+      resetView(
+          replacement.withRequestedParallelism(parallelism),
+          describeParallelismChange(parallelism),
+          wallMicros);
+    }
   }
 
   /** A replacement keeps the parallelism that the user chose for its view. */

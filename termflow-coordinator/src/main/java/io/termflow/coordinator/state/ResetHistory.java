@@ -101,8 +101,13 @@ final class ResetHistory {
   }
 
   void renameView(String oldName, String newName) {
+    renameViews(Map.of(oldName, newName));
+  }
+
+  /** {@code newNames} is keyed by the old names, so views can exchange theirs. */
+  void renameViews(Map<String, String> newNames) {
     UnaryOperator<ResetStatus> renameReset =
-        reset -> reset.viewName().equals(oldName) ? reset.withViewName(newName) : reset;
+        reset -> reset.withViewName(newNames.getOrDefault(reset.viewName(), reset.viewName()));
     for (int count = ended.size(); count > 0; count--) {
       ended.add(renameReset.apply(ended.remove()));
     }

@@ -158,14 +158,12 @@ public final class ViewRegistry implements Membership.Listener {
           removeDroppedViews();
       case CatalogMessage.ReplaceViews replacement -> {
         removeDroppedViews();
-        // The switch can change a replacement's parallelism and error policy.
-        for (long viewId : replacement.replacementIds().values()) {
-          ViewSupervisor supervisor = supervisors.get(viewId);
-          if (supervisor != null) {
-            supervisor.synchronizeWithRecord(true);
-            services.handleViewChange(viewId);
-          }
-        }
+        replacement.replacementIds().values().forEach(this::handleNewDefinition);
+      }
+      case CatalogMessage.PublishDefinitions publication -> {
+        removeDroppedViews();
+        publication.actions().forEach(action -> handleCatalogChange(action, 0));
+        publication.listChangedIds().forEach(this::handleNewDefinition);
       }
       case ResetView(long viewId) ->
           requireNonNull(supervisors.get(viewId)).synchronizeWithRecord(true);
@@ -181,6 +179,15 @@ public final class ViewRegistry implements Membership.Listener {
           ReplacePlainView _,
           Rebalance _,
           CatalogMessage.RoleChange _ -> {}
+    }
+  }
+
+  /** The definition can have another parallelism and error policy. */
+  private void handleNewDefinition(long relationId) {
+    ViewSupervisor supervisor = supervisors.get(relationId);
+    if (supervisor != null) {
+      supervisor.synchronizeWithRecord(true);
+      services.handleViewChange(relationId);
     }
   }
 

@@ -2,6 +2,7 @@ package io.termflow.dataflow.plan;
 
 import io.termflow.core.schema.Added;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,16 @@ public record DataflowPlan(
       @Nullable List<Integer> partitionKeys,
       String timeZone) {
     this(sources, root, uniqueKey, partitionKeys, timeZone, false);
+  }
+
+  /** Applies {@code newId} to the relation id of each source. */
+  public DataflowPlan mapRelationIds(LongUnaryOperator newId) {
+    List<Source> mapped =
+        sources.stream()
+            .map(source -> new Source(newId.applyAsLong(source.relationId()), source.scan()))
+            .toList();
+    return new DataflowPlan(
+        mapped, root, uniqueKey, partitionKeys, timeZone, isAppendOnly, plannerVersion);
   }
 
   /** One read of a table or view. Sources of the same relation receive the same prefix of it. */

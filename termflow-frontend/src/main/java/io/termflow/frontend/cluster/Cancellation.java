@@ -49,6 +49,11 @@ public final class Cancellation {
     isRequested = false;
   }
 
+  /** Gives the commit of a batch the timeout of a statement. It keeps a request. */
+  public void restartTimeout() {
+    startNanos = System.nanoTime();
+  }
+
   /** May be called from any thread. */
   public void requestCancel() {
     isRequested = true;
@@ -98,6 +103,20 @@ public final class Cancellation {
       throw TermflowException.from(failure);
     } finally {
       awaitedFuture = null;
+    }
+  }
+
+  /**
+   * Like {@link #await}, but the timeout starts now, and {@code future} is left running. This is
+   * for work that can be deferred beyond the end of its statement.
+   */
+  public <T> T awaitDeferred(CompletableFuture<T> future) {
+    long statementStartNanos = startNanos;
+    restartTimeout();
+    try {
+      return await(future.copy());
+    } finally {
+      startNanos = statementStartNanos;
     }
   }
 

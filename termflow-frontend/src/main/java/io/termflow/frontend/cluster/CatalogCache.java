@@ -72,14 +72,14 @@ public final class CatalogCache {
   }
 
   /** Avoids the download of all plans after each view of a long script, if no change intervened. */
-  public void addCreatedView(long version, Relation.View view) {
+  public void addCreatedRelation(long version, Relation relation) {
     CatalogVersion current = getCached();
     if (current.getVersion() == version - 1) {
       cached.compareAndSet(
           current,
           new CatalogVersion(
               version,
-              Stream.concat(current.getRelations().stream(), Stream.of(view)).toList(),
+              Stream.concat(current.getRelations().stream(), Stream.of(relation)).toList(),
               current.getRoles()));
     }
   }

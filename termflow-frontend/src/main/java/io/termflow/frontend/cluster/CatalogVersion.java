@@ -7,10 +7,12 @@ import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.SqlRole;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The tables, views and roles at one version of the catalog. It is immutable. */
@@ -63,7 +65,12 @@ public final class CatalogVersion {
 
   /** Returns this version as one transaction block sees it. */
   public CatalogVersion createProvisional(List<Relation> visibleRelations) {
-    return new CatalogVersion(version, visibleRelations, getRoles(), getCommitted());
+    return createProvisional(visibleRelations, getRoles());
+  }
+
+  public CatalogVersion createProvisional(
+      List<Relation> visibleRelations, List<SqlRole> visibleRoles) {
+    return new CatalogVersion(version, visibleRelations, visibleRoles, getCommitted());
   }
 
   /** Returns this version without the changes of a transaction block. */
@@ -121,16 +128,36 @@ public final class CatalogVersion {
   }
 
   public boolean hasViewOrSuccessor(Relation.View view) {
-    return relations.stream()
-        .anyMatch(
-            relation ->
-                relation instanceof Relation.View other
-                    && other.getFirstViewId() == view.getFirstViewId());
+    return findViewOrSuccessor(view) != null;
+  }
+
+  public Relation.@Nullable View findViewOrSuccessor(Relation.View view) {
+    for (Relation relation : relations) {
+      if (relation instanceof Relation.View other
+          && other.getFirstViewId() == view.getFirstViewId()) {
+        return other;
+      }
+    }
+    return null;
   }
 
   /** Returns the relations on which {@code view} depends. */
   public List<Relation> listDependencies(Relation view) {
     return view.listDependencyIds().stream().map(this::getRelation).toList();
+  }
+
+  /** Returns the relations on which {@code view} depends, directly or through other views. */
+  public List<Relation> listUpstream(Relation view) {
+    Set<Long> ids = new HashSet<>(view.listDependencyIds());
+    List<Relation> upstream = new ArrayList<>();
+    // Each view is listed after its inputs.
+    for (Relation relation : relations.reversed()) {
+      if (ids.contains(relation.id())) {
+        upstream.add(relation);
+        ids.addAll(relation.listDependencyIds());
+      }
+    }
+    return upstream;
   }
 
   public Relation getRelation(long relationId) {

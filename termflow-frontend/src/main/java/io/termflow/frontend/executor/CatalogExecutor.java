@@ -15,10 +15,13 @@ import io.termflow.frontend.backup.BackupProcedures;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.cluster.ClusterGateway;
 import io.termflow.frontend.cluster.GatewayContext;
+import io.termflow.frontend.cluster.ProvisionalIds;
 import io.termflow.frontend.cluster.ViewWaiter;
+import io.termflow.frontend.definition.NewViewCheck;
 import io.termflow.frontend.replacement.ViewReplacement;
 import io.termflow.frontend.session.Execution;
 import io.termflow.frontend.session.Session;
+import io.termflow.frontend.session.Transaction;
 import io.termflow.frontend.statement.Result;
 import io.termflow.frontend.statement.ResultColumns;
 import io.termflow.frontend.system.SystemTables;
@@ -39,7 +42,6 @@ import io.termflow.protocol.model.KafkaSource;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Predecessor;
 import io.termflow.protocol.model.Relation;
-import io.termflow.protocol.model.ViewState;
 import io.termflow.sql.ast.QualifiedName;
 import io.termflow.sql.binder.BoundStatement;
 import io.termflow.sql.planner.Planner;
@@ -57,17 +59,29 @@ final class CatalogExecutor {
   private final Execution execution;
   private final Session session;
   private final ClusterGateway cluster;
+  private final Transaction transaction;
 
   CatalogExecutor(Execution execution) {
     this.execution = execution;
     session = execution.session;
     cluster = execution.cluster;
+    transaction = session.getTransaction();
   }
 
   Result applyChange(String command, CatalogChange change) {
-    checkAllowed(command);
-    cluster.changeCatalog(change, listBoundRelations());
+    session.checkWritable(command);
+    changeCatalog(command, change, listBoundRelations());
     return Result.fromTag(command);
+  }
+
+  /** A staged change has a provisional relation id, and the version of the statement's catalog. */
+  private CatalogChanged changeCatalog(
+      String command, CatalogChange change, List<Relation> boundRelations) {
+    return execution.isStaged()
+        ? new CatalogChanged(
+            execution.plan.catalog().getVersion(),
+            transaction.stageChange(command, execution.statement, change, boundRelations))
+        : cluster.changeCatalog(change, boundRelations);
   }
 
   /** Returns the relations whose names or columns the statement has resolved. */
@@ -101,7 +115,10 @@ final class CatalogExecutor {
   /** Returns when the term with the new parallelism is recorded. */
   Result changeParallelism(long viewId, int parallelism) {
     String command = "ALTER MATERIALIZED VIEW";
-    checkAllowed(command);
+    if (execution.isStaged()) {
+      return applyChange(command, new SetParallelism(viewId, parallelism));
+    }
+    session.checkWritable(command);
     checkViewIsUnchanged(viewId);
     MoveState state;
     try {
@@ -145,15 +162,9 @@ final class CatalogExecutor {
   }
 
   Result createTable(BoundStatement.CreateTable create) {
-    checkAllowed("CREATE TABLE");
+    session.checkWritable("CREATE TABLE");
     KafkaSource kafka = create.table().kafka();
-    if (kafka != null
-        && session
-                .services
-                .catalogCache()
-                .getCurrent(execution.cancellation)
-                .findRelation(create.table().name())
-            == null) {
+    if (kafka != null && execution.plan.catalog().findRelation(create.table().name()) == null) {
       kafka = KafkaService.resolveSource(new GatewayContext(cluster), kafka);
     }
     createRelation(create.table().withKafka(kafka), 0, create.isIfNotExists());
@@ -161,7 +172,7 @@ final class CatalogExecutor {
   }
 
   Result createView(BoundStatement.CreateView create) {
-    checkAllowed(CREATE_VIEW);
+    session.checkWritable(CREATE_VIEW);
     for (Relation input : create.query().relations()) {
 
       if (SystemTables.isSystemTable(input.id())) {
@@ -174,23 +185,7 @@ final class CatalogExecutor {
     Relation.View view = create.createRelation(plan);
     Relation.View replaced = create.replaced();
     if (replaced != null) {
-      List<PartitionRange> ranges =
-          new ViewReplacement(
-                  session.services,
-                  execution.plan.catalog(),
-                  execution.cancellation,
-                  session.client::sendNotice,
-                  create.allowsRemovedRows())
-              .replaceView(
-                  replaced,
-                  view,
-                  create.parallelism(),
-                  /* keepsErrorPolicy= */ create.skipsFailingRows() == null);
-      if (!create.allowsRemovedRows()) {
-        warnOfRemovedRows(
-            create.name(),
-            ranges.stream().filter(range -> !replaced.hasSource(range.relationId())).toList());
-      }
+      replaceView(create, replaced, view);
       return Result.fromTag(CREATE_VIEW);
     }
     List<String> unboundedStates = Planner.findUnboundedState(plan, this::getRelation);
@@ -200,8 +195,6 @@ final class CatalogExecutor {
                 execution.plan.catalog().getRelations(), ThreadLocalRandom.current()));
     CatalogChanged created = createRelation(view, create.parallelism(), create.isIfNotExists());
     if (created != null) {
-      Relation.View createdView = view.withId(created.relationId());
-      session.services.catalogCache().addCreatedView(created.version(), createdView);
       for (String state : unboundedStates) {
         session.client.sendNotice(
             "materialized view \""
@@ -209,11 +202,49 @@ final class CatalogExecutor {
                 + "\" has state that can grow without bound: "
                 + state);
       }
-      awaitNewView(createdView, created.version());
+      if (execution.isStaged()) {
+        PendingRowCheck.checkView(session, create.name());
+      } else {
+        Relation.View createdView = view.withId(created.relationId());
+        session.services.catalogCache().addCreatedRelation(created.version(), createdView);
+        awaitNewView(createdView, created.version());
+      }
     } else if (!awaitExistingRelation(create.name())) {
       return createView(create);
     }
     return Result.fromTag(CREATE_VIEW);
+  }
+
+  private void replaceView(
+      BoundStatement.CreateView create, Relation.View replaced, Relation.View view) {
+    ViewReplacement replacement =
+        new ViewReplacement(
+            session.services,
+            execution.plan.catalog(),
+            execution.cancellation,
+            session.client::sendNotice,
+            create.allowsRemovedRows());
+    if (execution.isStaged()) {
+      replacement.stageChanges(
+          (change, bound) -> changeCatalog(CREATE_VIEW, change, bound).relationId());
+    }
+    List<PartitionRange> ranges =
+        replacement.replaceView(
+            replaced,
+            view,
+            create.parallelism(),
+            /* keepsErrorPolicy= */ create.skipsFailingRows() == null);
+    if (execution.isStaged()) {
+      if (create.allowsRemovedRows()) {
+        transaction.getDefinitions().allowRemovedRows();
+      }
+      PendingRowCheck.checkView(session, create.name());
+    } else if (!create.allowsRemovedRows()) {
+      createViewCheck()
+          .warnOfRemovedRows(
+              create.name(),
+              ranges.stream().filter(range -> !replaced.hasSource(range.relationId())).toList());
+    }
   }
 
   /**
@@ -222,7 +253,9 @@ final class CatalogExecutor {
    */
   private boolean awaitExistingRelation(String name) {
     CatalogVersion catalog = session.services.catalogCache().getCurrent(execution.cancellation);
-    if (catalog.findRelation(name) instanceof Relation.View view) {
+    if (transaction.getDefinitions().getCatalog(catalog).findRelation(name)
+            instanceof Relation.View view
+        && !ProvisionalIds.isProvisional(view)) {
       ViewWaiter.awaitViews(cluster, catalog, List.of(view.id()), execution.cancellation);
       return session
           .services
@@ -285,7 +318,7 @@ final class CatalogExecutor {
 
   Result dropRelations(BoundStatement.DropRelations drop) {
     String command = "DROP " + drop.kind().getKeywords();
-    checkAllowed(command);
+    session.checkWritable(command);
     drop.notices().forEach(session.client::sendNotice);
     return drop.relations().isEmpty()
         ? Result.fromTag(command)
@@ -385,16 +418,14 @@ final class CatalogExecutor {
         .orElseGet(() -> execution.plan.catalog().getRelation(relationId));
   }
 
-  private void checkAllowed(String command) {
-    session.checkWritable(command);
-    session.checkOutsideTransaction(command);
-  }
-
   /** Returns null if the name is in use and {@code isIfNotExists}. */
   private @Nullable CatalogChanged createRelation(
       Relation relation, int parallelism, boolean isIfNotExists) {
     try {
-      return cluster.changeCatalog(new CreateRelation(relation, parallelism), listBoundRelations());
+      return changeCatalog(
+          relation instanceof Relation.View ? CREATE_VIEW : "CREATE TABLE",
+          new CreateRelation(relation, parallelism),
+          listBoundRelations());
     } catch (TermflowException failure) {
       if (!isIfNotExists || failure.getSqlState() != SqlState.DUPLICATE_TABLE) {
         throw failure;
@@ -404,23 +435,9 @@ final class CatalogExecutor {
     }
   }
 
-  private void warnOfRemovedRows(String name, List<PartitionRange> ranges) {
-    for (long inputId :
-        ranges.stream()
-            .filter(range -> range.startOffset() > 0)
-            .map(PartitionRange::relationId)
-            .distinct()
-            .toList()) {
-      if (getRelation(inputId) instanceof Relation.Table table && table.primaryKey().isEmpty()) {
-        session.client.sendWarning(
-            SqlState.WARNING,
-            "retention has removed rows of table \""
-                + table.name()
-                + "\", which materialized view \""
-                + name
-                + "\" therefore does not contain");
-      }
-    }
+  private NewViewCheck createViewCheck() {
+    return new NewViewCheck(
+        execution.plan.catalog(), message -> session.client.sendWarning(SqlState.WARNING, message));
   }
 
   /**
@@ -451,18 +468,7 @@ final class CatalogExecutor {
         throw new TermflowException(
             SqlState.UNDEFINED_TABLE, "materialized view \"" + name + "\" was dropped");
       }
-      if (view.errorState() == SqlState.INPUT_SUSPENDED) {
-        session.client.sendWarning(
-            SqlState.WARNING,
-            "materialized view \"" + name + "\" has no result yet: " + view.lastError());
-        return;
-      }
-      if (view.state() == ViewState.SUSPENDED) {
-        throw new TermflowException(
-            requireNonNull(view.errorState()),
-            "materialized view \"" + name + "\" failed on its input: " + view.lastError());
-      }
-      warnOfRemovedRows(name, requireNonNull(view.committed()).offsets());
+      createViewCheck().checkEpoch(name, view);
     } catch (TermflowException failure) {
       if (failure.getSqlState().isRetryable()
           || execution.cancellation.isClientDisconnected()

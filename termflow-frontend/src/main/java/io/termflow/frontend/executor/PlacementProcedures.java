@@ -118,7 +118,9 @@ final class PlacementProcedures {
   }
 
   private void applyChange(CatalogChange change) {
-    new CatalogExecutor(execution).applyChange("CALL", change);
+    execution.session.checkWritable("CALL");
+    execution.session.checkOutsideTransaction("CALL");
+    execution.cluster.changeCatalog(change);
   }
 
   private String evaluateTarget(BoundStatement.CallProcedure call) {

@@ -11,6 +11,8 @@ import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.formats.CopyEncoder;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.cluster.ClusterGateway;
+import io.termflow.frontend.cluster.ProvisionalIds;
+import io.termflow.frontend.definition.StagedDefinitions;
 import io.termflow.frontend.query.BatchSource;
 import io.termflow.frontend.query.QueryRunner;
 import io.termflow.frontend.query.TableSource;
@@ -21,6 +23,7 @@ import io.termflow.frontend.read.TaskSelector;
 import io.termflow.frontend.session.Execution;
 import io.termflow.frontend.session.PinnedViews;
 import io.termflow.frontend.session.Session;
+import io.termflow.frontend.session.TransactionBlock;
 import io.termflow.frontend.statement.Result;
 import io.termflow.frontend.statement.ResultColumn;
 import io.termflow.frontend.statement.StatementPlan;
@@ -28,7 +31,6 @@ import io.termflow.frontend.system.EpochTable;
 import io.termflow.frontend.system.SystemSnapshot;
 import io.termflow.frontend.system.SystemTables;
 import io.termflow.frontend.write.PendingWrites;
-import io.termflow.frontend.write.ProvisionalIds;
 import io.termflow.frontend.write.TransactionLimitException;
 import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
 import io.termflow.protocol.model.CommittedEpoch;
@@ -63,6 +65,7 @@ final class QueryExecutor {
 
   private final Execution execution;
   private final Session session;
+  private final @Nullable TransactionBlock block;
   private final ClusterGateway cluster;
   private final StatementPlan.PlannedQuery query;
   private final QueryRunner runner;
@@ -72,6 +75,7 @@ final class QueryExecutor {
   QueryExecutor(Execution execution) {
     this.execution = execution;
     session = execution.session;
+    block = session.getTransaction().findBlock();
     cluster = execution.cluster;
     query = requireNonNull(execution.plan.query());
     runner =
@@ -130,20 +134,20 @@ final class QueryExecutor {
   }
 
   private ResultRows computeResult() {
-    if (session.transaction != null) {
+    if (block != null) {
       for (Relation relation : execution.plan.namedRelations()) {
-        session.transaction.pinName(relation, execution.plan.catalog());
+        block.pinName(relation, execution.plan.catalog());
       }
       for (Relation view : execution.views.views()) {
-        session.transaction.pinName(view, execution.plan.catalog());
+        block.pinName(view, execution.plan.catalog());
       }
     }
     execution.views.views().forEach(execution::checkPlanDefects);
-    session.implicit.prepareRead(query.relations());
+    session.getTransaction().prepareRead(query.relations());
     execution.awaitFirstCommits();
     execution.awaitPredecessors();
     execution.awaitUnflushedViews();
-    if (session.isInTransaction()) {
+    if (session.isInBlock()) {
       execution.awaitRebuilds();
     }
     List<Relation.View> unpinnedViews =
@@ -157,13 +161,13 @@ final class QueryExecutor {
         if (failure.getSqlState() == SqlState.SERIALIZATION_FAILURE) {
           checkViewIsRecoverable();
         }
-        if (failure instanceof TransactionLimitException && !session.isInTransaction()) {
-          session.implicit.commitEarly();
-        } else if (failure.getSqlState() == SqlState.UNDEFINED_TABLE && session.isInTransaction()) {
+        if (failure instanceof TransactionLimitException && !session.isInBlock()) {
+          session.getTransaction().commitWritesEarly();
+        } else if (failure.getSqlState() == SqlState.UNDEFINED_TABLE && session.isInBlock()) {
           checkReplacedViewIsPinned(failure);
         } else if (failure.getSqlState() != SqlState.SERIALIZATION_FAILURE
             || cluster.getMonotonicMillis() > deadlineMillis
-            || (session.isInTransaction() && !unpinUnavailableView(unpinnedViews))) {
+            || (session.isInBlock() && !unpinUnavailableView(unpinnedViews))) {
           throw failure;
         }
         execution.memory.releaseAll();
@@ -205,7 +209,7 @@ final class QueryExecutor {
         || execution.getEpoch(view).errorState() != null) {
       return false;
     }
-    requireNonNull(session.transaction).pinnedViews.removePin(view);
+    requireNonNull(block).getPinnedViews().removePin(view);
     return true;
   }
 
@@ -340,7 +344,7 @@ final class QueryExecutor {
 
   private List<BatchSource> openSources(List<DataflowPlan.Source> sources) {
     Map<Long, List<PartitionRange>> tableRanges =
-        session.transaction != null ? session.transaction.pinnedTables : new HashMap<>();
+        block != null ? block.getPinnedTables() : new HashMap<>();
     Map<Long, Map<ScanSpec, List<Batch>>> changedRowsByTable = new HashMap<>();
     List<BatchSource> opened = new ArrayList<>(sources.size());
     for (DataflowPlan.Source source : sources) {
@@ -381,9 +385,9 @@ final class QueryExecutor {
   /** Each dry run sees the latest rows, so all scans of {@code table} share one. */
   private Map<ScanSpec, List<Batch>> readChangedRows(
       Relation.Table table, PendingWrites writes, List<DataflowPlan.Source> sources) {
-    if (session.transaction != null) {
-      session.transaction.checkChangesAreReadable(table, session.getSettings());
-      session.transaction.unpinTable(table);
+    if (block != null) {
+      block.checkChangesAreReadable(table, writes);
+      block.unpinTable(table);
     }
     return writes.readRows(
         sources.stream()
@@ -395,12 +399,18 @@ final class QueryExecutor {
   }
 
   private BatchSource openTable(
-      Relation.Table table,
+      Relation.Table visibleTable,
       @Nullable PendingWrites writes,
       ScanSpec scan,
       Map<Long, List<PartitionRange>> tableRanges) {
+    StagedDefinitions definitions = session.getTransaction().getDefinitions();
+    Relation.Table table = definitions.getStoredTable(visibleTable);
     List<PartitionRange> ranges =
         tableRanges.computeIfAbsent(table.id(), _ -> getTableRanges(table));
+    if (!definitions.isEmpty()) {
+      // Another session can have stored a column of its own at the position of a staged one.
+      definitions.getCatalog(session.services.catalogCache().getCurrent(execution.cancellation));
+    }
     if (writes == null || writes.isOriginalWithin(ranges)) {
       return TableSource.open(cluster, execution.cancellation, runner, table, scan, ranges);
     }

@@ -123,7 +123,12 @@ final class ReturningClause {
           return writeWithoutDryRun(table, mutation, rows);
         }
         PendingWrites writes =
-            new PendingWrites(execution.session.services, execution.memory, false);
+            new PendingWrites(
+                execution.session.services,
+                execution.session.getTransaction().getDefinitions(),
+                execution.memory,
+                execution.cancellation,
+                false);
         writes.beginStatement(table, null);
         long rowCount = addStep(writes, table, mutation, rows);
         execution.cancellation.throwIfCanceled();
@@ -131,7 +136,7 @@ final class ReturningClause {
           execution
               .session
               .getSettings()
-              .setLastWrite(writes.commitWrites(table, execution.session.getZone().getId()));
+              .setLastWrite(writes.commitWrites(execution.session.getZone().getId()));
           return rowCount;
         } catch (TermflowException failure) {
           if (failure.getSqlState() != SqlState.WRITE_CONFLICT) {

@@ -6,21 +6,25 @@ import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.security.ScramVerifier;
 import io.termflow.frontend.session.Session;
 import io.termflow.frontend.statement.Result;
+import io.termflow.frontend.write.UnknownOutcomes;
 import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.model.Password;
 import io.termflow.sql.ast.UtilityStatement;
+import java.util.List;
 
 /** Runs CREATE, ALTER and DROP ROLE. A password leaves this class only as a verifier. */
 final class RoleExecutor {
   private static final int MAX_PASSWORD_LENGTH = 1024;
 
   private final Session session;
+  private final UtilityStatement.RoleStatement statement;
 
-  RoleExecutor(Session session) {
+  RoleExecutor(Session session, UtilityStatement.RoleStatement statement) {
+    this.statement = statement;
     this.session = session;
   }
 
-  Result executeStatement(UtilityStatement.RoleStatement statement) {
+  Result executeStatement() {
     return switch (statement) {
       case UtilityStatement.CreateRole create ->
           applyChange(
@@ -39,9 +43,19 @@ final class RoleExecutor {
 
   private Result applyChange(String command, CatalogMessage.RoleChange change) {
     session.checkWritable(command);
-    session.checkOutsideTransaction(command);
-    long version = session.services.cluster().changeCatalog(change).version();
-    session.services.catalogCache().getAtLeast(version, new Cancellation());
+    if (session.getTransaction().isSingleStatement()) {
+      UnknownOutcomes.applyStatement(
+          statement,
+          () ->
+              session
+                  .services
+                  .catalogCache()
+                  .getAtLeast(
+                      session.services.cluster().changeCatalog(change).version(),
+                      new Cancellation()));
+    } else {
+      session.getTransaction().stageChange(command, statement, change, List.of());
+    }
     return Result.fromTag(command);
   }
 

@@ -1,22 +1,16 @@
 package io.termflow.frontend.executor;
 
-import io.termflow.core.SqlState;
-import io.termflow.core.TermflowException;
-import io.termflow.frontend.session.DeferredDefinitions;
 import io.termflow.frontend.session.Execution;
 import io.termflow.frontend.session.Session;
 import io.termflow.frontend.session.StatementExecutor;
-import io.termflow.frontend.session.Transaction;
 import io.termflow.frontend.statement.Result;
 import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.message.CatalogMessage.ResetView;
 import io.termflow.protocol.message.CatalogMessage.SetPartitionCount;
 import io.termflow.protocol.message.CatalogMessage.SetRetention;
-import io.termflow.protocol.model.Relation;
 import io.termflow.sql.ast.UtilityStatement;
 import io.termflow.sql.binder.BoundStatement;
 import java.util.List;
-import java.util.function.Supplier;
 
 /** Passes a bound statement to its executor. */
 public final class StatementDispatcher implements StatementExecutor {
@@ -26,76 +20,7 @@ public final class StatementDispatcher implements StatementExecutor {
   }
 
   @Override
-  public Result dispatchOrDefer(Execution execution, Supplier<Execution> rebinder) {
-    Session session = execution.session;
-    Transaction transaction = session.transaction;
-    String command = transaction == null ? null : DeferredDefinitions.findCommand(execution.plan);
-    if (transaction == null || command == null) {
-      return dispatchStatement(execution);
-    }
-    session.checkWritable(command);
-    switch (execution.plan.binding().statement()) {
-      case BoundStatement.CreateTable(Relation.Table table, _) when table.kafka() == null -> {
-        if (execution.plan.catalog().findRelation(table.name()) == null) {
-          transaction.changeTables(command, tables -> tables.addTable(table));
-        } else {
-          session.client.sendNotice("relation \"" + table.name() + "\" already exists, skipping");
-        }
-      }
-      case BoundStatement.DropRelations drop -> {
-        drop.notices().forEach(session.client::sendNotice);
-        transaction.changeTables(
-            command, tables -> tables.dropRelations(drop, execution.plan.catalog()));
-      }
-      case BoundStatement.SetComment set ->
-          transaction.changeTables(
-              command, tables -> tables.addComment(set.comment(), execution.plan.catalog()));
-      default -> {
-        transaction.checkDeferrable(command, null, session.getSettings());
-        transaction.deferStatement(command, () -> dispatchDeferred(execution, rebinder));
-      }
-    }
-    return Result.fromTag(command);
-  }
-
-  /**
-   * A schema change requires the catalog version of its binding. It is bound again as long as its
-   * relation has the name and the columns that the block has seen.
-   */
-  private static void dispatchDeferred(Execution original, Supplier<Execution> rebinder) {
-    Execution execution = original;
-    while (true) {
-      try {
-        dispatchStatement(execution);
-        return;
-      } catch (TermflowException conflict) {
-        if (conflict.getSqlState() != SqlState.STALE_CATALOG
-            || !(original.plan.binding().statement() instanceof BoundStatement.AlterSchema alter)) {
-          throw conflict;
-        }
-        long failedVersion = execution.plan.catalog().getVersion();
-        original.session.services.catalogCache().getCurrent(original.cancellation);
-        try {
-          execution = rebinder.get();
-        } catch (TermflowException _) {
-          throw conflict;
-        }
-        Relation seen = original.plan.catalog().getRelation(alter.relation().id());
-        Relation current = execution.plan.catalog().findRelation(seen.id());
-        if (execution.plan.catalog().getVersion() == failedVersion
-            || current == null
-            || !current.name().equals(seen.name())
-            || !current.columns().equals(seen.columns())
-            || !(execution.plan.binding().statement() instanceof BoundStatement.AlterSchema rebound
-                && rebound.relation().id() == seen.id()
-                && rebound.relation().columns().equals(alter.relation().columns()))) {
-          throw conflict;
-        }
-      }
-    }
-  }
-
-  private static Result dispatchStatement(Execution execution) {
+  public Result executeStatement(Execution execution) {
     return switch (execution.plan.binding().statement()) {
       case BoundStatement.Query _ -> new QueryExecutor(execution).executeSelect();
       case BoundStatement.CopyTo copy -> new QueryExecutor(execution).executeCopyTo(copy.options());

@@ -1,18 +1,14 @@
 package io.termflow.frontend.executor;
 
 import io.termflow.core.SqlState;
-import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Value;
 import io.termflow.frontend.cluster.ClusterGateway;
 import io.termflow.frontend.cluster.ViewWaiter;
 import io.termflow.frontend.session.Session;
-import io.termflow.frontend.session.Transaction;
 import io.termflow.frontend.settings.Settings;
 import io.termflow.frontend.statement.Result;
 import io.termflow.frontend.statement.ResultColumns;
 import io.termflow.frontend.write.PendingWriteId;
-import io.termflow.frontend.write.PendingWrites;
-import io.termflow.frontend.write.UnknownOutcomes;
 import io.termflow.protocol.model.Relation;
 import io.termflow.sql.ast.UtilityStatement;
 import java.util.List;
@@ -47,46 +43,36 @@ final class UtilityExecutor {
       case UtilityStatement.Deallocate deallocate -> deallocateStatement(deallocate.name());
       case UtilityStatement.Discard discard -> discardState(discard.target());
       case UtilityStatement.CreateSavepoint(String name) -> {
-        getTransaction("SAVEPOINT").createSavepoint(name, ++session.savepointCount, settings);
+        session.createSavepoint(name);
         session.getPendingWriteId().handleSavepoint();
         yield Result.fromTag("SAVEPOINT");
       }
       case UtilityStatement.ReleaseSavepoint(String name) -> {
-        getTransaction("RELEASE SAVEPOINT").releaseSavepoint(name);
+        session.releaseSavepoint(name);
         yield Result.fromTag("RELEASE");
       }
       case UtilityStatement.RollbackToSavepoint(String name) -> {
-        session.restoredSavepoint =
-            getTransaction("ROLLBACK TO SAVEPOINT").rollBackToSavepoint(name, settings);
+        session.rollBackToSavepoint(name);
         session.getPendingWriteId().handleRollbackToSavepoint();
         yield Result.fromTag("ROLLBACK");
       }
       case UtilityStatement.ReleaseResources(String tag) -> Result.fromTag(tag);
       case UtilityStatement.Flush _ -> flushViews();
       case UtilityStatement.RoleStatement role ->
-          UnknownOutcomes.applyStatement(
-              role, () -> new RoleExecutor(session).executeStatement(role));
+          new RoleExecutor(session, role).executeStatement();
     };
-  }
-
-  private Transaction getTransaction(String command) {
-    if (session.transaction == null) {
-      throw new TermflowException(
-          SqlState.NO_ACTIVE_SQL_TRANSACTION, command + " can only be used in transaction blocks");
-    }
-    return session.transaction;
   }
 
   private Result setVariable(String tag, String name, @Nullable String value, boolean isLocal) {
     // An implicit transaction pins nothing, so it has no isolation level.
     if (isLocal
-        && !session.isInTransaction()
+        && !session.isInBlock()
         && (name.equals("transaction_isolation")
             || (session.batch.isFirstStatement() && session.batch.isLastStatement()))) {
       session.client.sendWarning(
           SqlState.NO_ACTIVE_SQL_TRANSACTION, "SET LOCAL can only be used in transaction blocks");
     } else if (name.equals(PendingWriteId.SETTING_NAME)) {
-      session.getPendingWriteId().setValue(value, isLocal, session.isInTransaction());
+      session.getPendingWriteId().setValue(value, isLocal, session.isInBlock());
     } else {
       settings.setValue(name, value, isLocal);
     }
@@ -126,17 +112,11 @@ final class UtilityExecutor {
   }
 
   private Result beginTransaction(UtilityStatement.Begin begin) {
-    if (session.isInTransaction()) {
+    if (session.isInBlock()) {
       session.client.sendWarning(
           SqlState.ACTIVE_SQL_TRANSACTION, "there is already a transaction in progress");
     } else {
-      PendingWrites inherited = session.implicit.transferToBlock();
-      session.transaction =
-          new Transaction(
-              session.implicit.getStartMicros(cluster.getWallMicros()),
-              inherited != null
-                  ? inherited
-                  : new PendingWrites(session.services, session.createReservation(), false));
+      session.getTransaction().beginBlock();
       settings.beginBlock();
     }
     return setModes(begin.commandTag(), begin.modes(), false);
@@ -144,32 +124,20 @@ final class UtilityExecutor {
 
   /** The block ends also if its write fails. */
   private Result finishTransaction(boolean isCommit) {
-    Transaction transaction = session.transaction;
-    session.implicit.clearStartTime();
-    if (transaction == null) {
+    boolean isInBlock = session.isInBlock();
+    if (!isInBlock) {
       session.client.sendWarning(
           SqlState.NO_ACTIVE_SQL_TRANSACTION, "there is no transaction in progress");
-      if (isCommit) {
-        settings.finishTransaction(true);
-        session.getPendingWriteId().finishTransaction(true);
-      } else {
-        session.abortTransaction();
-      }
-    } else {
-      session.transaction = null;
-      boolean isCommitted = false;
-      try (transaction) {
-        if (isCommit) {
-          transaction.commitChanges(session);
-        }
-        isCommitted = isCommit;
-      } finally {
-        settings.finishTransaction(isCommitted);
+    }
+    boolean isCommitted = false;
+    try {
+      session.getTransaction().finishExplicitly(isCommit);
+      isCommitted = isCommit;
+    } finally {
+      settings.finishTransaction(isCommitted);
+      if (isInBlock || isCommit) {
         session.getPendingWriteId().finishTransaction(isCommitted);
       }
-    }
-    if (isCommit) {
-      session.implicit.recordExplicitCommit();
     }
     return Result.fromTag(isCommit ? "COMMIT" : "ROLLBACK");
   }
@@ -197,7 +165,7 @@ final class UtilityExecutor {
     for (Relation.View view :
         ViewWaiter.flushViews(
             cluster, session.services.catalogCache(), session.getCancellation())) {
-      session.unflushedViewIds.add(view.getFirstViewId());
+      session.recordUnflushedView(view);
       session.client.sendWarning(
           SqlState.WARNING,
           "FLUSH skipped materialized view \""

@@ -15,6 +15,7 @@ import io.termflow.frontend.query.BatchSource;
 import io.termflow.frontend.session.Execution;
 import io.termflow.frontend.session.Session;
 import io.termflow.frontend.session.Transaction;
+import io.termflow.frontend.session.TransactionBlock;
 import io.termflow.frontend.statement.Result;
 import io.termflow.frontend.write.PendingWrites;
 import io.termflow.frontend.write.RequestDigest;
@@ -47,6 +48,8 @@ import org.jspecify.annotations.Nullable;
 final class WriteExecutor {
   private final Execution execution;
   private final Session session;
+  private final Transaction transaction;
+  private final @Nullable TransactionBlock block;
   private final @Nullable WriteId writeId;
 
   /** Null unless a write id covers the statement. */
@@ -60,16 +63,14 @@ final class WriteExecutor {
   WriteExecutor(Execution execution) {
     this.execution = execution;
     session = execution.session;
+    transaction = session.getTransaction();
+    block = transaction.findBlock();
     timeZone = session.getZone().getId();
     writeId = session.getPendingWriteId().takeId();
-    boolean isCovered =
-        writeId != null
-            || (session.transaction == null
-                ? session.implicit.hasWriteIdScope()
-                : session.transaction.writes.getWriteId() != null);
+    boolean isCovered = writeId != null || transaction.isCoveredByWriteId();
     digest =
         isCovered ? RequestDigest.fromStatement(execution.writeText, execution.parameters) : null;
-    if (session.transaction != null && session.transaction.writes.getTable() == null) {
+    if (block != null && !block.hasOwnWrites()) {
       session.getPendingWriteId().checkIdIsNotCleared();
     }
   }
@@ -125,8 +126,7 @@ final class WriteExecutor {
   }
 
   private ReturningClause createReturningClause() {
-    if (writeId != null
-        || (session.transaction != null && session.transaction.writes.getWriteId() != null)) {
+    if (writeId != null || (block != null && transaction.isCoveredByWriteId())) {
       // A repeat would return values that were not stored.
       throw TermflowException.createUnsupported("RETURNING in a write with termflow.write_id");
     }
@@ -183,7 +183,7 @@ final class WriteExecutor {
     session.checkWritable("COPY FROM");
     Relation.Table table = copy.table();
     boolean commitsAlone =
-        session.transaction == null && hasNoEarlierWrites() && session.batch.isKnownLastStatement();
+        block == null && hasNoEarlierChanges() && session.batch.isKnownLastStatement();
     CopyInput input =
         addDigest(
             session.client.beginCopyIn(
@@ -195,7 +195,7 @@ final class WriteExecutor {
             copy.options(),
             session.getZone(),
             input);
-    decoder.setExpectedRowCount(session.lastCopyRowCount);
+    decoder.setExpectedRowCount(session.getLastCopyRowCount());
     List<EncodedBatch> encodedRows = new ArrayList<>();
     for (Batch fields = execution.memory.runStep(decoder::readBatch);
         fields != null;
@@ -215,11 +215,12 @@ final class WriteExecutor {
       session.client.sendWarning(SqlState.WARNING, warning);
     }
     if (!commitsAlone) {
-      session.lastCopyRowCount = countRows();
+      session.setLastCopyRowCount(countRows());
       return appendRows("COPY", table, null);
     }
-    session.lastCopyRowCount = writeMutation(table, new InsertEncodedRows(encodedRows, timeZone));
-    return Result.fromTag("COPY " + session.lastCopyRowCount);
+    long rowCount = writeMutation(table, new InsertEncodedRows(encodedRows, timeZone));
+    session.setLastCopyRowCount(rowCount);
+    return Result.fromTag("COPY " + rowCount);
   }
 
   private CopyInput addDigest(CopyInput input) {
@@ -278,10 +279,10 @@ final class WriteExecutor {
       String command, String tag, Relation.Table table, Mutation mutation) {
     ReturningClause returning =
         execution.plan.binding().statement().returning().isEmpty() ? null : createReturningClause();
-    if (session.transaction != null) {
-      session.transaction.checkDeferrable(command, table, session.getSettings());
+    if (block != null) {
+      block.checkMutation(command, table);
       if (returning != null) {
-        session.transaction.unpinTable(table);
+        block.unpinTable(table);
       }
     }
     if (!commitsAlone(table)) {
@@ -308,22 +309,23 @@ final class WriteExecutor {
 
   /** Returns whether the statement is the only write of its transaction, and its last statement. */
   private boolean commitsAlone(Relation.Table table) {
-    if (session.transaction != null) {
+    if (block != null) {
       return false;
     }
     boolean hasReturning = !execution.plan.binding().statement().returning().isEmpty();
-    runEarlyCommit(() -> session.implicit.prepareWrite(table, writeId, hasReturning));
-    return hasNoEarlierWrites() && session.batch.isLastStatement();
+    runEarlyCommit(() -> transaction.prepareWrite(table, writeId, hasReturning));
+    return hasNoEarlierChanges() && session.batch.isLastStatement();
   }
 
   /** The statement needs the implicit transaction also if an earlier write id covers it. */
-  private boolean hasNoEarlierWrites() {
-    return session.implicit.isEmpty() && (writeId != null || !session.implicit.hasWriteIdScope());
+  private boolean hasNoEarlierChanges() {
+    return !transaction.hasImplicitChanges()
+        && (writeId != null || !transaction.isCoveredByWriteId());
   }
 
   private void runEarlyCommit(Runnable commit) {
     if (hasQueryInput()) {
-      session.implicit.runAfterRead(commit);
+      transaction.runAfterRead(commit);
     } else {
       commit.run();
     }
@@ -348,26 +350,21 @@ final class WriteExecutor {
             writes.prepareReturning();
           }
           Result result = statement.apply(writes);
-          writes.recordRequest(digest.getValue(), session.createdTables.containsTable(table));
+          writes.recordRequest(digest.getValue(), session.getCreatedTables().containsTable(table));
           return result;
         };
     execution.cancellation.throwIfCanceled();
     execution.memory.releaseAll();
-    Transaction transaction = session.transaction;
-    if (transaction != null) {
-      transaction.beginWrite(table, writeId);
-      return addition.apply(transaction.writes);
-    }
-    boolean hasEarlierWrites = !session.implicit.isEmpty();
+    boolean hasEarlierWrites = block == null && transaction.hasWrites();
     try {
-      return addition.apply(session.implicit.beginWrite(table, writeId));
+      return addition.apply(transaction.beginWrite(table, writeId));
     } catch (TransactionLimitException excess) {
       if (!hasEarlierWrites) {
         throw excess;
       }
-      session.implicit.markIncomplete();
-      runEarlyCommit(session.implicit::commitEarly);
-      return addition.apply(session.implicit.beginWrite(table, writeId));
+      transaction.markIncomplete();
+      runEarlyCommit(transaction::commitWritesEarly);
+      return addition.apply(transaction.beginWrite(table, writeId));
     }
   }
 
@@ -388,7 +385,7 @@ final class WriteExecutor {
             ? null
             : writeId.withDigest(
                 WriteDigest.fromStatement(Objects.requireNonNull(digest).getValue()));
-    if (id != null && !session.createdTables.containsTable(table)) {
+    if (id != null && !session.getCreatedTables().containsTable(table)) {
       session
           .services
           .renamedTableWrites()

@@ -8,6 +8,7 @@ import io.termflow.core.budget.Budget;
 import io.termflow.core.budget.CancellationScope;
 import io.termflow.core.budget.TemporaryMemory;
 import io.termflow.formats.InputLimits;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,9 @@ public final class MemoryPool {
 
     private final Runnable cancellationCheck;
 
+    /** Completes when no abandoned request refers to the reserved memory. */
+    private CompletableFuture<?> abandonedRequests = CompletableFuture.completedFuture(null);
+
     private Reservation(String consumer, Runnable cancellationCheck) {
       this.cancellationCheck = cancellationCheck;
       share = budget.createReservation(consumer);
@@ -100,9 +104,18 @@ public final class MemoryPool {
           cancellationCheck, () -> TemporaryMemory.runStep(this::reserveBytes, step));
     }
 
+    /** Delays the effect of {@link #close} until {@code request} has ended. */
+    public synchronized void retainUntil(CompletableFuture<?> request) {
+      abandonedRequests = CompletableFuture.allOf(abandonedRequests, request);
+    }
+
     @Override
     public synchronized void close() {
-      share.close();
+      if (abandonedRequests.isDone()) {
+        share.close();
+      } else {
+        var _ = abandonedRequests.whenComplete((_, _) -> close());
+      }
     }
 
     public long getLimitBytes() {

@@ -45,6 +45,12 @@ import org.jspecify.annotations.Nullable;
  * switch.
  */
 public final class ViewReplacement {
+  /** Sends a change to the coordinator, or stages it. */
+  public interface CatalogWriter {
+    /** Returns the id of a created relation. */
+    long applyChange(CatalogMessage.CatalogChange change, List<Relation> boundRelations);
+  }
+
   private static final long MAX_FINAL_WAIT_MILLIS = 250;
   private static final long MIN_PAUSE_MILLIS = 2000;
 
@@ -60,6 +66,10 @@ public final class ViewReplacement {
   private final ClusterGateway cluster;
   private final CatalogVersion oldCatalog;
   private final boolean allowsRemovedRows;
+
+  private CatalogWriter catalogWriter;
+
+  private boolean isStaged;
 
   /** By the id of the view that each replaces. */
   private final Map<Long, Relation> replacements = new LinkedHashMap<>();
@@ -86,6 +96,27 @@ public final class ViewReplacement {
     cluster = services.cluster();
     catalogCache = services.catalogCache();
     defectiveViews = services.defectiveViews();
+    catalogWriter = (change, bound) -> cluster.changeCatalog(change, bound).relationId();
+  }
+
+  /**
+   * Makes {@link #replaceView} pass its changes to a transaction, whose commit then calls {@link
+   * #adoptReplacements} and {@link #switchViews} on another instance.
+   */
+  public void stageChanges(CatalogWriter stager) {
+    catalogWriter = stager;
+    isStaged = true;
+  }
+
+  /** {@code created} has the running replacements, by the id of the view that each replaces. */
+  public void adoptReplacements(Map<Long, Relation.View> created) {
+    replacements.putAll(created);
+    created.forEach(
+        (replacedId, view) -> {
+          if (((Relation.View) oldCatalog.getRelation(replacedId)).query().equals(view.query())) {
+            copiedViewIds.add(replacedId);
+          }
+        });
   }
 
   /**
@@ -169,23 +200,28 @@ public final class ViewReplacement {
       }
     }
     checkInputIsRetained(oldViews, definition);
-    dropAbandonedReplacements(cluster, oldViews, List.of(replaced));
+    dropAbandonedReplacements(oldViews, replaced);
     try {
       createReplacement(replaced, definition, parallelism);
       oldViews.stream().skip(1).forEach(view -> createReplacement(view, bindStoredView(view), 0));
-      Map<Long, Long> ids = new LinkedHashMap<>();
       Map<Long, List<ViewProperty>> properties = new LinkedHashMap<>();
-      replacements.forEach(
-          (id, replacement) -> {
-            ids.put(id, replacement.id());
-            properties.put(
-                id, id == replaced.id() ? keptProperties : List.of(ViewProperty.values()));
-          });
-      switchViews(ids, properties, replaced);
+      for (long id : replacements.keySet()) {
+        properties.put(id, id == replaced.id() ? keptProperties : List.of(ViewProperty.values()));
+      }
+      Consumer<CatalogMessage.ReplaceViews> switcher =
+          change -> {
+            dropBlockingReplacements();
+            catalogWriter.applyChange(change, List.of(replaced));
+          };
+      if (isStaged) {
+        switcher.accept(createSwitch(properties));
+      } else {
+        switchViews(properties, switcher);
+      }
     } catch (TermflowException failure) {
       Relation first = replacements.get(replaced.id());
-      if (first != null) {
-        dropAfterFailure(cluster, first, failure);
+      if (first != null && !isStaged) {
+        dropAfterFailure(first, failure);
       }
       throw failure.getSqlState() == SqlState.UNDEFINED_TABLE
               || failure.getSqlState() == SqlState.DUPLICATE_TABLE
@@ -207,18 +243,25 @@ public final class ViewReplacement {
                 noticeSink.accept("index \"" + index.name() + "\" is dropped with its column"));
   }
 
-  /** Under continuous input, the replacements reach the old views only while those are paused. */
-  private void switchViews(
-      Map<Long, Long> ids, Map<Long, List<ViewProperty>> properties, Relation.View replaced) {
+  private CatalogMessage.ReplaceViews createSwitch(Map<Long, List<ViewProperty>> properties) {
+    Map<Long, Long> ids = new LinkedHashMap<>();
+    replacements.forEach((id, replacement) -> ids.put(id, replacement.id()));
+    return new CatalogMessage.ReplaceViews(
+        ids, properties, /* requiresCatchUp= */ true, List.copyOf(unreadableViewIds));
+  }
+
+  /**
+   * Calls {@code switcher} once the replacements have caught up, until the coordinator agrees.
+   * Under continuous input, they reach the old views only while those are paused.
+   */
+  public void switchViews(
+      Map<Long, List<ViewProperty>> properties, Consumer<CatalogMessage.ReplaceViews> switcher) {
     List<Long> oldIds = List.copyOf(replacements.keySet());
     long nextPauseMillis = Long.MIN_VALUE;
     try {
       while (true) {
         long waitMillis = awaitReplacements();
-        var change =
-            new CatalogMessage.ReplaceViews(
-                ids, properties, /* requiresCatchUp= */ true, List.copyOf(unreadableViewIds));
-        if (haveAllCaughtUp() && trySwitch(change, replaced)) {
+        if (haveAllCaughtUp() && trySwitch(createSwitch(properties), switcher)) {
           return;
         }
         if (cluster.getMonotonicMillis() >= nextPauseMillis) {
@@ -238,10 +281,10 @@ public final class ViewReplacement {
     }
   }
 
-  private boolean trySwitch(CatalogMessage.ReplaceViews change, Relation.View replaced) {
-    dropBlockingReplacements();
+  private static boolean trySwitch(
+      CatalogMessage.ReplaceViews change, Consumer<CatalogMessage.ReplaceViews> switcher) {
     try {
-      cluster.changeCatalog(change, List.of(replaced));
+      switcher.accept(change);
       return true;
     } catch (TermflowException failure) {
       if (failure.getSqlState() == SqlState.REPLACEMENT_BEHIND) {
@@ -256,18 +299,24 @@ public final class ViewReplacement {
    * abandoned one cannot be told from a running one, whose statement then fails with 40001.
    */
   private void dropBlockingReplacements() {
-    CatalogVersion catalog = getCatalog();
-    if (replacements.values().stream().anyMatch(own -> catalog.findRelation(own.id()) == null)) {
+    CatalogVersion catalog = isStaged ? oldCatalog : getCatalog();
+    if (!isStaged
+        && replacements.values().stream().anyMatch(own -> catalog.findRelation(own.id()) == null)) {
       // The switch fails anyway, and must not also fail the statement that has superseded this one.
       return;
     }
     List<Relation> blocking =
         catalog.getRelations().stream()
             .filter(Relation::isReplacement)
+            .filter(
+                other ->
+                    !isStaged
+                        || replacements.values().stream()
+                            .noneMatch(own -> own.name().equals(other.name())))
             .filter(other -> other.listDependencyIds().stream().anyMatch(replacements::containsKey))
             .toList();
     if (!blocking.isEmpty()) {
-      cluster.changeCatalog(
+      catalogWriter.applyChange(
           new CatalogMessage.DropRelations(blocking.stream().map(Relation::id).toList(), true),
           blocking);
     }
@@ -302,8 +351,7 @@ public final class ViewReplacement {
    * Drops {@code replacement} and its dependents, unless it has taken its final name. After an
    * error that can mean that the coordinator is unavailable, this does not wait for it again.
    */
-  public static void dropAfterFailure(
-      ClusterGateway cluster, Relation replacement, TermflowException failure) {
+  private void dropAfterFailure(Relation replacement, TermflowException failure) {
     if (!failure.getSqlState().isRetryable()) {
       try {
         cluster.changeCatalog(
@@ -328,7 +376,7 @@ public final class ViewReplacement {
   }
 
   private List<Relation.Table> listStreams(Relation.View view) {
-    return oldCatalog.getRelations().stream()
+    return oldCatalog.getCommitted().getRelations().stream()
         .filter(relation -> isStream(relation) && view.hasSource(relation.id()))
         .map(Relation.Table.class::cast)
         .toList();
@@ -339,9 +387,8 @@ public final class ViewReplacement {
   }
 
   /** Drops by name, because another session can finish a replacement whose id was looked up. */
-  public static void dropAbandonedReplacements(
-      ClusterGateway cluster, List<Relation> relations, List<Relation> boundRelations) {
-    cluster.changeCatalog(
+  private void dropAbandonedReplacements(List<Relation> relations, Relation replaced) {
+    catalogWriter.applyChange(
         new CatalogMessage.PublishTables(
             List.of(),
             List.of(),
@@ -349,7 +396,7 @@ public final class ViewReplacement {
                 .map(relation -> relation.name() + Relation.REPLACEMENT_SUFFIX)
                 .toList(),
             List.of()),
-        boundRelations);
+        List.of(replaced));
   }
 
   private void createReplacement(Relation replaced, Relation definition, int parallelism) {
@@ -368,9 +415,8 @@ public final class ViewReplacement {
             .filter(Objects::nonNull)
             .toList();
     long id =
-        cluster
-            .changeCatalog(new CatalogMessage.CreateRelation(relation, parallelism), boundRelations)
-            .relationId();
+        catalogWriter.applyChange(
+            new CatalogMessage.CreateRelation(relation, parallelism), boundRelations);
     replacements.put(
         replaced.id(),
         relation instanceof Relation.View view
@@ -430,8 +476,8 @@ public final class ViewReplacement {
         : rebound;
   }
 
-  /** Returns the duration of the last wait. */
-  private long awaitReplacements() {
+  /** Throws if a replacement fails. Returns the duration of the last wait. */
+  public long awaitReplacements() {
     List<Long> ids =
         replacements.values().stream()
             .filter(Relation.View.class::isInstance)
@@ -505,7 +551,7 @@ public final class ViewReplacement {
       return;
     }
     for (PartitionRange old : epoch.committed().offsets()) {
-      Relation input = oldCatalog.getRelation(old.relationId());
+      Relation input = oldCatalog.getCommitted().getRelation(old.relationId());
       if (isStream(input)
           && newRanges.stream()
               .anyMatch(

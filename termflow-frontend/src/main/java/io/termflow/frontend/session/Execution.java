@@ -25,6 +25,7 @@ import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
 import io.termflow.protocol.model.Predecessor;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.ViewState;
+import io.termflow.sql.ast.StatementNode;
 import io.termflow.sql.binder.BoundStatement;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,6 +42,7 @@ public final class Execution {
   public final List<Value> parameters;
   public final long nowMicros;
   public final MemoryPool.Reservation memory;
+  public final StatementNode statement;
   public final StatementPlan plan;
 
   public final ScannedViews views;
@@ -52,6 +54,7 @@ public final class Execution {
   public final boolean isPlanShared;
 
   private @Nullable Epochs epochs;
+  private @Nullable Boolean isStaged;
 
   Execution(
       Session session,
@@ -61,6 +64,7 @@ public final class Execution {
       long nowMicros,
       MemoryPool.Reservation memory) {
     this.session = session;
+    this.statement = requireNonNull(statement.parsed.node);
     this.cluster = session.services.cluster();
     this.cancellation = session.getCancellation();
     parameters = unboundPlan.parseParameters(rawParameters);
@@ -98,6 +102,21 @@ public final class Execution {
     return found;
   }
 
+  /** Returns whether this definition is staged, because its transaction has other statements. */
+  public boolean isStaged() {
+    if (isStaged == null) {
+      isStaged = !session.getTransaction().isSingleStatement();
+    }
+    return isStaged;
+  }
+
+  /**
+   * Returns whether the statement has only been staged, so that its failure has changed nothing.
+   */
+  boolean hasOnlyStaged() {
+    return isStaged != null && isStaged;
+  }
+
   /** Returns the relations that the statement's query scans. */
   public List<Relation> getRelations() {
     return plan.query() == null ? List.of() : plan.query().relations();
@@ -110,12 +129,12 @@ public final class Execution {
 
   /** Such a statement needs nothing from the coordinator. */
   boolean readsOnlyPinnedViews() {
-    Transaction transaction = session.transaction;
-    return transaction != null
+    TransactionBlock block = session.getTransaction().findBlock();
+    return block != null
         && plan.binding().statement() instanceof BoundStatement.Query
         && !views.viewIds().isEmpty()
         && views.areAllRelations()
-        && views.views().stream().allMatch(view -> transaction.pinnedViews.findPin(view) != null);
+        && views.views().stream().allMatch(view -> block.getPinnedViews().findPin(view) != null);
   }
 
   /** Learns the latest committed epochs, and returns the current catalog version. */
@@ -126,7 +145,7 @@ public final class Execution {
 
   /** Returns the epoch to read, and pins it in a transaction. */
   public ViewEpoch getEpoch(Relation.View view) {
-    Transaction transaction = session.transaction;
+    TransactionBlock block = session.getTransaction().findBlock();
     PinnedViews.Pin pin = findPin(view);
     if (pin != null) {
       return pin.epoch();
@@ -136,16 +155,19 @@ public final class Execution {
       throw new TermflowException(
           SqlState.UNDEFINED_TABLE, "materialized view \"" + view.name() + "\" was dropped");
     }
-    if (transaction != null) {
-      transaction.pinnedViews.addPin(
-          new PinnedViews.Pin(
-              view, plan.catalog().getCommitted(), epoch, cluster.getMonotonicMillis()));
+    if (block != null) {
+      block
+          .getPinnedViews()
+          .addPin(
+              new PinnedViews.Pin(
+                  view, plan.catalog().getCommitted(), epoch, cluster.getMonotonicMillis()));
     }
     return epoch;
   }
 
   public PinnedViews.@Nullable Pin findPin(Relation.View view) {
-    return session.transaction == null ? null : session.transaction.pinnedViews.findPin(view);
+    TransactionBlock block = session.getTransaction().findBlock();
+    return block == null ? null : block.getPinnedViews().findPin(view);
   }
 
   /** Waits while an unpinned view's epoch is lost and is being rebuilt; returns whether it did. */
@@ -170,16 +192,16 @@ public final class Execution {
    * they would lack its writes without any warning.
    */
   public void awaitUnflushedViews() {
-    if (session.unflushedViewIds.isEmpty()) {
+    if (session.getUnflushedViewIds().isEmpty()) {
       return;
     }
     for (Relation.View view : views.views()) {
-      while (session.unflushedViewIds.contains(view.getFirstViewId())
+      while (session.getUnflushedViewIds().contains(view.getFirstViewId())
           && findPin(view) == null
           && isHealthy(view)) {
         if (ViewWaiter.awaitViews(cluster, plan.catalog(), List.of(view.id()), cancellation)
             .isEmpty()) {
-          session.unflushedViewIds.remove(view.getFirstViewId());
+          session.getUnflushedViewIds().remove(view.getFirstViewId());
         }
         loadEpochs();
       }

@@ -1,6 +1,7 @@
 package io.termflow.frontend.session;
 
 import io.termflow.frontend.cluster.CatalogVersion;
+import io.termflow.frontend.cluster.ProvisionalIds;
 import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.InputBinding;
@@ -35,7 +36,7 @@ public final class PinnedViews {
   }
 
   @Nullable Pin findPin(Relation.View view) {
-    return pins.get(view.getFirstViewId());
+    return ProvisionalIds.isProvisional(view) ? null : pins.get(view.getFirstViewId());
   }
 
   void addPin(Pin pin) {

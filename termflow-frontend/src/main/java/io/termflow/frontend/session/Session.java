@@ -7,6 +7,7 @@ import io.termflow.core.TermflowException;
 import io.termflow.core.type.DataType;
 import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.compatibility.ClientQueries;
+import io.termflow.frontend.definition.StagedDefinitions;
 import io.termflow.frontend.memory.MemoryPool;
 import io.termflow.frontend.security.Privileges;
 import io.termflow.frontend.service.Services;
@@ -33,33 +34,27 @@ import java.time.ZoneId;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one SQL connection, and the entry points for its statements. One thread uses it. */
 public final class Session implements AutoCloseable {
   public final Services services;
   public final ClientChannel client;
-  public @Nullable Transaction transaction;
+  public final StatementBatch batch;
 
   /** A connection's COPY statements tend to have similar sizes. */
-  public long lastCopyRowCount;
-
-  public final CreatedTables createdTables = new CreatedTables();
-  public final StatementBatch batch;
-  public final ImplicitTransaction implicit = new ImplicitTransaction(this);
+  private long lastCopyRowCount;
 
   /**
    * The {@link Relation.View#getFirstViewId} of each view that a FLUSH of this connection skipped.
    */
-  public final Set<Long> unflushedViewIds = new HashSet<>();
+  private final Set<Long> unflushedViewIds = new HashSet<>();
 
   /** Numbers the savepoints of the session, from 1. */
-  public long savepointCount;
+  private long savepointCount;
 
   /** The number of the savepoint that the latest statement has rolled back to, or 0. */
-  public long restoredSavepoint;
+  private long restoredSavepoint;
 
   /** A BEGIN whose response is withheld until the roles are checked. */
   private UtilityStatement.@Nullable Begin uncheckedBegin;
@@ -69,6 +64,9 @@ public final class Session implements AutoCloseable {
   private final Cancellation cancellation;
   private final StatementBinder binder;
   private final Speculation speculation;
+  private final Transaction transaction;
+  private final CommitPoints commitPoints;
+  private final CreatedTables createdTables = new CreatedTables();
   private final PendingWriteId pendingWriteId = new PendingWriteId();
   private final PreparedStatements preparedStatements;
 
@@ -88,10 +86,12 @@ public final class Session implements AutoCloseable {
     preparedStatements = new PreparedStatements(services.memoryPool().createSessionReservation());
     binder = new StatementBinder(this, services.catalogCache());
     speculation = new Speculation(this, binder);
+    transaction = new Transaction(this);
+    commitPoints = new CommitPoints(this, speculation);
     settings.setLastWriteListener(
         () -> {
-          if (!implicit.isEmpty()) {
-            implicit.commitEarly();
+          if (!isInBlock() && transaction.hasWrites()) {
+            transaction.commitWritesEarly();
           }
         });
   }
@@ -120,8 +120,29 @@ public final class Session implements AutoCloseable {
     return pendingWriteId;
   }
 
-  public boolean isInTransaction() {
-    return transaction != null;
+  /** Returns the mutable set {@link #unflushedViewIds}. */
+  Set<Long> getUnflushedViewIds() {
+    return unflushedViewIds;
+  }
+
+  public void recordUnflushedView(Relation.View view) {
+    unflushedViewIds.add(view.getFirstViewId());
+  }
+
+  public CreatedTables getCreatedTables() {
+    return createdTables;
+  }
+
+  public long getLastCopyRowCount() {
+    return lastCopyRowCount;
+  }
+
+  public void setLastCopyRowCount(long rowCount) {
+    lastCopyRowCount = rowCount;
+  }
+
+  public boolean isInBlock() {
+    return transaction.findBlock() != null;
   }
 
   public boolean hasUncheckedBegin() {
@@ -129,15 +150,36 @@ public final class Session implements AutoCloseable {
   }
 
   public boolean isTransactionFailed() {
-    return transaction != null && transaction.isFailed;
+    return transaction.findBlock() instanceof TransactionBlock block && block.isFailed();
   }
 
-  public ImplicitTransaction getImplicitTransaction() {
-    return implicit;
+  public Transaction getTransaction() {
+    return transaction;
   }
 
   public boolean hasSavepoints() {
-    return transaction != null && transaction.hasSavepoints();
+    return transaction.findBlock() instanceof TransactionBlock block && block.hasSavepoints();
+  }
+
+  public void createSavepoint(String name) {
+    getBlock("SAVEPOINT").createSavepoint(name, ++savepointCount);
+  }
+
+  public void releaseSavepoint(String name) {
+    getBlock("RELEASE SAVEPOINT").releaseSavepoint(name);
+  }
+
+  public void rollBackToSavepoint(String name) {
+    restoredSavepoint = getBlock("ROLLBACK TO SAVEPOINT").rollBackToSavepoint(name);
+  }
+
+  private TransactionBlock getBlock(String command) {
+    TransactionBlock block = transaction.findBlock();
+    if (block == null) {
+      throw new TermflowException(
+          SqlState.NO_ACTIVE_SQL_TRANSACTION, command + " can only be used in transaction blocks");
+    }
+    return block;
   }
 
   public long getSavepointCount() {
@@ -155,19 +197,17 @@ public final class Session implements AutoCloseable {
 
   /** Marks the transaction block as failed, or rolls back the implicit transaction. */
   public void abortTransaction() {
-    if (transaction != null) {
-      transaction.markFailed();
-    } else {
-      implicit.discardWrites();
+    transaction.abortChanges();
+    if (!isInBlock()) {
       settings.finishTransaction(false);
     }
   }
 
   /** Follows the commit or abort of a {@link StatementBatch}. */
   public void finishBatch() {
-    implicit.finishBatch();
+    transaction.finishBatch();
     pendingWriteId.finishBatch();
-    if (transaction == null) {
+    if (!isInBlock()) {
       settings.finishTransaction(true);
       pendingWriteId.finishTransaction(true);
       createdTables.finishTransaction(services.catalogCache());
@@ -179,12 +219,8 @@ public final class Session implements AutoCloseable {
    * there are none.
    */
   public @Nullable PendingWrites findPendingWrites(Relation.Table table) {
-    PendingWrites writes =
-        transaction != null ? transaction.writes : implicit.findWrites(table.id());
-    if (writes == null
-        || writes.getTable() == null
-        || writes.getTable().id() != table.id()
-        || writes.isReadAsRepeat()) {
+    PendingWrites writes = transaction.findWrites(table.id());
+    if (writes == null || writes.isReadAsRepeat()) {
       return null;
     }
     writes.updateDefinition(table);
@@ -258,9 +294,7 @@ public final class Session implements AutoCloseable {
   /** {@code isDescribed} tells whether the client receives the columns of this result. */
   public Result executeStatement(
       PreparedStatement statement, List<RawParameter> parameters, boolean isDescribed) {
-    if (hasUncheckedBegin()
-        ? !requiresCatalog(statement)
-        : transaction != null && !statement.isWrite()) {
+    if (hasUncheckedBegin() ? !requiresCatalog(statement) : isInBlock() && !statement.isWrite()) {
       batch.releaseResponses();
     }
     if (!statement.isWrite()) {
@@ -285,17 +319,13 @@ public final class Session implements AutoCloseable {
           && speculation.trySkipFlush() instanceof Result skipped) {
         return skipped;
       }
-      finishEarlierWrites(utility, null);
+      commitPoints.prepareUtility(utility);
       return executor.executeUtility(this, utility);
     }
     MemoryPool.Reservation memory = createReservation();
     try {
       Result result = bindAndDispatch(statement, parameters, memory);
-      if (transaction != null
-          && Stream.of("CREATE", "ALTER", "DROP", "COMMENT")
-              .anyMatch(result.commandTag()::startsWith)) {
-        transaction.deferredNode = statement.parsed.node;
-      }
+      speculation.checkResult(result, memory.getReservedBytes());
       if (isDescribed) {
         statement.describedColumns = result.columns();
       } else {
@@ -329,22 +359,11 @@ public final class Session implements AutoCloseable {
         .toList();
   }
 
-  /** The result binds {@code statement} with the present settings, also after a later SET. */
-  private Supplier<Execution> createRebinder(
-      PreparedStatement statement,
-      List<RawParameter> parameters,
-      long nowMicros,
-      MemoryPool.Reservation memory) {
-    Settings.Savepoint original = settings.createSavepoint();
-    return () -> {
-      Settings.Savepoint current = settings.createSavepoint();
-      settings.restoreSavepoint(original);
-      try {
-        return binder.createExecution(statement, parameters, nowMicros, memory);
-      } finally {
-        settings.restoreSavepoint(current);
-      }
-    };
+  /** Binds a query that the running statement needs, to the catalog of its transaction. */
+  public Execution bindQuery(String sql, MemoryPool.Reservation memory) {
+    PreparedStatement query =
+        new PreparedStatement(services.statementCache().parseStatements(sql).getFirst(), List.of());
+    return binder.createExecution(query, List.of(), memory);
   }
 
   /** Repeats a statement that a concurrent catalog change has failed before it had any effect. */
@@ -358,31 +377,33 @@ public final class Session implements AutoCloseable {
       if (hasUncheckedBegin()) {
         batch.releaseResponses();
       }
-      authorizeStatement(node, false);
+      authorizeStatement(node);
       if (statement.hasReturning()) {
         checkResultType(
             statement,
             ResultColumns.describeReturning(execution.plan.binding().statement().returning()));
       }
-      if (speculation.trySkipDefinition(execution.plan) instanceof Result skipped) {
-        return skipped;
+      if (commitPoints.prepareStatement(execution)) {
+        continue;
       }
-      finishEarlierWrites(node, execution.plan.binding().statement());
       if (execution.plan.binding().statement() instanceof BoundStatement.CreateTable create) {
         createdTables.recordStatement(create.table().name(), execution.plan.catalog());
       }
+      StagedDefinitions.Position start = transaction.getDefinitions().getPosition();
       try {
-        return UnknownOutcomes.applyStatement(
-            node,
-            () ->
-                executor.dispatchOrDefer(
-                    execution, createRebinder(statement, parameters, execution.nowMicros, memory)));
+        return executor.executeStatement(execution);
       } catch (TermflowException failure) {
-        if (failure.getSqlState() != SqlState.STALE_CATALOG
-            || statement.readsClientData()
-            || services.catalogCache().getCurrent(cancellation).getVersion()
-                == execution.plan.catalog().getVersion()) {
-          throw failure;
+        if (execution.hasOnlyStaged()) {
+          transaction.getDefinitions().truncateChanges(start);
+        }
+        boolean isStale =
+            failure.getSqlState() == SqlState.STALE_CATALOG
+                && !statement.readsClientData()
+                && services.catalogCache().getCurrent(cancellation).getVersion()
+                    != execution.plan.catalog().getVersion();
+        if (!isStale
+            && !(statement.isQuery() && commitPoints.tryPublishViews(execution.plan, failure))) {
+          throw execution.hasOnlyStaged() ? failure : UnknownOutcomes.convertFailure(node, failure);
         }
         cancellation.throwIfCanceled();
         pendingWriteId.restoreId(writeId);
@@ -391,74 +412,10 @@ public final class Session implements AutoCloseable {
     }
   }
 
-  /**
-   * Commits the writes of the implicit transaction if the statement needs that. {@code bound} is
-   * null for a utility statement.
-   */
-  private void finishEarlierWrites(StatementNode node, @Nullable BoundStatement bound) {
-    if (transaction != null) {
-      transaction.commitInheritedWrites(this, node, bound);
-      return;
-    }
-    switch (node) {
-      case StatementNode.CreateTable _, StatementNode.CreatePlainView _, StatementNode.Comment _ ->
-          implicit.prepareIndependentStatement();
-      case UtilityStatement.Deallocate _ -> batch.releaseResponses();
-      // A release could commit writes that exceed a limit, so their error is raised first.
-      case UtilityStatement.Rollback _ -> {
-        implicit.checkOutcomes();
-        batch.releaseResponses();
-      }
-      case UtilityStatement.Commit _ -> batch.commitWrites(this);
-      case UtilityStatement.Flush _, UtilityStatement.Discard _, UtilityStatement.RoleStatement _ ->
-          implicit.commitEarly();
-      case UtilityStatement _,
-          StatementNode.Query _,
-          StatementNode.CopyTo _,
-          StatementNode.Explain _,
-          StatementNode.ExplainView _,
-          StatementNode.Insert _,
-          StatementNode.Update _,
-          StatementNode.Delete _,
-          StatementNode.CopyFrom _ -> {}
-      default -> {
-        if (isIndependentOfRows(bound)) {
-          implicit.prepareIndependentStatement();
-        } else {
-          implicit.commitEarly();
-        }
-      }
-    }
-  }
-
-  /**
-   * Returns whether {@code bound} is an alteration that removes no data and renames no relation.
-   */
-  private boolean isIndependentOfRows(@Nullable BoundStatement bound) {
-    return switch (bound) {
-      case BoundStatement.AlterSchema alter ->
-          services.catalogCache().getCached().findRelation(alter.relation().id())
-                  instanceof Relation current
-              && current.name().equals(alter.relation().name())
-              && alter
-                  .relation()
-                  .listVisiblePositions()
-                  .containsAll(current.listVisiblePositions());
-      case BoundStatement.SetPartitionCount _,
-          BoundStatement.SetErrorPolicy _,
-          BoundStatement.SetParallelism _ ->
-          true;
-      case null, default -> false;
-    };
-  }
-
   @Override
   public void close() {
-    implicit.discardWrites();
+    transaction.discardChanges();
     preparedStatements.removeAll();
-    if (transaction != null) {
-      transaction.close();
-    }
   }
 
   public void checkWritable(String command) {
@@ -470,7 +427,7 @@ public final class Session implements AutoCloseable {
   }
 
   public void checkOutsideTransaction(String command) {
-    if (transaction != null) {
+    if (isInBlock()) {
       throw new TermflowException(
           SqlState.ACTIVE_SQL_TRANSACTION,
           command
@@ -479,9 +436,12 @@ public final class Session implements AutoCloseable {
   }
 
   /** Uses the cached catalog, which a statement that reads or changes data has just validated. */
-  private void authorizeStatement(StatementNode node, boolean hasPendingWrite) {
+  private void authorizeStatement(StatementNode node) {
     Privileges.checkStatement(
-        settings.getLoginRole(), services.catalogCache().getCached(), node, hasPendingWrite);
+        settings.getLoginRole(),
+        services.catalogCache().getCached(),
+        node,
+        /* hasPendingWrite= */ false);
   }
 
   /**
@@ -489,7 +449,7 @@ public final class Session implements AutoCloseable {
    * that request saves a round trip to the coordinator.
    */
   private boolean canDeferRoleCheck() {
-    return transaction == null
+    return !isInBlock()
         && batch.isFirstStatement()
         && client.hasPipelinedStatement()
         && Privileges.findCurrentRole(settings.getLoginRole(), services.catalogCache().getCached())
@@ -512,13 +472,13 @@ public final class Session implements AutoCloseable {
   }
 
   private void authorizeUtility(UtilityStatement utility) {
-    boolean hasPendingWrite =
+    boolean commitsChanges =
         utility instanceof UtilityStatement.Commit
-            && transaction != null
-            && !transaction.isFailed
+            && isInBlock()
+            && !isTransactionFailed()
             && transaction.hasChanges();
     try {
-      if (hasPendingWrite
+      if (commitsChanges
           || utility instanceof UtilityStatement.RoleStatement
           || utility instanceof UtilityStatement.Flush) {
         binder.invalidateRoleCheck();
@@ -526,12 +486,9 @@ public final class Session implements AutoCloseable {
       } else {
         binder.refreshRoles();
       }
-      authorizeStatement(utility, hasPendingWrite);
-      if (hasPendingWrite && transaction != null && transaction.deferredNode != null) {
-        authorizeStatement(transaction.deferredNode, false);
-      }
+      authorizeStatement(utility);
     } catch (TermflowException refusal) {
-      if (transaction != null
+      if (isInBlock()
           && (utility instanceof UtilityStatement.Commit
               || utility instanceof UtilityStatement.Rollback)) {
         executor.executeUtility(this, new UtilityStatement.Rollback());
@@ -544,9 +501,6 @@ public final class Session implements AutoCloseable {
     pendingWriteId.recordStatement(statement.parsed.node);
     resumeStatement(statement);
     speculation.checkStatement(statement);
-    if (transaction != null && requiresCatalog(statement)) {
-      transaction.checkNothingDeferred();
-    }
   }
 
   private static boolean requiresCatalog(PreparedStatement statement) {

@@ -23,8 +23,8 @@ public interface StatementBatch {
   boolean isFirstStatement();
 
   /**
-   * Starts a {@link Speculation} if a statement follows the running one, and the client has seen
-   * nothing of the implicit transaction. A commit, a release or a write conflict ends it.
+   * Starts a {@link Speculation} if the client has seen nothing of the transaction. A commit, a
+   * release or a write conflict ends it.
    */
   boolean tryStartSpeculation();
 
@@ -36,6 +36,6 @@ public interface StatementBatch {
    */
   void releaseResponses();
 
-  /** Commits the implicit transaction of {@code session}, and then releases the responses. */
-  void commitWrites(Session session);
+  /** Runs {@code commit}, again after a conflict if it can, and then releases the responses. */
+  void commitChanges(Session session, Runnable commit);
 }

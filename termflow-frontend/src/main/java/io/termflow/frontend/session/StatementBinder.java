@@ -61,10 +61,7 @@ final class StatementBinder {
       PreparedStatement statement, List<RawParameter> parameters, MemoryPool.Reservation memory) {
     long startMicros = session.services.cluster().getWallMicros();
     session.getSettings().setStatementStartMicros(startMicros);
-    long nowMicros =
-        session.transaction != null
-            ? session.transaction.startMicros
-            : session.implicit.getStartMicros(startMicros);
+    long nowMicros = session.getTransaction().getStartMicros(startMicros);
     return createExecution(statement, parameters, nowMicros, memory);
   }
 
@@ -128,6 +125,7 @@ final class StatementBinder {
   /** Throws {@code failure} unless a newer catalog than {@code catalog} could prevent it. */
   private void checkCatalogIsStale(CatalogVersion catalog, TermflowException failure) {
     if (failure.getSqlState().isRetryable()
+        || failure.getSqlState() == SqlState.STALE_CATALOG
         || failure.getSqlState() == SqlState.QUERY_CANCELED
         || catalogCache.getCurrent(session.getCancellation()).getVersion()
             == catalog.getVersion()) {
@@ -136,10 +134,10 @@ final class StatementBinder {
   }
 
   private CatalogVersion getVisibleCatalog(PreparedStatement statement, CatalogVersion committed) {
-    CatalogVersion catalog =
-        session.transaction == null ? committed : session.transaction.getCatalog(committed);
-    if (session.transaction != null && readsRows(statement.parsed.node)) {
-      catalog = session.transaction.pinnedViews.applyTo(catalog);
+    CatalogVersion catalog = session.getTransaction().getDefinitions().getCatalog(committed);
+    if (session.getTransaction().findBlock() instanceof TransactionBlock block
+        && readsRows(statement.parsed.node)) {
+      catalog = block.getPinnedViews().applyTo(catalog);
     }
     return catalog;
   }
@@ -152,7 +150,7 @@ final class StatementBinder {
 
   private StatementPlan bindWithCatalog(PreparedStatement statement, CatalogVersion committed) {
     CatalogVersion catalog = getVisibleCatalog(statement, committed);
-    Privileges.getCurrentRole(session.getSettings().getLoginRole(), catalog);
+    Privileges.getCurrentRole(session.getSettings().getLoginRole(), committed);
     StatementPlan plan = statement.findPlan();
     if (plan == null || !plan.isValidFor(statement.declaredTypes, catalog, session.getZone())) {
       plan = statement.parsed.latestPlan;

@@ -1,336 +1,335 @@
 package io.termflow.frontend.session;
 
+import static java.util.Objects.requireNonNull;
+
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
-import io.termflow.frontend.cluster.CatalogVersion;
-import io.termflow.frontend.memory.MemoryPool;
+import io.termflow.frontend.definition.StagedDefinitions;
 import io.termflow.frontend.settings.Settings;
 import io.termflow.frontend.write.PendingWrites;
-import io.termflow.frontend.write.ProvisionalIds;
+import io.termflow.frontend.write.TransactionLimitException;
 import io.termflow.frontend.write.UnknownOutcomes;
-import io.termflow.protocol.message.LogMessage.RecordWriteId;
+import io.termflow.frontend.write.WriteIdScope;
+import io.termflow.protocol.message.CatalogMessage.CatalogChange;
 import io.termflow.protocol.message.LogMessage.WriteId;
-import io.termflow.protocol.message.Message;
-import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import io.termflow.sql.ast.StatementNode;
-import io.termflow.sql.ast.UtilityStatement;
-import io.termflow.sql.binder.BoundStatement;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A transaction block. It pins the epoch of each view at its first use, and changes nothing before
- * COMMIT. It accepts only what COMMIT can apply atomically: writes to one table; or drops and new
- * tables, with writes to one of those; or one other definition.
+ * The uncommitted writes and definitions of a session. They commit at the end of the {@link
+ * StatementBatch}, or at COMMIT once BEGIN has added a {@link TransactionBlock}, so a failed
+ * statement leaves none of them. {@link CommitPoints} lists the statements that need an earlier
+ * commit.
  */
-public final class Transaction implements AutoCloseable {
+public final class Transaction {
+  /** The session's state at the first change. */
+  private record Start(
+      Settings.Savepoint settings, @Nullable WriteId writeId, @Nullable WriteIdScope scope) {}
 
-  private record Savepoint(
-      String name,
-      long number,
-      PendingWrites.Position writes,
-      PendingTables tables,
-      @Nullable String deferredCommand,
-      Settings.Savepoint settings) {}
-
-  private static final int SAVEPOINT_BYTES = 512;
-
-  public final PendingWrites writes;
-  final long startMicros;
-  public final PinnedViews pinnedViews = new PinnedViews();
-  public final Map<Long, List<PartitionRange>> pinnedTables = new HashMap<>();
-  boolean isFailed;
-
-  /** The latest definition, which COMMIT authorizes again. */
-  @Nullable StatementNode deferredNode;
-
-  private final MemoryPool.Reservation memory;
-  private final List<Savepoint> savepoints = new ArrayList<>();
-
-  /** By name, the relation that the block's first query with that name used. */
-  private final Map<String, RelationIdentity> readRelations = new HashMap<>();
-
-  private PendingTables tables = PendingTables.NONE;
-  private @Nullable CatalogVersion provisionalCatalog;
-  private @Nullable String deferredCommand;
-  private Runnable deferredAction = () -> {};
-
-  /** The end of the writes that preceded BEGIN in its query or pipeline. */
-  private PendingWrites.Position inheritedEnd;
-
-  public Transaction(long startMicros, PendingWrites writes) {
-    this.startMicros = startMicros;
-    this.writes = writes;
-    memory = writes.getMemory();
-    inheritedEnd = writes.getPosition();
+  /** Ends the retries of a commit, which would not repeat the running statement. */
+  private static final class StaleInputException extends RuntimeException {
+    private static final long serialVersionUID = 1;
   }
 
-  /**
-   * Commits the writes that preceded BEGIN if they are the block's only ones, and the statement
-   * cannot be atomic with them.
-   */
-  void commitInheritedWrites(Session session, StatementNode node, @Nullable BoundStatement bound) {
-    Relation.Table table = writes.getTable();
-    if (table == null || isFailed || !inheritedEnd.equals(writes.getPosition())) {
-      return;
-    }
-    Relation.Table target =
-        switch (bound) {
-          case BoundStatement.Insert insert -> insert.table();
-          case BoundStatement.Update update -> update.table();
-          case BoundStatement.Delete delete -> delete.table();
-          case BoundStatement.CopyFrom copy -> copy.table();
-          case null, default -> null;
-        };
-    boolean isCompatible =
-        switch (node) {
-          case UtilityStatement.Flush _ -> false;
-          case UtilityStatement _ -> true;
-          case StatementNode.Query _, StatementNode.CopyTo _, StatementNode.Explain _ ->
-              !writes.hasChangedRows()
-                  || !session
-                      .getSettings()
-                      .getValue("transaction_isolation")
-                      .equals("repeatable read");
-          default ->
-              target != null
-                  && target.id() == table.id()
-                  && session.getPendingWriteId().peekId() == null;
-        };
-    if (!isCompatible) {
-      commitChanges(session);
-      session.implicit.recordEarlyCommit();
-      inheritedEnd = PendingWrites.START;
-      writes.restorePosition(inheritedEnd);
-      savepoints.replaceAll(
-          saved ->
-              new Savepoint(
-                  saved.name(),
-                  saved.number(),
-                  inheritedEnd,
-                  saved.tables(),
-                  saved.deferredCommand(),
-                  saved.settings()));
-    }
+  private final Session session;
+  private final StagedDefinitions definitions;
+  private final TransactionWrites writes;
+
+  private @Nullable TransactionBlock block;
+  private @Nullable Start start;
+  private @Nullable WriteIdScope scope;
+  private @Nullable Long startMicros;
+  private boolean hasCommittedEarly;
+  private boolean hasDependentStatement;
+
+  Transaction(Session session) {
+    this.session = session;
+    definitions = new StagedDefinitions(session.services);
+    writes = new TransactionWrites(session, definitions);
   }
 
-  /** Returns {@code committed} with the block's own drops and tables. */
-  CatalogVersion getCatalog(CatalogVersion committed) {
-    if (tables.isEmpty()) {
-      return committed;
-    }
-    if (provisionalCatalog == null || provisionalCatalog.getVersion() != committed.getVersion()) {
-      provisionalCatalog = tables.applyTo(committed);
-    }
-    return provisionalCatalog;
+  public @Nullable TransactionBlock findBlock() {
+    return block;
   }
 
-  /** Throws if an earlier query used the name of {@code relation} for another relation. */
-  public void pinName(Relation relation, CatalogVersion catalog) {
-    if (ProvisionalIds.isProvisional(relation)) {
-      return;
-    }
-    RelationIdentity identity = RelationIdentity.fromRelation(relation, catalog);
-    if (!identity.equals(readRelations.computeIfAbsent(relation.name(), _ -> identity))) {
-      throw new TermflowException(
-          SqlState.SERIALIZATION_FAILURE,
-          "\""
-              + relation.name()
-              + "\" is no longer the relation that this transaction block has read under that name");
-    }
+  public StagedDefinitions getDefinitions() {
+    return definitions;
   }
 
-  public void changeTables(String command, UnaryOperator<PendingTables> change) {
-    PendingTables changed = change.apply(tables);
-    Relation.Table written = writes.getTable();
-    if (written != null && !changed.createdTables().contains(written)) {
-      throw createNotAtomicError(command);
+  /** Returns the value of now(), which the first call fixes. */
+  long getStartMicros(long wallMicros) {
+    if (startMicros == null) {
+      startMicros = wallMicros;
     }
-    tables = changed;
-    provisionalCatalog = null;
+    return startMicros;
   }
 
-  public void beginWrite(Relation.Table table, @Nullable WriteId writeId) {
-    if (!tables.isEmpty() && !ProvisionalIds.isProvisional(table)) {
-      throw createNotAtomicError("a write to the existing table \"" + table.name() + "\"");
-    }
-    writes.beginStatement(table, writeId);
-  }
-
-  /**
-   * Refuses {@code command} unless running it on {@code table} at COMMIT keeps the block atomic and
-   * isolated.
-   */
-  public void checkDeferrable(String command, Relation.@Nullable Table table, Settings settings) {
-    Relation.Table written = writes.getTable();
-    if (table == null ? hasChanges() : written != null && written.id() != table.id()) {
-      throw createNotAtomicError(command);
-    }
-    if (settings.getValue("transaction_isolation").equals("repeatable read")
-        && !(pinnedViews.isEmpty() && pinnedTables.isEmpty())) {
-      throw new TermflowException(
-          SqlState.ACTIVE_SQL_TRANSACTION,
-          command
-              + " cannot follow a query in a REPEATABLE READ transaction block, because it does not use that query's snapshot");
-    }
-  }
-
-  /** The dry run that reads the block's changes sees the latest rows, and a repeat's original. */
-  public void checkChangesAreReadable(Relation.Table table, Settings settings) {
-    if (writes.getWriteId() != null
-        || settings.getValue("transaction_isolation").equals("repeatable read")) {
-      throw new TermflowException(
-          SqlState.ACTIVE_SQL_TRANSACTION,
-          "with REPEATABLE READ or termflow.write_id, a transaction block cannot read \""
-              + table.name()
-              + "\" after UPDATE, DELETE or ON CONFLICT; commit first");
-    }
-  }
-
-  /**
-   * Accompanies a dry run that returns the latest rows of {@code table}. After ROLLBACK TO has
-   * undone the changes, a query at the pinned offsets would return older ones.
-   */
-  public void unpinTable(Relation.Table table) {
-    pinnedTables.remove(table.id());
-  }
-
-  private static TermflowException createNotAtomicError(String command) {
-    return new TermflowException(
-        SqlState.ACTIVE_SQL_TRANSACTION,
-        command
-            + " cannot commit atomically with the earlier changes of its transaction block; commit first, or enable autocommit in the client");
-  }
-
-  public void deferStatement(String command, Runnable action) {
-    deferredCommand = command;
-    deferredAction = action;
-  }
-
-  /** Refuses a statement that would not see the effect of the deferred one. */
-  void checkNothingDeferred() {
-    if (deferredCommand != null) {
-      throw new TermflowException(
-          SqlState.ACTIVE_SQL_TRANSACTION,
-          deferredCommand
-              + " takes effect at COMMIT, so it must be the last statement of its transaction block; commit after it, or enable autocommit in the client");
-    }
+  public boolean hasWrites() {
+    return !writes.isEmpty();
   }
 
   boolean hasChanges() {
-    return writes.getTable() != null || !tables.isEmpty() || deferredCommand != null;
+    return hasWrites() || !definitions.isEmpty();
   }
 
-  public void commitChanges(Session session) {
-    Consumer<Relation.Table> writer =
-        table ->
-            session
-                .getSettings()
-                .setLastWrite(writes.commitWrites(table, session.getZone().getId()));
-    writes.updateDefinition(session.services.catalogCache().getCached());
-    Relation.Table written = writes.getTable();
-    if (deferredCommand == null && tables.isEmpty()) {
-      if (written != null) {
-        writer.accept(written);
-      }
-      return;
+  /** Returns whether the end of the batch has something to commit. */
+  public boolean hasImplicitChanges() {
+    return block == null && hasChanges();
+  }
+
+  /** Returns whether a definition is its whole transaction, so that it need not be staged. */
+  public boolean isSingleStatement() {
+    return block == null && !hasChanges() && session.batch.isLastStatement();
+  }
+
+  /** Returns whether an earlier statement's write id covers the next write. */
+  public boolean isCoveredByWriteId() {
+    return block == null
+        ? scope != null
+        : writes.listWrites().stream().anyMatch(pending -> pending.getWriteId() != null);
+  }
+
+  /** Returns null if no statement of the transaction has written to the table. */
+  public @Nullable PendingWrites findWrites(long tableId) {
+    PendingWrites pending = writes.findWrites(tableId);
+    return pending == null || pending.getTable() == null ? null : pending;
+  }
+
+  List<PendingWrites> listWrites() {
+    return writes.listWrites();
+  }
+
+  /** Returns the provisional id of a relation that {@code change} creates. */
+  public long stageChange(
+      String command,
+      StatementNode statement,
+      CatalogChange change,
+      List<Relation> boundRelations) {
+    if (block != null) {
+      block.beginDefinition(command, change, boundRelations);
     }
-    Relation.Table original = written == null ? null : findTableWithWriteId(session, written);
-    if (original != null) {
-      // The log reports the original's position, or refuses an older id.
-      session
-          .getSettings()
-          .setLastWrite(
-              session
-                  .services
-                  .cluster()
-                  .write(original, new RecordWriteId(0, List.of()), writes.getWriteIdWithDigest()));
-      return;
+    recordStart(session.getPendingWriteId().peekId());
+    return definitions.addChange(statement, change, boundRelations);
+  }
+
+  private void recordStart(@Nullable WriteId writeId) {
+    if (!hasChanges()) {
+      start = new Start(session.getSettings().createSavepoint(), writeId, scope);
     }
-    UnknownOutcomes.applyStatement(
-        new UtilityStatement.Commit(),
-        () -> {
-          if (deferredCommand != null) {
-            deferredAction.run();
-          } else {
-            tables.commitChanges(session, written, writer);
-          }
-          return Message.DONE;
-        });
   }
 
   /**
-   * Returns the table that {@code created} would replace, if it has recorded the block's write id
-   * or a later one. The log keeps ids by table, so it cannot detect a repeat on the new table.
+   * Commits the earlier writes if a statement on {@code table} cannot be part of the same write.
    */
-  private Relation.@Nullable Table findTableWithWriteId(Session session, Relation.Table created) {
-    WriteId writeId = writes.getWriteId();
-    if (writeId == null
-        || !(session.services.catalogCache().getCached().findRelation(created.name())
-            instanceof Relation.Table replaced)) {
-      return null;
+  public void prepareWrite(Relation.Table table, @Nullable WriteId writeId, boolean hasReturning) {
+    PendingWrites pending = writes.findWrites(table.id());
+    if (pending != null && (writeId != null || (pending.hasClientWriteId() && hasReturning))) {
+      commitWritesEarly();
     }
-    long sequence =
-        session.services.cluster().getSequences(replaced).getOrDefault(writeId.producer(), -1L);
-    return sequence >= writeId.sequence() ? replaced : null;
   }
 
-  boolean hasSavepoints() {
-    return !savepoints.isEmpty();
+  public PendingWrites beginWrite(Relation.Table table, @Nullable WriteId writeId) {
+    if (block != null) {
+      block.beginWrite(table, writeId);
+    }
+    recordStart(writeId);
+    PendingWrites pending = writes.openWrites(table, block == null);
+    if (block == null && writeId == null && scope != null && pending.getTable() == null) {
+      pending.beginWithDerivedId(table, scope.deriveId());
+    } else {
+      pending.beginStatement(table, writeId);
+    }
+    if (block == null && writeId != null) {
+      // A retry finds a table that this transaction creates under its final id.
+      scope = new WriteIdScope(writeId, definitions.prepareWrite(table).id(), 0);
+    }
+    return pending;
   }
 
-  public void createSavepoint(String name, long number, Settings settings) {
-    Settings.Savepoint values = settings.createSavepoint();
-    memory.reserveBytes(SAVEPOINT_BYTES + 2L * (name.length() + values.toString().length()));
-    savepoints.add(
-        new Savepoint(name, number, writes.getPosition(), tables, deferredCommand, values));
+  /**
+   * Determines the outcomes of all statements outside a block. If the log cannot compute them in
+   * one dry run, the writes commit.
+   */
+  public void resolveOutcomes() {
+    if (block != null) {
+      return;
+    }
+    try {
+      writes.listWrites().forEach(PendingWrites::resolveOutcomes);
+    } catch (TransactionLimitException excess) {
+      markIncomplete();
+      hasCommittedEarly |= commitChanges(/* publishesDefinitions= */ false);
+    }
   }
 
-  public void releaseSavepoint(String name) {
-    savepoints.subList(findSavepoint(name), savepoints.size()).clear();
+  /** Precedes a commit that a limit forces, and that a retry can reach at another statement. */
+  public void markIncomplete() {
+    writes.listWrites().forEach(PendingWrites::markIncomplete);
   }
 
-  /** Returns the number of the savepoint. */
-  public long rollBackToSavepoint(String name, Settings settings) {
-    savepoints.subList(findSavepoint(name) + 1, savepoints.size()).clear();
-    Savepoint savepoint = savepoints.getLast();
-    writes.restorePosition(savepoint.writes());
-    tables = savepoint.tables();
-    provisionalCatalog = null;
-    deferredCommand = savepoint.deferredCommand();
-    settings.restoreSavepoint(savepoint.settings());
-    isFailed = false;
-    return savepoint.number();
-  }
-
-  private int findSavepoint(String name) {
-    for (int index = savepoints.size() - 1; index >= 0; index--) {
-      if (savepoints.get(index).name().equals(name)) {
-        return index;
+  public void prepareRead(List<Relation> relations) {
+    for (Relation relation : relations) {
+      if (block == null && findWrites(relation.id()) instanceof PendingWrites pending) {
+        pending.markRead();
       }
     }
-    throw new TermflowException(
-        SqlState.INVALID_SAVEPOINT_SPECIFICATION, "savepoint \"" + name + "\" does not exist");
   }
 
-  /** Keeps the changes only if a savepoint can still need them. */
-  void markFailed() {
-    isFailed = true;
-    if (savepoints.isEmpty()) {
-      close();
+  public void checkOutcomes() {
+    writes.listWrites().forEach(PendingWrites::checkOutcomes);
+  }
+
+  /** Commits the writes so far, although more statements follow. The definitions stay staged. */
+  public void commitWritesEarly() {
+    commitEarly(/* publishesDefinitions= */ false);
+  }
+
+  /** Commits the changes so far, although more statements follow. */
+  void commitEarly(boolean publishesDefinitions) {
+    if (block == null) {
+      session.batch.commitChanges(
+          session, () -> hasCommittedEarly |= commitChanges(publishesDefinitions));
+    } else {
+      hasCommittedEarly |= commitChanges(publishesDefinitions);
+      block.handleEarlyCommit();
     }
   }
 
-  @Override
-  public void close() {
-    writes.restorePosition(PendingWrites.START);
-    deferredAction = () -> {};
-    memory.close();
+  /** Commits the changes of a batch that has left no block open. */
+  public void commitBatch() {
+    session.batch.commitChanges(
+        session,
+        () -> {
+          if (block == null) {
+            commitChanges(/* publishesDefinitions= */ true);
+          }
+        });
+  }
+
+  /** Returns whether other sessions can see a change. */
+  private boolean commitChanges(boolean publishesDefinitions) {
+    boolean hasWrites = !writes.listWrites().isEmpty();
+    boolean hasVisibleEffect = false;
+    if (hasWrites || (publishesDefinitions && !definitions.isEmpty())) {
+      TransactionCommit commit = new TransactionCommit(session, writes, definitions);
+      commit.commitChanges(publishesDefinitions);
+      hasVisibleEffect = commit.hasVisibleEffect();
+    }
+    if (publishesDefinitions) {
+      definitions.clear();
+    }
+    if (scope != null && hasWrites) {
+      scope = scope.countCommit();
+    }
+    if (block != null) {
+      writes.clear();
+    } else {
+      writes.close();
+      if (hasVisibleEffect) {
+        session.getSettings().beginTransaction();
+      }
+    }
+    return hasVisibleEffect;
+  }
+
+  /**
+   * Runs {@code action}, which can commit writes that the running statement has already read. If
+   * they must run again, that statement fails with a write conflict, so the batch repeats it too.
+   */
+  public void runAfterRead(Runnable action) {
+    hasDependentStatement = true;
+    try {
+      action.run();
+    } catch (StaleInputException stale) {
+      throw new TermflowException(
+          SqlState.WRITE_CONFLICT, "could not serialize access due to a concurrent write", stale);
+    } finally {
+      hasDependentStatement = false;
+    }
+  }
+
+  /** Runs BEGIN. The block includes the earlier changes, except writes with a write id. */
+  public void beginBlock() {
+    if (writes.listWrites().stream().anyMatch(pending -> pending.getWriteId() != null)) {
+      commitWritesEarly();
+    }
+    session.batch.releaseResponses();
+    writes.listWrites().forEach(PendingWrites::convertToBlock);
+    getStartMicros(session.services.cluster().getWallMicros());
+    block = new TransactionBlock(writes, definitions, session.getSettings());
+  }
+
+  /**
+   * Runs COMMIT or ROLLBACK. A block ends also if its commit fails. Outside a block, {@link
+   * CommitPoints} has committed the changes already.
+   */
+  public void finishExplicitly(boolean isCommit) {
+    try {
+      if (isCommit && block != null) {
+        commitChanges(/* publishesDefinitions= */ true);
+      }
+    } finally {
+      block = null;
+      startMicros = null;
+      discardChanges();
+    }
+    if (isCommit) {
+      // The client now expects all earlier changes to be stored.
+      scope = null;
+      hasCommittedEarly = false;
+    }
+  }
+
+  /** Follows an error. A block keeps its changes only if a savepoint can still need them. */
+  void abortChanges() {
+    if (block != null) {
+      block.markFailed();
+    }
+    if (block == null || !block.hasSavepoints()) {
+      discardChanges();
+    }
+  }
+
+  /**
+   * Returns the session to its state before the first change, so that the statements can run again.
+   */
+  public void restartTransaction() {
+    if (hasDependentStatement) {
+      throw new StaleInputException();
+    }
+    Start first = requireNonNull(start);
+    discardChanges();
+    session.getSettings().restoreSavepoint(first.settings());
+    session.getPendingWriteId().restoreId(first.writeId());
+    scope = first.scope();
+  }
+
+  /** Returns the error for the client. Any error but 40003 would mean that nothing has changed. */
+  public TermflowException describeFailure(TermflowException failure) {
+    return hasCommittedEarly
+        ? UnknownOutcomes.createError(
+            "a part of the query or pipeline was applied before it failed with "
+                + failure.getSqlState().getCode(),
+            failure)
+        : failure;
+  }
+
+  public boolean hasCommittedEarly() {
+    return hasCommittedEarly;
+  }
+
+  void finishBatch() {
+    scope = null;
+    hasCommittedEarly = false;
+    if (block == null) {
+      startMicros = null;
+    }
+  }
+
+  void discardChanges() {
+    writes.close();
+    definitions.clear();
   }
 }

@@ -9,6 +9,7 @@ import io.termflow.dataflow.function.CastContext;
 import io.termflow.dataflow.function.FunctionResolver;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.frontend.cluster.CatalogVersion;
+import io.termflow.frontend.cluster.ProvisionalIds;
 import io.termflow.frontend.settings.Settings;
 import io.termflow.frontend.system.Descriptions;
 import io.termflow.frontend.system.EpochTable;
@@ -34,6 +35,8 @@ public final class SessionCatalog implements Catalog {
 
   /** False for a definition, in which statement_timestamp() is now(). */
   private boolean hasStatementTime;
+
+  private boolean expandsStagedViews;
 
   SessionCatalog(CatalogVersion catalog, Settings settings) {
     this(catalog, settings, /* isRestoring= */ false);
@@ -63,6 +66,27 @@ public final class SessionCatalog implements Catalog {
     hasStatementTime = true;
   }
 
+  /** A materialized view has no result before its transaction commits, so a read runs its query. */
+  void expandStagedViews() {
+    expandsStagedViews = !catalog.equals(catalog.getCommitted());
+  }
+
+  private Relation expandIfStaged(Relation relation) {
+    return expandsStagedViews
+            && relation instanceof Relation.View view
+            && ProvisionalIds.isProvisional(view)
+        ? new Relation.PlainView(
+            view.id(),
+            view.name(),
+            view.columns(),
+            view.query(),
+            view.plan().timeZone(),
+            view.listDependencyIds(),
+            view.inputBindings(),
+            view.comment())
+        : relation;
+  }
+
   Map<Long, Expression> getEpochArguments() {
     return epochArguments;
   }
@@ -74,7 +98,9 @@ public final class SessionCatalog implements Catalog {
 
   @Override
   public List<Relation> listRelations() {
-    return catalog.getRelations();
+    return expandsStagedViews
+        ? catalog.getRelations().stream().map(this::expandIfStaged).toList()
+        : catalog.getRelations();
   }
 
   @Override
@@ -83,12 +109,11 @@ public final class SessionCatalog implements Catalog {
       return SystemTables.findRelation(schema, name);
     }
     Relation relation = catalog.findRelation(name);
-    if (relation != null) {
-      namedRelations.put(name, relation);
+    if (relation == null) {
+      return schema == null ? SystemTables.findRelation("pg_catalog", name) : null;
     }
-    return relation == null && schema == null
-        ? SystemTables.findRelation("pg_catalog", name)
-        : relation;
+    namedRelations.put(name, relation);
+    return expandIfStaged(relation);
   }
 
   @Override

@@ -10,6 +10,7 @@ import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.value.ArrayValue;
 import io.termflow.dataflow.value.ValueFormat;
 import io.termflow.frontend.cluster.CatalogVersion;
+import io.termflow.frontend.cluster.ProvisionalIds;
 import io.termflow.frontend.limits.Limits;
 import io.termflow.frontend.settings.Settings;
 import io.termflow.protocol.model.Relation;
@@ -68,6 +69,7 @@ public record StatementPlan(
         || node instanceof StatementNode.Update
         || node instanceof StatementNode.Delete) {
       names.enableStatementTime();
+      names.expandStagedViews();
     }
     ZoneId zone = settings.getZone();
     Binding binding = Binder.bindStatement(node, declaredTypes, inlinedValues, names, zone);
@@ -95,6 +97,14 @@ public record StatementPlan(
         && declaredTypes.equals(types)
         && zone.equals(currentZone)
         && !binding.usesSessionFunctions();
+  }
+
+  /** Returns whether it names a materialized view that its transaction has not committed. */
+  public boolean readsStagedView() {
+    return namedRelations.stream()
+        .anyMatch(
+            relation ->
+                relation instanceof Relation.View && ProvisionalIds.isProvisional(relation));
   }
 
   /** Returns the plan for one execution, in which the inlined parameters are literals. */

@@ -33,6 +33,13 @@ public final class SystemTables {
     return relationId < 0;
   }
 
+  /** Returns whether {@code relation} shows the state of the cluster, and not of the catalog. */
+  public static boolean isClusterTable(Relation relation) {
+    return isSystemTable(relation.id())
+        && -relation.id() <= TABLES.size()
+        && getTable(relation.id()).schema().equals("termflow");
+  }
+
   public static @Nullable Relation findRelation(String schema, String name) {
     return RELATIONS.stream()
         .filter(

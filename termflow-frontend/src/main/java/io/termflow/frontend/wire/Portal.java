@@ -184,8 +184,8 @@ final class Portal implements AutoCloseable {
                 maxRowCount > 0 ? maxRowCount : Long.MAX_VALUE);
       } catch (TermflowException failure) {
         throw statement.hasReturning()
-                && !session.isInTransaction()
-                && session.getImplicitTransaction().isEmpty()
+                && !session.isInBlock()
+                && !session.getTransaction().hasWrites()
                 && !(failure instanceof FatalException)
             ? UnknownOutcomes.createError(
                 "the write was applied, but its result cannot be sent", failure)

@@ -4,8 +4,8 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.frontend.limits.Limits;
 import io.termflow.frontend.memory.MemoryPool;
-import io.termflow.frontend.session.ImplicitTransaction;
 import io.termflow.frontend.session.Session;
+import io.termflow.frontend.session.Transaction;
 import io.termflow.frontend.statement.PreparedStatement;
 import io.termflow.frontend.statement.RawParameter;
 import io.termflow.frontend.statement.ResultColumn;
@@ -72,7 +72,7 @@ final class QueryProtocol implements AutoCloseable {
       handleMessage(type);
       if (endsBatch) {
         responses.prepareStep(session, /* canSpeculate= */ false);
-        responses.commitWrites(session);
+        session.getTransaction().commitBatch();
       }
     } catch (FatalException fatal) {
       throw fatal;
@@ -105,7 +105,7 @@ final class QueryProtocol implements AutoCloseable {
       case 'C' -> handleClose(reader.readBody());
       case 'H' -> handleFlush();
       case 'S' -> {
-        if (session.isInTransaction()) {
+        if (session.isInBlock()) {
           runPendingQueries(null);
         }
       }
@@ -149,7 +149,7 @@ final class QueryProtocol implements AutoCloseable {
       oids.add(body.readInt());
     }
     responses.reserveBytes(MemoryPool.estimateStatementBytes(sql.length()));
-    responses.runStep(session, () -> session.prepareStatement(name, sql, oids));
+    responses.runWithRetries(session, () -> session.prepareStatement(name, sql, oids));
     if (!name.isEmpty()) {
       // If an earlier write fails, this message counts as skipped, and the client repeats the name.
       responses.addUndoAction(() -> session.getPreparedStatements().removeStatement(name));
@@ -198,7 +198,7 @@ final class QueryProtocol implements AutoCloseable {
       return;
     }
     PreparedStatement statement = session.getPreparedStatements().getStatement(body.readString());
-    responses.runStep(session, () -> sendStatementDescription(statement));
+    responses.runWithRetries(session, () -> sendStatementDescription(statement));
   }
 
   private void sendStatementDescription(PreparedStatement statement) {
@@ -224,10 +224,10 @@ final class QueryProtocol implements AutoCloseable {
 
   private void executePortal(Portal portal, int maxRowCount) {
     runPendingQueries(portal);
-    boolean wasInTransaction = session.isInTransaction();
+    boolean wasInTransaction = session.isInBlock();
     responses.executePortal(session, portal, maxRowCount);
     long restoredSavepoint = session.takeRestoredSavepoint();
-    if (wasInTransaction && !session.isInTransaction()) {
+    if (wasInTransaction && !session.isInBlock()) {
       closePortals();
     } else if (restoredSavepoint > 0) {
       List.copyOf(portals.keySet()).stream()
@@ -305,19 +305,19 @@ final class QueryProtocol implements AutoCloseable {
     if (!session.hasSavepoints()) {
       closePortals();
     }
-    ImplicitTransaction implicit = session.getImplicitTransaction();
+    Transaction transaction = session.getTransaction();
     writer.sendError(
         "ERROR",
-        implicit.describeFailure(error),
-        implicit.hasCommittedEarly()
-            ? "Earlier writes of this query or pipeline were committed."
+        transaction.describeFailure(error),
+        transaction.hasCommittedEarly()
+            ? "Earlier changes of this query or pipeline were committed."
             : null);
   }
 
   private void sendReadyForQuery() {
     session.finishBatch();
     responses.finishBatch();
-    if (!session.isInTransaction()) {
+    if (!session.isInBlock()) {
       closePortals();
     }
     session
@@ -327,7 +327,7 @@ final class QueryProtocol implements AutoCloseable {
                 writer.beginMessage('S').writeString(name).writeString(value).finishMessage());
     writer
         .beginMessage('Z')
-        .writeByte(session.isTransactionFailed() ? 'E' : session.isInTransaction() ? 'T' : 'I')
+        .writeByte(session.isTransactionFailed() ? 'E' : session.isInBlock() ? 'T' : 'I')
         .finishMessage();
     writer.flush();
   }

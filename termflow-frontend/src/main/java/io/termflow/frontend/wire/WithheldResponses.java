@@ -19,9 +19,10 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Withholds the responses of a batch from its first buffered write until the client needs them. The
- * writes thus get their outcomes together. While the client has seen nothing of an implicit
- * transaction, a write conflict runs its statements again, and so does the end of a speculation.
+ * Withholds the responses of a batch from its first write or definition until the client needs
+ * them. The writes thus get their outcomes together. While the client has seen nothing of an
+ * implicit transaction, a write conflict runs its statements again, and so does the end of a
+ * speculation.
  */
 final class WithheldResponses implements StatementBatch, AutoCloseable {
   private static final long MAX_BYTES = 16 << 20;
@@ -68,8 +69,8 @@ final class WithheldResponses implements StatementBatch, AutoCloseable {
   /** Whether the statements of a speculation are running again, now with their effects. */
   private boolean isReplaying;
 
-  /** Whether the implicit transaction has writes of statements before the running one. */
-  private boolean hasEarlierWrites;
+  /** Whether the implicit transaction has changes of statements before the running one. */
+  private boolean hasEarlierChanges;
 
   private int startedStatementCount;
 
@@ -110,8 +111,7 @@ final class WithheldResponses implements StatementBatch, AutoCloseable {
 
   @Override
   public boolean tryStartSpeculation() {
-    isSpeculating =
-        current != null && canRepeat && !isRepeating && !isReplaying && !isLastStatement();
+    isSpeculating = current != null && canRepeat && !isRepeating && !isReplaying;
     return isSpeculating;
   }
 
@@ -131,7 +131,7 @@ final class WithheldResponses implements StatementBatch, AutoCloseable {
    * Runs {@code action}. If a speculation can have caused its failure, by a conflict or by the size
    * of its transaction, it runs again after the replay.
    */
-  void runStep(Session session, Runnable action) {
+  private void runStep(Session session, Runnable action) {
     try {
       action.run();
     } catch (TermflowException failure) {
@@ -152,14 +152,14 @@ final class WithheldResponses implements StatementBatch, AutoCloseable {
   private void replayStatements(Session session) {
     isSpeculating = false;
     try {
-      session.getImplicitTransaction().checkOutcomes();
+      session.getTransaction().checkOutcomes();
     } catch (TermflowException failure) {
       if (failure.getSqlState().isDataError()) {
         throw failure;
       }
     }
     Deque<Response> remaining = new ArrayDeque<>(takeResponses());
-    session.getImplicitTransaction().restartTransaction();
+    session.getTransaction().restartTransaction();
     isReplaying = true;
     try {
       while (!remaining.isEmpty()) {
@@ -180,10 +180,11 @@ final class WithheldResponses implements StatementBatch, AutoCloseable {
       isReplaying = false;
       undoMessages(remaining);
     }
-    hasEarlierWrites = !session.getImplicitTransaction().isEmpty();
+    hasEarlierChanges = session.getTransaction().hasImplicitChanges();
   }
 
   void describePortal(Session session, Portal portal) {
+    prepareStep(session, portal.isRepeatable());
     runWithRetries(session, () -> portal.sendDescription(writer));
   }
 
@@ -202,19 +203,20 @@ final class WithheldResponses implements StatementBatch, AutoCloseable {
   }
 
   void executePortal(Session session, Portal portal, int maxRowCount) {
-    prepareStep(session, portal.isRepeatable() && !portal.returnsRows());
-    hasEarlierWrites = !session.getImplicitTransaction().isEmpty();
+    prepareStep(session, portal.isRepeatable() && (maxRowCount <= 0 || !portal.returnsRows()));
+    hasEarlierChanges = session.getTransaction().hasImplicitChanges();
     boolean isRepeatable = portal.isRepeatable();
     runWithRetries(session, portal::startStatement);
     startedStatementCount++;
     if (current == null) {
       if (!portal.hasDeferredTag()
-          && (!portal.isWrite() || session.getImplicitTransaction().isEmpty())) {
+          && (!session.getTransaction().hasImplicitChanges()
+              || (hasEarlierChanges && !portal.isWrite()))) {
         portal.sendResult(writer, maxRowCount);
         return;
       }
-      canRepeat = !hasEarlierWrites && !session.isInTransaction();
-      outcomeResolver = session.getImplicitTransaction()::resolveOutcomes;
+      canRepeat = !hasEarlierChanges && !session.isInBlock();
+      outcomeResolver = session.getTransaction()::resolveOutcomes;
       writer.withholdOutput(this::collectOutput, this::releaseResponses);
     }
     Response response = addResponse();
@@ -292,11 +294,11 @@ final class WithheldResponses implements StatementBatch, AutoCloseable {
   }
 
   @Override
-  public void commitWrites(Session session) {
+  public void commitChanges(Session session, Runnable commit) {
     checkNotRepeating();
     if (commitFailure == null) {
       try {
-        runWithRetries(session, session.getImplicitTransaction()::commitWrites);
+        runWithRetries(session, commit);
       } catch (TermflowException failure) {
         commitFailure = attributeFailure(failure);
       }
@@ -304,7 +306,7 @@ final class WithheldResponses implements StatementBatch, AutoCloseable {
     if (commitFailure != null) {
       throw commitFailure;
     }
-    hasEarlierWrites = false;
+    hasEarlierChanges = session.getTransaction().hasImplicitChanges();
     releaseResponses();
   }
 
@@ -365,7 +367,10 @@ final class WithheldResponses implements StatementBatch, AutoCloseable {
         : failure;
   }
 
-  private void runWithRetries(Session session, Runnable action) {
+  /**
+   * Runs {@code action}, which follows the withheld statements, again with them after a conflict.
+   */
+  void runWithRetries(Session session, Runnable action) {
     runStep(session, () -> retryConflicts(session, action));
   }
 
@@ -398,7 +403,7 @@ final class WithheldResponses implements StatementBatch, AutoCloseable {
   private void repeatStatements(Session session) {
     Response last = responses.getLast();
     selectResponse(last);
-    session.getImplicitTransaction().restartTransaction();
+    session.getTransaction().restartTransaction();
     isRepeating = true;
     try {
       for (Response response : responses) {

@@ -12,6 +12,7 @@ import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.cluster.CatalogVersion;
+import io.termflow.frontend.cluster.ProvisionalIds;
 import io.termflow.frontend.memory.MemoryPool;
 import io.termflow.frontend.service.Services;
 import io.termflow.protocol.message.LogMessage.CheckedMutation;
@@ -37,6 +38,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
@@ -66,6 +68,8 @@ public final class PendingWrites {
   private static final int REPEATED_UPSERT_BYTES = 8;
 
   private final Services services;
+  private final TableResolver tables;
+  private final Cancellation cancellation;
   private final MemoryPool.Reservation memory;
   private final RowBuffer rows = new RowBuffer();
   private final DeferredOutcomes outcomes = new DeferredOutcomes(this);
@@ -99,7 +103,14 @@ public final class PendingWrites {
   private long stepBytes;
   private long dryRunStepCount;
 
-  public PendingWrites(Services services, MemoryPool.Reservation memory, boolean isImplicit) {
+  public PendingWrites(
+      Services services,
+      TableResolver tables,
+      MemoryPool.Reservation memory,
+      Cancellation cancellation,
+      boolean isImplicit) {
+    this.tables = tables;
+    this.cancellation = cancellation;
     this.services = services;
     this.memory = memory;
     this.isImplicit = isImplicit;
@@ -146,10 +157,6 @@ public final class PendingWrites {
     isIncomplete = true;
   }
 
-  public MemoryPool.Reservation getMemory() {
-    return memory;
-  }
-
   public int getStatementCount() {
     return statementCount;
   }
@@ -188,21 +195,9 @@ public final class PendingWrites {
   public void beginStatement(Relation.Table target, @Nullable WriteId statementWriteId) {
     if (table == null) {
       table = target;
-      boundName = target.name();
+      boundName = tables.getCommittedName(target);
       writeId = statementWriteId;
       steps = target.primaryKey().isEmpty() ? null : new KeySteps(target, rows, memory);
-    } else if (table.id() != target.id()) {
-      throw new TermflowException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "a transaction block cannot write to both \""
-              + table.name()
-              + "\" and \""
-              + target.name()
-              + "\" atomically; commit between the writes");
-    } else if (statementWriteId != null) {
-      throw new TermflowException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "a transaction block is one write; set termflow.write_id before its first write statement");
     }
     updateDefinition(target);
   }
@@ -237,18 +232,16 @@ public final class PendingWrites {
     boolean affectsAllRows =
         isPlainInsert
             || (conflict != null && conflict.filter() == null && !conflict.newValues().isEmpty());
-    boolean isProvisional = ProvisionalIds.isProvisional(requireNonNull(table));
-    if (!affectsAllRows) {
-      checkIsCommitted();
-    }
     long inputRowCount = addStep(withoutRows, input, affectsAllRows);
-    if (steps != null && isProvisional) {
-      steps.checkKeysAreNew(statementCount - 1);
+    boolean isCheckedLocally =
+        steps != null && steps.hasOnlyPlainInserts() && !tables.isStored(requireNonNull(table));
+    if (isCheckedLocally) {
+      requireNonNull(steps).checkKeysAreNew(statementCount - 1);
     }
     // An unconditional upsert affects each of its rows, so a block's batch of them needs no dry
     // run.
     boolean needsDryRun =
-        steps != null && !isProvisional && (isImplicit || isPlainInsert || !affectsAllRows);
+        steps != null && !isCheckedLocally && (isImplicit || isPlainInsert || !affectsAllRows);
     boolean isCountConstant = affectsAllRows && isInputConstant;
     boolean isRecorded = writeId != null && (isImplicit || !isCountConstant);
     return needsDryRun || isRecorded
@@ -267,7 +260,7 @@ public final class PendingWrites {
    */
   public ReturnedRows addReturningStatement(
       Mutation withoutRows, List<Batch> input, List<Integer> columns) {
-    checkIsCommitted();
+
     checkOutcomes();
     Position start = getPosition();
     long inputRowCount = addStep(new ReturnRows(withoutRows, columns, null), input, false);
@@ -311,7 +304,10 @@ public final class PendingWrites {
     long latestSequence =
         writeId == null
             ? -1
-            : services.cluster().getSequences(table).getOrDefault(writeId.producer(), -1L);
+            : services
+                .cluster()
+                .getSequences(tables.getStoredTable(table))
+                .getOrDefault(writeId.producer(), -1L);
     if (writeId != null && latestSequence > writeId.sequence()) {
       throw new TermflowException(
           SqlState.INVALID_PARAMETER_VALUE,
@@ -340,11 +336,7 @@ public final class PendingWrites {
     }
   }
 
-  /**
-   * Commits the writes to {@code target}, which is the table, or the one created for a provisional
-   * table.
-   */
-  public WriteResult commitWrites(Relation.Table target, String timeZone) {
+  public WriteResult commitWrites(String timeZone) {
     boolean isSingle = isImplicit && statementCount == 1 && !(isRead && writeId != null);
     checkRenamedTables();
     boolean comparesStatements = isImplicit && writeId != null && (!isSingle || isIdDerived);
@@ -387,11 +379,7 @@ public final class PendingWrites {
     }
     WriteResult result;
     try {
-      result =
-          ProvisionalIds.isProvisional(requireNonNull(table))
-              ? services.cluster().write(target, mutation, getWriteIdWithDigest())
-              : WriteCommitter.commitWrite(
-                  services, target, boundName, mutation, getWriteIdWithDigest());
+      result = writeMutation(mutation, getWriteIdWithDigest());
     } catch (TermflowException failure) {
       if (comparesStatements
           && failure.getSqlState() == SqlState.INVALID_PARAMETER_VALUE
@@ -411,6 +399,13 @@ public final class PendingWrites {
             ? parseRowCounts(requireNonNull(selection), requireNonNull(result.returned()).rows())
             : isSingle ? Map.of(0, result.rowCount()) : Map.of());
     return result;
+  }
+
+  private WriteResult writeMutation(Mutation mutation, @Nullable WriteId id) {
+    Relation.Table stored = tables.prepareWrite(requireNonNull(table));
+    return ProvisionalIds.isProvisional(table)
+        ? services.cluster().write(stored, mutation, id)
+        : WriteCommitter.commitWrite(services, stored, boundName, mutation, id);
   }
 
   private void checkRenamedTables() {
@@ -452,7 +447,6 @@ public final class PendingWrites {
     if (isRead && !isReadAsRepeat) {
       throw createConcurrentRepeatError();
     }
-    Relation.Table target = requireNonNull(table);
     int repeatedCount = countRepeatedStatements(original);
     Map<Integer, Long> rowCounts = new HashMap<>();
     for (int index = 0; index < repeatedCount; index++) {
@@ -468,7 +462,7 @@ public final class PendingWrites {
       long startOffset = repeatedCount == 0 ? 0 : firstStatementEnd.rowCount();
       mutation = new InsertRows(rows.listRows(startOffset, rows.getRowCount()), null, timeZone);
     }
-    WriteResult result = WriteCommitter.commitWrite(services, target, boundName, mutation, writeId);
+    WriteResult result = writeMutation(mutation, writeId);
     outcomes.completeOutcomes(rowCounts);
     return result;
   }
@@ -490,10 +484,6 @@ public final class PendingWrites {
         && failure.getSqlState() == SqlState.OUT_OF_MEMORY;
   }
 
-  public boolean hasCommittedInParts() {
-    return committedCount > 0;
-  }
-
   /**
    * Commits consecutive statements together, and halves their number until they fit. The write id
    * goes with the first statement, and a retry cannot know how many followed it. It is therefore
@@ -510,10 +500,7 @@ public final class PendingWrites {
       KeySteps.Selection part = requireNonNull(steps).selectRange(committedCount, end);
       try {
         WriteResult result =
-            WriteCommitter.commitWrite(
-                services,
-                requireNonNull(table),
-                boundName,
+            writeMutation(
                 new MutationSequence(
                     part.rows(), part.requests(), List.of(), StepReport.ROW_COUNTS),
                 partId);
@@ -599,7 +586,7 @@ public final class PendingWrites {
    */
   public Map<ScanSpec, List<Batch>> readRows(
       List<ScanSpec> scans, MemoryPool.Reservation statementMemory) {
-    checkIsCommitted();
+
     KeySteps keySteps = requireNonNull(steps);
     List<Expression> filters =
         scans.stream().map(ScanSpec::filter).filter(Objects::nonNull).toList();
@@ -691,7 +678,9 @@ public final class PendingWrites {
     }
     // A repeat changes nothing, and reports the original's position.
     WriteResult original =
-        services.cluster().write(target, new RecordWriteId(0, List.of()), writeId);
+        services
+            .cluster()
+            .write(tables.prepareWrite(target), new RecordWriteId(0, List.of()), writeId);
     PartitionRange range = PartitionRange.findRange(ranges, target.id(), original.partition());
     return range != null && range.endOffset() >= original.endOffset();
   }
@@ -704,9 +693,9 @@ public final class PendingWrites {
     }
     // The original of a block that creates the table has created the one with that name.
     Relation stored =
-        ProvisionalIds.isProvisional(requireNonNull(table))
+        ProvisionalIds.isProvisional(requireNonNull(table)) && !isImplicit
             ? services.catalogCache().getCached().findRelation(table.name())
-            : table;
+            : tables.isStored(table) ? tables.getStoredTable(table) : null;
     return stored instanceof Relation.Table storedTable
         ? services
             .cluster()
@@ -751,16 +740,6 @@ public final class PendingWrites {
     return rowCounts;
   }
 
-  private void checkIsCommitted() {
-    if (ProvisionalIds.isProvisional(requireNonNull(table))) {
-      throw new TermflowException(
-          SqlState.ACTIVE_SQL_TRANSACTION,
-          "the result of this statement depends on table \""
-              + table.name()
-              + "\", whose creation is not committed; commit first");
-    }
-  }
-
   /**
    * Runs the steps {@code [start, end)} after the earlier ones. With {@code isLimited}, its size
    * counts against the transaction's limit.
@@ -792,13 +771,21 @@ public final class PendingWrites {
     }
     Mutation sequence =
         new MutationSequence(selection.rows(), selection.requests(), List.of(), report);
-    WriteResult result =
+    CompletableFuture<WriteResult> request =
         services
             .cluster()
-            .write(
-                requireNonNull(table),
+            .startWrite(
+                tables.prepareWrite(requireNonNull(table)),
                 new CheckedMutation(sequence, CheckedMutation.DRY_RUN),
                 null);
+    WriteResult result;
+    try {
+      result = cancellation.awaitDeferred(request);
+    } catch (TermflowException failure) {
+      // After a cancellation, the log client still holds the rows.
+      memory.retainUntil(request);
+      throw failure;
+    }
     return new DryRun(selection, requireNonNull(result.returned()).rows());
   }
 

@@ -23,25 +23,30 @@ public final class UnknownOutcomes {
     try {
       return action.get();
     } catch (TermflowException failure) {
-      SqlState state = failure.getSqlState();
-      boolean isUnanswered = state.isRetryable() && !state.getCode().startsWith("40");
-      boolean isUnknown =
-          switch (node) {
-            case StatementNode.Query _,
-                StatementNode.CopyTo _,
-                StatementNode.Subscribe _,
-                StatementNode.Explain _,
-                StatementNode.ExplainView _,
-                StatementNode.Insert _,
-                StatementNode.Update _,
-                StatementNode.Delete _,
-                StatementNode.CopyFrom _ ->
-                false;
-            // A change of parallelism continues after its statement is canceled.
-            case StatementNode.AlterRelation _ -> isUnanswered || state == SqlState.QUERY_CANCELED;
-            default -> isUnanswered;
-          };
-      throw isUnknown ? createError("the statement may have been applied", failure) : failure;
+      throw convertFailure(node, failure);
     }
+  }
+
+  /** Returns the error to report for a {@code failure} while {@code node} was being applied. */
+  public static TermflowException convertFailure(StatementNode node, TermflowException failure) {
+    SqlState state = failure.getSqlState();
+    boolean isUnanswered = state.isRetryable() && !state.getCode().startsWith("40");
+    boolean isUnknown =
+        switch (node) {
+          case StatementNode.Query _,
+              StatementNode.CopyTo _,
+              StatementNode.Subscribe _,
+              StatementNode.Explain _,
+              StatementNode.ExplainView _,
+              StatementNode.Insert _,
+              StatementNode.Update _,
+              StatementNode.Delete _,
+              StatementNode.CopyFrom _ ->
+              false;
+          // A change of parallelism continues after its statement is canceled.
+          case StatementNode.AlterRelation _ -> isUnanswered || state == SqlState.QUERY_CANCELED;
+          default -> isUnanswered;
+        };
+    return isUnknown ? createError("the statement may have been applied", failure) : failure;
   }
 }

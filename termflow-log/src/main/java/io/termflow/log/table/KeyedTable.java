@@ -141,7 +141,9 @@ public final class KeyedTable {
   }
 
   private static long countDroppedColumns(Relation.Table definition) {
-    return definition.columns().stream().filter(Relation.ColumnDefinition::isDropped).count();
+    return definition.columns().stream()
+        .filter(column -> column.isDropped() && !column.isReserved())
+        .count();
   }
 
   /**

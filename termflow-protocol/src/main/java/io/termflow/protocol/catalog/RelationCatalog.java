@@ -15,6 +15,7 @@ import io.termflow.protocol.model.Predecessor;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.SqlRole;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -39,7 +40,8 @@ public final class RelationCatalog {
       long lastRelationId,
       List<Relation> relations,
       List<SqlRole> roles,
-      @Added Map<Long, ReplacedPlan> replacedPlans) {}
+      @Added Map<Long, ReplacedPlan> replacedPlans,
+      @Added Map<Long, Long> changeVersions) {}
 
   /** Workers need it to load a pinned epoch of a replaced view from its checkpoint. */
   public record ReplacedPlan(DataflowPlan plan, long expiryMicros) {}
@@ -54,6 +56,22 @@ public final class RelationCatalog {
 
   private boolean hasStoppedTable;
   private long lastRelationId;
+
+  /** By relation id, the version of its last change; absent if an earlier release has made it. */
+  private final Map<Long, Long> changeVersions = new TreeMap<>();
+
+  /** Returns a catalog with the given content, on which a transaction stages its definitions. */
+  public static RelationCatalog create(
+      long version, List<Relation> relations, List<SqlRole> roles) {
+    RelationCatalog catalog = new RelationCatalog();
+    catalog.loadImage(new Image(version, 0, relations, roles, Map.of(), Map.of()));
+    return catalog;
+  }
+
+  /** The next created relation gets the id after {@code relationId}. */
+  public void setLastRelationId(long relationId) {
+    lastRelationId = relationId;
+  }
 
   public long getVersion() {
     return version;
@@ -188,6 +206,8 @@ public final class RelationCatalog {
             0);
         return replacement.replacementIds().keySet();
       }
+      case CatalogMessage.PublishDefinitions _ ->
+          throw new IllegalArgumentException("PublishDefinitions requires publishDefinitions");
       case CatalogMessage.ReplacePlainView(long viewId, Relation.PlainView view) -> {
         replacePlainView(viewId, view);
         return Set.of(viewId);
@@ -304,14 +324,94 @@ public final class RelationCatalog {
               successor instanceof Relation.View view
                   ? view.withPredecessor(describeView.apply(getView(replacedId)))
                   : successor);
-          if (relations.remove(replacedId) instanceof Relation.View replaced) {
-            replacedPlans.put(
-                replacedId,
-                new ReplacedPlan(
-                    replaced.plan(), wallMicros + 2 * CommittedEpoch.PIN_MILLIS * 1000));
-          }
+          removeReplaced(replacedId, wallMicros);
         });
     replacedPlans.values().removeIf(replaced -> replaced.expiryMicros() < wallMicros);
+  }
+
+  private void removeReplaced(long replacedId, long wallMicros) {
+    if (relations.remove(replacedId) instanceof Relation.View replaced) {
+      replacedPlans.put(
+          replacedId,
+          new ReplacedPlan(replaced.plan(), wallMicros + 2 * CommittedEpoch.PIN_MILLIS * 1000));
+    }
+  }
+
+  /** Throws unless {@link #publishDefinitions}, and then the actions of {@code change}, succeed. */
+  public void checkPublication(CatalogMessage.PublishDefinitions change) {
+    Set<Long> changedIds = new HashSet<>(change.droppedIds());
+    changedIds.addAll(change.listChangedIds());
+    Set<String> names = new HashSet<>();
+    for (Relation relation : relations.values()) {
+      if (!changedIds.contains(relation.id())) {
+        names.add(relation.name());
+        if (isChangedAfter(relation.id(), change.baseVersion())
+            && relation.listDependencyIds().stream().anyMatch(changedIds::contains)) {
+          throw createConflict(relation);
+        }
+      }
+    }
+    if (!Stream.concat(
+                change.relations().stream().map(Relation::name),
+                change.newNames().values().stream())
+            .allMatch(names::add)
+        || Stream.concat(changedIds.stream(), change.requiredIds().stream())
+            .anyMatch(
+                id -> !relations.containsKey(id) || isChangedAfter(id, change.baseVersion()))) {
+      throw new TermflowException(
+          SqlState.STALE_CATALOG,
+          "could not serialize access, because a concurrent statement has changed a relation of this transaction");
+    }
+    if (!change.actions().isEmpty()) {
+      RelationCatalog copy = create(version, listRelations(), listRoles());
+      change.droppedIds().forEach(copy.relations::remove);
+      change.actions().forEach(copy::applyChange);
+    }
+  }
+
+  private boolean isChangedAfter(long relationId, long baseVersion) {
+    return changeVersions.getOrDefault(relationId, 0L) > baseVersion;
+  }
+
+  /** Follows {@link #checkPublication}. The caller applies the actions of {@code change}. */
+  public void publishDefinitions(
+      CatalogMessage.PublishDefinitions change,
+      Function<Relation.View, Predecessor> describeView,
+      long wallMicros) {
+    change
+        .replacements()
+        .replacementIds()
+        .forEach(
+            (replacedId, id) -> {
+              putRelation(getView(id).withPredecessor(describeView.apply(getView(replacedId))));
+              removeReplaced(replacedId, wallMicros);
+            });
+    replacedPlans.values().removeIf(replaced -> replaced.expiryMicros() < wallMicros);
+    change.droppedIds().forEach(relations::remove);
+    version++;
+    change.newNames().forEach((id, name) -> putRelation(getRelation(id).withName(name)));
+    for (Relation relation : change.relations()) {
+      putRelation(
+          relation.id() == 0
+              ? ((Relation.Table) relation).withId(++lastRelationId)
+              : mergeDefinition(getRelation(relation.id()), relation));
+    }
+  }
+
+  /**
+   * Returns {@code published} with the properties of {@code current} that only the catalog sets.
+   */
+  public static Relation mergeDefinition(Relation current, Relation published) {
+    return switch (published) {
+      case Relation.View view when current instanceof Relation.View stored ->
+          view.withPlan(stored.plan()).withPredecessor(stored.predecessor());
+      case Relation.Table table when current instanceof Relation.Table stored -> {
+        boolean isRename = !stored.isReplacement() && !stored.name().equals(table.name());
+        yield table.withSchema(
+            table.name(), table.columns(), stored.renameCount() + (isRename ? 1 : 0));
+      }
+      default -> published;
+    };
   }
 
   /**
@@ -513,7 +613,7 @@ public final class RelationCatalog {
 
   private void putRelation(Relation relation) {
     relations.put(relation.id(), relation);
-    version++;
+    changeVersions.put(relation.id(), ++version);
   }
 
   private void changeRoles(CatalogMessage.RoleChange change) {
@@ -522,11 +622,14 @@ public final class RelationCatalog {
   }
 
   public Image createImage() {
-    return new Image(version, lastRelationId, listRelations(), listRoles(), replacedPlans);
+    changeVersions.keySet().retainAll(relations.keySet());
+    return new Image(
+        version, lastRelationId, listRelations(), listRoles(), replacedPlans, changeVersions);
   }
 
   public void loadImage(Image image) {
-    image.relations().forEach(this::putRelation);
+    image.relations().forEach(relation -> relations.put(relation.id(), relation));
+    changeVersions.putAll(image.changeVersions());
     roles.loadRoles(image.roles());
     replacedPlans.putAll(image.replacedPlans());
     version = image.version();

@@ -19,6 +19,7 @@ import io.termflow.protocol.model.ViewState;
 import io.termflow.protocol.model.WorkerEndpoint;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Requests to the coordinator leader about tables and views. All reads are linearizable. */
@@ -190,6 +191,41 @@ public sealed interface CatalogMessage extends Message {
       implements CatalogChange {}
 
   /**
+   * Applies the net effect of a transaction's definitions atomically. It fails with {@link
+   * SqlState#STALE_CATALOG} if a relation that it names has changed, or has gained a dependent,
+   * after the catalog version {@code baseVersion}.
+   *
+   * @param requiredIds further relations that must be unchanged
+   * @param relations the new definitions, by id; a table with id 0 is created. A materialized view
+   *     keeps its plan and predecessor, so it is sent {@link Relation.View#withoutPlan}
+   * @param newNames by id, for the relations that only take their final names
+   * @param replacements the dropped materialized views that have a successor
+   * @param actions the changes that alter no relation's definition, such as those of roles
+   */
+  @StoredName("PublishDefinitions")
+  record PublishDefinitions(
+      long baseVersion,
+      List<Long> requiredIds,
+      List<Long> droppedIds,
+      List<Relation> relations,
+      Map<Long, String> newNames,
+      ReplaceViews replacements,
+      List<CatalogChange> actions)
+      implements CatalogChange {
+    public boolean hasOnlyDrops() {
+      return relations.isEmpty() && newNames.isEmpty() && actions.isEmpty();
+    }
+
+    /** Returns the ids of the existing relations that it changes and keeps. */
+    public List<Long> listChangedIds() {
+      return Stream.concat(
+              relations.stream().map(Relation::id).filter(id -> id != 0),
+              newNames.keySet().stream())
+          .toList();
+    }
+  }
+
+  /**
    * Atomically drops views and gives their names to their replacements. The keys of both maps are
    * the ids of the replaced views.
    *
@@ -205,6 +241,8 @@ public sealed interface CatalogMessage extends Message {
       @Added boolean requiresCatchUp,
       @Added List<Long> unreadableViewIds)
       implements CatalogChange {
+    public static final ReplaceViews NONE = new ReplaceViews(Map.of(), Map.of(), true, List.of());
+
     public boolean keepsProperty(long viewId, ViewProperty property) {
       return keptProperties.getOrDefault(viewId, List.of()).contains(property);
     }

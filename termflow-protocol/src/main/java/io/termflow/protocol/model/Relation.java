@@ -6,10 +6,12 @@ import io.termflow.core.schema.StoredName;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.value.ValueOrder;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -86,6 +88,30 @@ public sealed interface Relation {
     };
   }
 
+  /** Applies {@code newId} to the id of this relation and to those of its inputs. */
+  default Relation mapIds(LongUnaryOperator newId) {
+    List<InputBinding> bindings =
+        inputBindings().stream()
+            .map(
+                binding ->
+                    binding.mapColumns(
+                        newId.applyAsLong(binding.relationId()), position -> position))
+            .toList();
+    return switch (this) {
+      case Table table -> table.withId(newId.applyAsLong(id()));
+      case PlainView view ->
+          view.withInputIds(view.inputIds().stream().map(newId::applyAsLong).toList())
+              .withInputBindings(bindings)
+              .withId(newId.applyAsLong(id()));
+      case View view ->
+          view.withInputs(
+                  view.plan().mapRelationIds(newId),
+                  view.dependencyIds().stream().map(newId::applyAsLong).toList())
+              .withInputBindings(bindings)
+              .withId(newId.applyAsLong(id()));
+    };
+  }
+
   /** Returns the inputs of a view that have changed since its creation. */
   default List<InputBinding> inputBindings() {
     return List.of();
@@ -140,6 +166,18 @@ public sealed interface Relation {
 
     public ColumnDefinition withMissingValue(Expression value) {
       return new ColumnDefinition(name, type, isNotNull, defaultValue, value, isDropped, comment);
+    }
+
+    /**
+     * Returns the placeholder for an added column whose transaction has not committed. No statement
+     * sees it, and the writes of other sessions store the missing value in it.
+     */
+    public ColumnDefinition markReserved() {
+      return new ColumnDefinition("", type, false, missingValue, missingValue, true, null);
+    }
+
+    public boolean isReserved() {
+      return isDropped && defaultValue != null;
     }
 
     /** No identifier can have the result's name. */
@@ -441,14 +479,25 @@ public sealed interface Relation {
           comment);
     }
 
+    /** Returns this view with a plan that reads and yields nothing. */
+    public View withoutPlan() {
+      return withPlan(
+          new DataflowPlan(
+              List.of(), new PlanNode.Values(List.of(), List.of()), null, null, plan.timeZone()));
+    }
+
     public View withPlan(DataflowPlan newPlan) {
+      return withInputs(newPlan, dependencyIds);
+    }
+
+    private View withInputs(DataflowPlan newPlan, List<Long> newDependencyIds) {
       return new View(
           id,
           name,
           columns,
           query,
           newPlan,
-          dependencyIds,
+          newDependencyIds,
           inputBindings,
           indexes,
           predecessor,
@@ -505,7 +554,7 @@ public sealed interface Relation {
           comment);
     }
 
-    public View withPredecessor(Predecessor replaced) {
+    public View withPredecessor(@Nullable Predecessor replaced) {
       return new View(
           id,
           name,
@@ -590,6 +639,10 @@ public sealed interface Relation {
     public PlainView withSchema(String newName, List<ColumnDefinition> newColumns) {
       return new PlainView(
           id, newName, newColumns, query, timeZone, inputIds, inputBindings, comment);
+    }
+
+    private PlainView withInputIds(List<Long> ids) {
+      return new PlainView(id, name, columns, query, timeZone, ids, inputBindings, comment);
     }
 
     public PlainView withInputBindings(List<InputBinding> bindings) {

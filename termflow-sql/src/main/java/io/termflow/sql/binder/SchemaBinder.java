@@ -58,6 +58,9 @@ final class SchemaBinder {
             case SchemaAction.AddColumn add -> addColumn(getTable(relation), add);
             case SchemaAction.DropColumn drop -> dropColumn(original, getTable(relation), drop);
             case SchemaAction.RenameColumn rename -> renameColumn(relation, rename);
+            case SchemaAction.RenameRelation(String name) when name.equals(original.name()) ->
+                throw createError(
+                    SqlState.DUPLICATE_TABLE, "relation " + quoteName(name) + " already exists");
             case SchemaAction.RenameRelation(String name) ->
                 replaceSchema(
                     relation, definitions.bindNewName(QualifiedName.of(name)), relation.columns());

@@ -1,0 +1,139 @@
+package io.termflow.frontend.definition;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.frontend.cluster.ProvisionalIds;
+import io.termflow.protocol.catalog.RelationCatalog;
+import io.termflow.protocol.message.CatalogMessage;
+import io.termflow.protocol.message.CatalogMessage.AlterSchema;
+import io.termflow.protocol.message.CatalogMessage.CatalogChange;
+import io.termflow.protocol.model.InputBinding;
+import io.termflow.protocol.model.Relation;
+import io.termflow.sql.ast.StatementNode;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * A catalog change of a transaction, with what it takes to apply it again to a newer catalog.
+ *
+ * @param boundRelations the relations whose names or columns the statement has resolved, as it saw
+ *     them; only the altered one for an {@link AlterSchema}
+ * @param lastRelationId precedes the provisional id of a created relation
+ * @param affectedIds the relations that it has dropped, and the dependents of a dropped column
+ */
+record StagedChange(
+    StatementNode statement,
+    CatalogChange change,
+    List<Relation> boundRelations,
+    long lastRelationId,
+    Set<Long> affectedIds) {
+
+  /** Applies {@code change} for the first time. */
+  static StagedChange applyFirst(
+      RelationCatalog catalog,
+      StatementNode statement,
+      CatalogChange change,
+      List<Relation> boundRelations,
+      long lastRelationId) {
+    StagedChange staged =
+        new StagedChange(statement, change, boundRelations, lastRelationId, Set.of());
+    return new StagedChange(
+        statement, change, boundRelations, lastRelationId, staged.applyTo(catalog));
+  }
+
+  /**
+   * Fails with {@link SqlState#STALE_CATALOG} unless the change has the effect that it had first.
+   */
+  void applyAgain(RelationCatalog catalog) {
+    Set<Long> newIds;
+    try {
+      newIds = applyTo(catalog);
+    } catch (TermflowException failure) {
+      throw failure.getSqlState() == SqlState.STALE_CATALOG
+          ? failure
+          : createConflict(failure.getMessage());
+    }
+    if (!affectedIds.containsAll(newIds)) {
+      throw createConflict(
+          "a new view depends on a relation or column that this transaction drops");
+    }
+  }
+
+  static TermflowException createConflict(String cause) {
+    return new TermflowException(
+        SqlState.STALE_CATALOG,
+        "could not serialize access due to a concurrent definition: " + cause);
+  }
+
+  private Set<Long> applyTo(RelationCatalog catalog) {
+    for (Relation bound : boundRelations) {
+      InputBinding.fromRelation(bound).checkUnchanged(catalog.findRelationById(bound.id()));
+    }
+    catalog.setLastRelationId(lastRelationId);
+    if (!(change instanceof AlterSchema alter)) {
+      return catalog.applyChange(change);
+    }
+    // The change overwrites all columns and indexes. A raised rename count would fence the writes
+    // of other sessions, so only the publication raises it.
+    AlterSchema rebased =
+        new AlterSchema(
+            catalog.getVersion(),
+            alter.relationId(),
+            alter.name(),
+            alter.columns(),
+            alter.indexes(),
+            alter.droppedViewIds(),
+            alter.stateLimitBytes(),
+            /* isRename= */ false);
+    if (!hasSameSchema(boundRelations.getFirst(), catalog.getRelation(alter.relationId()))) {
+      throw createConflict("\"" + boundRelations.getFirst().name() + "\" was altered");
+    }
+    Set<Long> ids = new HashSet<>(catalog.applyChange(rebased));
+    if (dropsColumn()) {
+      catalog.listRelations().stream()
+          .filter(relation -> relation.listDependencyIds().contains(alter.relationId()))
+          .forEach(dependent -> ids.add(dependent.id()));
+    }
+    return ids;
+  }
+
+  private static boolean hasSameSchema(Relation seen, Relation current) {
+    return seen.columns().equals(current.columns())
+        && (!(seen instanceof Relation.View seenView && current instanceof Relation.View view)
+            || (seenView.indexes().equals(view.indexes())
+                && seenView.stateLimitBytes() == view.stateLimitBytes()));
+  }
+
+  private boolean dropsColumn() {
+    return change instanceof AlterSchema alter
+        && boundRelations.getFirst().listVisiblePositions().stream()
+            .anyMatch(position -> alter.columns().get(position).isDropped());
+  }
+
+  /** Returns whether it removes a committed relation, column, index or role, or can expire rows. */
+  boolean isDestructive() {
+    return !affectedIds.stream().allMatch(ProvisionalIds::isProvisional)
+        || switch (change) {
+          case AlterSchema alter ->
+              !ProvisionalIds.isProvisional(alter.relationId())
+                  && (dropsColumn()
+                      || (boundRelations.getFirst() instanceof Relation.View view
+                          && !alter.indexes().containsAll(view.indexes())));
+          case CatalogMessage.SetRetention retention ->
+              !ProvisionalIds.isProvisional(retention.tableId())
+                  && retention.retentionMillis() >= 0;
+          case CatalogMessage.RemoveRoles _ -> true;
+          default -> false;
+        };
+  }
+
+  /**
+   * Returns whether its effect is not part of a relation's definition, so that it is sent itself.
+   */
+  boolean isAction() {
+    return change instanceof CatalogMessage.RoleChange
+        || change instanceof CatalogMessage.SetParallelism
+        || change instanceof CatalogMessage.ResetView;
+  }
+}

@@ -1,0 +1,76 @@
+package io.termflow.frontend.executor;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.dataflow.function.Identifiers;
+import io.termflow.frontend.cluster.CatalogVersion;
+import io.termflow.frontend.cluster.ProvisionalIds;
+import io.termflow.frontend.definition.StagedDefinitions;
+import io.termflow.frontend.memory.MemoryPool;
+import io.termflow.frontend.query.BatchSource;
+import io.termflow.frontend.session.Session;
+import io.termflow.frontend.session.Transaction;
+import io.termflow.protocol.model.Relation;
+import java.util.List;
+
+/**
+ * Finds out whether a staged materialized view fails on the uncommitted writes of its transaction,
+ * which its workers cannot see, by running its query on the frontend.
+ */
+final class PendingRowCheck {
+  private PendingRowCheck() {}
+
+  /** Throws the error of the staged view {@code name}, if it has pending input. */
+  static void checkView(Session session, String name) {
+    Transaction transaction = session.getTransaction();
+    StagedDefinitions definitions = transaction.getDefinitions();
+    CatalogVersion catalog = definitions.getCatalog(session.services.catalogCache().getCached());
+    Relation.View view = catalog.getView(name);
+    List<Relation> upstream = catalog.listUpstream(view);
+    if (session.batch.isSpeculating()
+        || view.skipsFailingRows()
+        || !hasPendingWrites(transaction, upstream)) {
+      return;
+    }
+    // The result of a committed view lacks the pending rows.
+    boolean isEvaluable =
+        upstream.stream()
+            .noneMatch(
+                input ->
+                    input instanceof Relation.View inputView
+                        && (ProvisionalIds.isProvisional(input)
+                            ? inputView.skipsFailingRows()
+                            : hasPendingWrites(transaction, catalog.listUpstream(input))));
+    definitions.setViewCheck(
+        view.id(),
+        isEvaluable && tryEvaluate(session, name)
+            ? StagedDefinitions.ViewCheck.EVALUATED
+            : StagedDefinitions.ViewCheck.AFTER_WRITES);
+  }
+
+  private static boolean hasPendingWrites(Transaction transaction, List<Relation> relations) {
+    return relations.stream().anyMatch(relation -> transaction.findWrites(relation.id()) != null);
+  }
+
+  /** Returns false if the frontend cannot run the query, for example within its memory limit. */
+  private static boolean tryEvaluate(Session session, String name) {
+    try (MemoryPool.Reservation memory = session.createReservation()) {
+      BatchSource rows =
+          new QueryExecutor(session.bindQuery("TABLE " + Identifiers.quoteIfNeeded(name), memory))
+              .computeRows();
+      while (rows.readBatch() != null) {
+        session.getCancellation().throwIfCanceled();
+      }
+      return true;
+    } catch (TermflowException failure) {
+      SqlState state = failure.getSqlState();
+      if (state.isDataError()
+          || state.isRetryable()
+          || state.getCode().startsWith("40")
+          || state == SqlState.QUERY_CANCELED) {
+        throw failure;
+      }
+      return false;
+    }
+  }
+}

@@ -1,0 +1,129 @@
+package io.termflow.frontend.session;
+
+import static java.util.Objects.requireNonNull;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.frontend.cluster.Cancellation;
+import io.termflow.frontend.cluster.CatalogVersion;
+import io.termflow.frontend.definition.Publication;
+import io.termflow.frontend.definition.StagedDefinitions;
+import io.termflow.frontend.security.Privileges;
+import io.termflow.frontend.write.PendingWrites;
+import io.termflow.frontend.write.UnknownOutcomes;
+import io.termflow.protocol.message.LogMessage.RecordWriteId;
+import io.termflow.protocol.message.LogMessage.WriteId;
+import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.SqlRole;
+import io.termflow.sql.ast.UtilityStatement;
+import java.util.List;
+
+/**
+ * One commit of a {@link Transaction}. No commit spans two tables' logs or the catalog, so it first
+ * does everything that can fail without a fault or a concurrent change, then stores the writes to
+ * existing tables, and publishes the definitions last.
+ */
+final class TransactionCommit {
+  private final Session session;
+  private final TransactionWrites writes;
+  private final StagedDefinitions definitions;
+  private boolean hasVisibleEffect;
+
+  TransactionCommit(Session session, TransactionWrites writes, StagedDefinitions definitions) {
+    this.session = session;
+    this.writes = writes;
+    this.definitions = definitions;
+  }
+
+  /** Returns whether other sessions can see a change. */
+  boolean hasVisibleEffect() {
+    return hasVisibleEffect;
+  }
+
+  /** Without {@code publishesDefinitions}, the definitions stay staged. */
+  void commitChanges(boolean publishesDefinitions) {
+    // The statement that commits a block has just updated the cache.
+    CatalogVersion catalog =
+        session.isInBlock()
+            ? session.services.catalogCache().getCached()
+            : session.services.catalogCache().getCurrent(new Cancellation());
+    checkPrivileges(catalog);
+    List<PendingWrites> tableWrites = writes.prepareCommit(definitions.getCatalog(catalog));
+    List<PendingWrites> stagedWrites =
+        tableWrites.stream().filter(TransactionWrites::isStaged).toList();
+    List<PendingWrites> visibleWrites =
+        tableWrites.stream().filter(pending -> !TransactionWrites.isStaged(pending)).toList();
+    if (session.isInBlock() && stagedWrites.stream().anyMatch(this::tryRepeatBlock)) {
+      return;
+    }
+    visibleWrites.stream().skip(1).forEach(PendingWrites::checkCommit);
+    if (!publishesDefinitions || definitions.isEmpty()) {
+      writes.commitTables(stagedWrites);
+      writes.commitTables(visibleWrites);
+      hasVisibleEffect = !visibleWrites.isEmpty();
+      return;
+    }
+    Cancellation cancellation = session.getCancellation();
+    cancellation.restartTimeout();
+    Publication publication =
+        new Publication(
+            session.services,
+            definitions,
+            cancellation,
+            message -> session.client.sendWarning(SqlState.WARNING, message));
+    // The views fail the commit only on the rows that precede them.
+    publication.buildViews();
+    if (!stagedWrites.isEmpty()) {
+      writes.commitTables(stagedWrites);
+      publication.awaitViews();
+    }
+    if (!visibleWrites.isEmpty()) {
+      definitions.getCatalog(session.services.catalogCache().getCurrent(cancellation));
+      writes.commitTables(visibleWrites);
+    }
+    try {
+      publication.publishDefinitions(/* followsWrites= */ !visibleWrites.isEmpty());
+    } catch (TermflowException failure) {
+      throw visibleWrites.isEmpty()
+              || failure.getSqlState() == SqlState.STATEMENT_COMPLETION_UNKNOWN
+          ? failure
+          : UnknownOutcomes.createError(
+              "the writes were applied, and then the definitions failed", failure);
+    }
+    hasVisibleEffect = true;
+  }
+
+  private void checkPrivileges(CatalogVersion catalog) {
+    SqlRole role = session.getSettings().getLoginRole();
+    Privileges.checkStatement(
+        role, catalog, new UtilityStatement.Commit(), !writes.listWrites().isEmpty());
+    definitions
+        .listStatements()
+        .forEach(statement -> Privileges.checkStatement(role, catalog, statement, false));
+  }
+
+  /**
+   * Returns true if the table that a block's new table would replace has recorded the block's write
+   * id or a later one. The log keeps ids by table, so it cannot detect a repeat on the new table.
+   */
+  private boolean tryRepeatBlock(PendingWrites staged) {
+    WriteId writeId = staged.getWriteIdWithDigest();
+    if (writeId == null
+        || !(session
+                .services
+                .catalogCache()
+                .getCached()
+                .findRelation(requireNonNull(staged.getTable()).name())
+            instanceof Relation.Table replaced)
+        || session.services.cluster().getSequences(replaced).getOrDefault(writeId.producer(), -1L)
+            < writeId.sequence()) {
+      return false;
+    }
+    // The log reports the original's position, or refuses an older id.
+    session
+        .getSettings()
+        .setLastWrite(
+            session.services.cluster().write(replaced, new RecordWriteId(0, List.of()), writeId));
+    return true;
+  }
+}
