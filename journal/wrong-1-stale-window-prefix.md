@@ -17,8 +17,8 @@ at a changed row. The only other user of the order, `RowTreap`, accepts any orde
 
 Stored state gives no sign of the damage. `PlanDefect.STALE_WINDOW_PREFIX` therefore replaces each view of
 `6d0b823e` that has running calls over expiring, append-only rows. The first release merged all copies, so
-its plans are not affected. A view whose input retention has removed keeps running, because the damage needs
-a rare sequence of inputs; the changelog tells how to replace it.
+its plans are not affected. If retention has removed its input, see
+[WRONG-18](wrong-18-defective-plan-serves-rows.md).
 
 ## Tests
 

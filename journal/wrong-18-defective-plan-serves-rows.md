@@ -1,4 +1,4 @@
-# WRONG-18: a defective stored plan kept serving wrong rows (open)
+# WRONG-18: a defective stored plan kept serving wrong rows
 
 **Found by** a review of the project's records, and reproduced by an independent tester of upgrades. A first-release view whose input retention had removed returned a wrong date
 for rows written after the upgrade, with a warning.
@@ -10,19 +10,25 @@ defect and the remedy. The dashboard and `view_has_error` now show the error too
 
 A default of `lag` that really is rounded, and `to_char` of a real with 6 decimal places, were classed as unlikely, although ordinary rows are wrong. They prevent reads too.
 
-Refusing every possibly affected view was tried, and made correct views unreadable ([PROMISE-20](promise-20-correct-view-refused.md)). The detection now separates the constructs that
-ordinary rows reveal, which prevent reads, from similar ones that they do not:
+Refusing every possibly affected view was tried, and made correct views unreadable ([PROMISE-20](promise-20-correct-view-refused.md)). The next attempt let a view keep serving
+if only rare values revealed its defect, such as 16-digit arguments of a variance. That served wrong rows, because nothing stored shows whether the view has read
+such a value. The class `UNLIKELY` is deleted, and its members went three ways:
 
-| Prevents reads | Keeps serving |
+| Now | Members |
 |---|---|
-| An order that comes from an array, if the query uses the elements | One from a series, `VALUES` or a union; `EXISTS` |
-| Two sums of one column that are compared directly | A sum that is compared with a multiple of another |
-| A set operation that compares a `real` with a `numeric` | `UNION ALL`, and other types |
-| Classes and word boundaries that knew only ASCII; mixed greediness without a final anchor | Other patterns |
-| A defect that needs a skipped row, while the view reports one | The same plan while no row fails |
+| No defect, because SQL permits the difference | The order of a series, `VALUES` or a union; a sum that is compared with a multiple of another; `UNION ALL` of exact numbers before a double |
+| No defect, because the detection is narrower | Case-sensitive patterns without classes, if they only match or have no groups; a default of `lag` that the column's type keeps |
+| Prevents reads | All others. A needless evaluation does so only while the view skips a row |
 
-**What remains.** A view that cannot be replaced keeps serving if only rare values reveal its defect (`UNLIKELY`): 16-digit arguments of a variance, a last bit, a few letters and spaces
-in a pattern, or a time before 1970. Nothing stored shows whether it has read one. `second_release_variance_keeps_15_digits.py` shows one.
+A conversion that accepted invalid text only lacks an error (`MISSING_ERROR`): its rows are exact whenever PostgreSQL has a result. Refusing those would have
+refused every view that casts text to `jsonb`. An interval with 17 nines in a fraction of a day counts as one of them; its earlier value is equal under `=`.
+
+More views are now unreadable, so there are two more ways to continue. `allow_defective_plan` accepts the defects; it stores the planner version, so that a later
+release's defects need a new acceptance. `RetainedWindows` rebuilds a view whose time windows are within the retention. That cannot be proved from the plan:
+retention counts from the write, and `due_at > now() - INTERVAL '1 hour'` can hold for a year. The removed rows are gone, so it requires a window of positive
+length, and checks the newest retained rows for dates that far ahead. It uses the shortest retention that the frontend has seen. It misses a removed row with such
+a date if no recent row has one, and a retention that was raised less than one window before the frontend's start. A proof needs the log to record the latest
+value of each time column among the removed rows, which earlier releases did not.
 
 A top-N of groups that either release has planned evaluates a later sort key only for its candidates. If that key fails for another group, the view stays `RUNNING` where a new one
 would be suspended, and its replacement fails on that group. Its rows are right, because the first key already excludes the group; only the error is missing. Switching to the failed
@@ -35,5 +41,5 @@ even if its data never revealed the defect. While a plan of an earlier release e
 skipping view with such a defect.
 
 **Tests.** `reproductions/operations/first_release_defective_plan_serves_wrong_rows.py`. `second_release_unlikely_defect_serves_wrong_rows.py`,
-`upgraded_skipping_view_is_refused_only_if_wrong.py` and `PlanDefectTest`.
+`upgraded_skipping_view_is_refused_only_if_wrong.py`, `second_release_variance_keeps_15_digits.py`, `tests/sql/test_defective_plans.py` and `PlanDefectTest`.
 `DiskFormatTest` required the warning and the rows; it now requires the refusal.

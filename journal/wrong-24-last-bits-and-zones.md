@@ -19,19 +19,33 @@
 
 A stored view with one of these functions, or with an affected zone, is replaced.
 
-**What remains.** The C library misrounds about 1 result in 1,000, such as `10 ^ 23`; only a copy of its tables would match that. `cbrt` and the hyperbolic functions
-still use `StrictMath`. Columns and arrays of `name`, `"char"` and `oid`, and integers that are cast to them, keep the range of `text` and `bigint`: a column would need
-a new stored type, and drivers send `oid[]`, so they are not refused. `small_differences.sql` has the open cases. In its `RANGE` frame of days across a change of the
-UTC offset, Termflow computes each row's own bound, as the equivalent subquery does in both systems. PostgreSQL never moves a bound backwards,
-so its frame depends on earlier rows. That was not copied, and such frames are too common to refuse.
+## The remaining cases
 
-Independent testers found three more, which are open:
+Each has its own case in `tests/sql/test_values.py`.
 
-- `json` and `jsonb` accept a non-ASCII character in a Unicode escape if its low byte is a hexadecimal digit, as Jackson's parser does. A check would change the
-  results of stored views that cast text. `json_escape_accepts_non_ascii_digit.py` is the expected failure.
-- A `time` in an `IN` list of intervals gets `42804`, although `=`, `= ANY` and `IN` with a subquery work.
-- `SET default_transaction_read_only` affects the rest of its own query, where PostgreSQL waits for the next transaction. Outside a block, `Settings` reads the mode
-  from its default. `JdbcClientTest.blockKeepsItsModesWhenSettingsAreReset` relies on that.
+| Case | Fix |
+|---|---|
+| `cbrt` and the hyperbolic functions | `RoundedMath`. None of 3,000 arguments of each differs from an 80-digit reference |
+| Columns of type `name`, `"char"` or `oid` | Refused |
+| Casts to and from them, also of arrays | `CatalogTypes` remembers the type of a cast's result for the operation that consumes it. If the result is passed on, the operations for which the type matters are refused |
+| A non-ASCII digit in a JSON escape; a short number before another in `to_date`; a split byte in `decode`; a repeated fraction of an interval; a zone of `make_timestamptz` without a sign; `g` in `regexp_like` | Refused. The calls have the prefix `strict_`, so a stored plan retracts what it accepted |
+| `2.9999999999999999999 days`, `format_type`, a `time` in a list of intervals, the name of a subscripted cast | As in PostgreSQL |
+| A negative frame offset of a ranking function; a POSIX zone with over 59 minutes | Refused |
+| `SET default_transaction_read_only` | It applies from the next transaction |
+| One key of grouping sets under two names | See [WRONG-68](wrong-68-constant-expression-in-rollup.md) |
+
+Stored types for `oid` and `"char"` were rejected: every operator would need them, for types that only catalog queries use. Checking JSON escapes in the
+parser was rejected too, because stored `json` values with such an escape must stay readable.
+
+## Limits
+
+In each of these, PostgreSQL has no single result to match.
+
+- **Doubles.** Termflow gives the nearest double. PostgreSQL gives that of its C library, which differs between libraries and versions.
+- **Zones.** Of all zones, sampled every 23 days from 1844 to 2039, these differ from Debian's database 2025b: Tijuana, Dublin and Chisinau with their aliases,
+  and `CET`, `MET`, `EET` and `WET` as a session's zone before 1997. The runtime has the later version 2026a, and PostgreSQL reads whichever its system has.
+- **A `RANGE` frame of days across a change of the UTC offset.** PostgreSQL never moves a bound backwards, so a row's frame depends on which earlier rows
+  exist, and differs from its own equivalent subquery. Termflow equals that subquery.
 
 **Cost.** One more library. A power takes about 1 µs instead of 0.15 µs, on a loaded machine; a square is unchanged. A sine takes 0.19 µs instead of 0.01 µs.
 

@@ -6,6 +6,6 @@ Found by an independent tester of the fixes of WRONG-24, which caused it. No rel
 
 **Cause.** The cast converted the value, but its type stayed `text` or `bigint`, so the next cast was not the inverse.
 
-**Fix.** The conversion of integers is undone. It needs stored types for `oid` and `"char"`, so `(-1)::oid::text` stays a part of WRONG-24.
+**Fix.** The conversion of integers was undone. It returned with [WRONG-24](wrong-24-last-bits-and-zones.md), whose binder knows the type of a cast's result.
 
 **Test.** `reproductions/sql/rare_templates_and_casts.sql`.

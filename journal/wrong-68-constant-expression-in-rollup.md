@@ -1,4 +1,4 @@
-# WRONG-68: a constant expression as a key of grouping sets makes equal expressions NULL (open)
+# WRONG-68: a constant expression as a key of grouping sets makes equal expressions NULL
 
 An independent tester of the SQL suspected it, and a comparison with PostgreSQL 15 and 18 confirmed it.
 
@@ -10,10 +10,21 @@ A window's `PARTITION BY 1` ignores that the key `1` is NULL in the total.
 **Failed attempt.** Any key of only literals and calls denoted one entry of the select list, and the equal keys of windows. PostgreSQL does not fold
 stable functions, so that made correct queries and stored views wrong ([WRONG-70](wrong-70-stable-rollup-key.md)). It is undone. A fix needs the volatility of every function and cast.
 
-**How to avoid it.** Write the constant as a literal, or compute it in a subquery and group by that column.
+**Fix.** `GroupingSetKeys` identifies a key by the entry of the select list that it denotes, as PostgreSQL does. One value under two names is two keys.
+Another expression with that value denotes the first of them, unless PostgreSQL folds the value to a constant, or it is an uncorrelated subquery.
+A window's key and a sort key denote the first equal entry.
 
-**Related.** One key under two names, a constant that is a key by name and by value, and a repeated subquery
-are in `small_differences.sql`, the expected failure of WRONG-24. PostgreSQL 15 ignores a constant key in `DISTINCT` and `ORDER BY`, and so loses rows.
-That was not copied; PostgreSQL 18 agrees with Termflow.
+`Volatility` decides what PostgreSQL folds. The bound expression cannot tell: the resolver has already folded casts such as `date` to `timestamptz`, and
+expanded some functions. So the binder marks the result of each stable operation on constants as it resolves it, with a `coalesce` of one argument that the
+planner's folding removes. A flag on each overload would have missed the implicit casts, and `||`, which PostgreSQL inlines.
 
-**Test.** `reproductions/sql/constant_expression_in_rollup.sql`, an expected failure.
+The first version marked a whole `coalesce` if a branch had a stable cast. The comparison found that PostgreSQL discards such a branch first.
+
+**Stored views.** `KEY_MATCHED_BY_VALUE` is recorded only where the earlier rule gave another match, so `ROLLUP` over columns, labels and stable keys keeps running.
+
+**Not copied.** PostgreSQL 15 ignores a constant key when it sorts for `DISTINCT`, `ORDER BY` or a window, and evaluates a copy of a correlated key on an
+arbitrary row of the group. Both results depend on its plan. It also matches two different expressions that fold to the same one, such as `n + (1 + 1)` and `n + 2`;
+Termflow matches them as written.
+
+**Tests.** `tests/sql/test_grouping_sets.py` compares each function and cast on each type, and 800 generated queries, with PostgreSQL.
+Also `constant_expression_in_rollup.sql` and `stable_function_in_rollup.sql` in `reproductions/sql/`.

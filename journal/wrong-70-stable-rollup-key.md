@@ -6,6 +6,6 @@ With a key such as `to_char(date '2024-01-15', 'YYYY-MM')`, `coalesce(key, 'tota
 correct view of an earlier release was replaced by that plan. That fix treated every call of literals as a constant, but
 PostgreSQL folds only immutable ones. It also matched two constant window keys that PostgreSQL does not match.
 
-That fix is reverted, so WRONG-68 is open.
+That fix was reverted. The final one knows which operations are stable.
 
 Test: `reproductions/sql/stable_function_in_rollup.sql`.

@@ -1,4 +1,3 @@
-# Expected failure: WRONG-24
 """Exits 1 if json or jsonb accepts a Unicode escape with a non-ASCII digit. --control uses an invalid ASCII digit."""
 import sys
 from harness import *

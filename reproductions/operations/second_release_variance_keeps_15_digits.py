@@ -1,4 +1,3 @@
-# Expected failure: WRONG-18
 """Exits 1 if an upgraded view with removed input rounds the arguments of a variance. Needs TERMFLOW_SECOND_RELEASE."""
 from operator_support import *
 

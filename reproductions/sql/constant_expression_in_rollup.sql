@@ -1,4 +1,3 @@
--- Expected failure: WRONG-68
 -- A constant expression that is a key of grouping sets is NULL only in the entry of the select list that it denotes.
 CREATE TABLE items (id integer PRIMARY KEY, size integer);
 CREATE MATERIALIZED VIEW totals AS SELECT upper('all') AS x, upper('all') AS y, upper('all') || size AS z, count(*) FROM items GROUP BY size, ROLLUP (x);

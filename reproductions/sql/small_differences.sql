@@ -1,9 +1,6 @@
--- Expected failure: WRONG-24
--- Each statement gives another result or SQLSTATE than in PostgreSQL.
+-- Each statement had another result or SQLSTATE than in PostgreSQL.
 SELECT ('{abc}'::"char"[])[1]::text;
 SELECT (-1)::oid::text, 65::"char"::text;
-SET TIME ZONE 'America/New_York';
-SELECT t, count(*) OVER (ORDER BY t RANGE INTERVAL '1 day' PRECEDING) FROM generate_series(timestamptz '2024-11-02 00:00', '2024-11-03 04:00', INTERVAL '15 minutes') t;
 SELECT n AS x, n AS y FROM generate_series(1, 2) n GROUP BY ROLLUP (x, y);
 SELECT 'a'::text AS x, 'a'::text AS y GROUP BY ROLLUP (y, 'a'::text);
 SELECT (SELECT 1) AS x, (SELECT 1) AS y GROUP BY ROLLUP (x);

@@ -63,7 +63,7 @@ final class ExpressionFormatter {
           "(" + String.join(" " + name.toUpperCase(Locale.ROOT) + " ", operands) + ")";
       case Expressions.ADD_SATURATING -> "(" + String.join(" + ", operands) + ")";
       case Expressions.NOT -> "(NOT " + operands.getFirst() + ")";
-      case Expressions.CAST -> operands.getFirst() + "::" + call.type();
+      case Expressions.CAST, Expressions.STRICT_CAST -> operands.getFirst() + "::" + call.type();
       case Expressions.IS_NULL -> "(" + operands.getFirst() + " IS NULL)";
       case Expressions.IS_NOT_DISTINCT ->
           "(" + String.join(" IS NOT DISTINCT FROM ", operands) + ")";

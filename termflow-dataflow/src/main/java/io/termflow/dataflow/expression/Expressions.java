@@ -150,11 +150,34 @@ public final class Expressions {
    */
   public static final String REVISED_PREFIX = "revised_";
 
-  /** Truncates text to 63 bytes. */
+  /**
+   * Marks a function that refuses the input that PostgreSQL refuses. The plain name accepts some of
+   * it, so that a stored plan retracts the rows that it added.
+   */
+  public static final String STRICT_PREFIX = "strict_";
+
+  /** A cast of text to json, jsonb or interval, or to an array of them. */
+  public static final String STRICT_CAST = STRICT_PREFIX + CAST;
+
+  /**
+   * Truncates text to 63 bytes. This and the next conversions of catalog types also take arrays.
+   */
   public static final String CAST_TO_NAME = "cast_to_name";
 
   /** Truncates text to a single byte. */
   public static final String CAST_TO_CHAR = "cast_to_char";
+
+  public static final String INTEGER_TO_CHAR = "integer_to_char";
+  public static final String CHAR_TO_INTEGER = "char_to_integer";
+
+  /** Refuses a "char" above 127, whose text is an escape that sorts differently. */
+  public static final String CHECK_ASCII_CHAR = "check_ascii_char";
+
+  /** Converts a signed or unsigned 32-bit number to an unsigned one. */
+  public static final String CAST_TO_OID = "cast_to_oid";
+
+  public static final String BIGINT_TO_OID = "bigint_to_oid";
+  public static final String OID_TO_INTEGER = "oid_to_integer";
 
   /** Like a cast of a numeric to double precision, but an underflow yields 0. */
   public static final String NEAREST_DOUBLE = "nearest_double";

@@ -7,6 +7,7 @@ import static io.termflow.core.type.TypeKind.TEXT;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Value;
+import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.value.Utf8;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -15,10 +16,12 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.Locale;
+import java.util.regex.Pattern;
 
 /** Functions on bytea. */
 final class ByteaFunctions {
   private static final int BASE64_LINE_LENGTH = 76;
+  private static final Pattern WHITESPACE = Pattern.compile("[ \t\r\n]");
 
   private ByteaFunctions() {}
 
@@ -53,6 +56,8 @@ final class ByteaFunctions {
           functions.define(TEXT, BYTEA, TEXT).computeObject(ByteaFunctions::encodeBytes);
       case "decode" ->
           functions.define(BYTEA, TEXT, TEXT).computeObject(ByteaFunctions::decodeText);
+      case Expressions.STRICT_PREFIX + "decode" ->
+          functions.define(BYTEA, TEXT, TEXT).computeObject(ByteaFunctions::decodeStrictly);
       case "convert_to" ->
           functions.define(BYTEA, TEXT, TEXT).computeObject(ByteaFunctions::checkUtf8);
       case "convert_from" ->
@@ -124,8 +129,19 @@ final class ByteaFunctions {
         + (endsWithFullLine ? "\n" : "");
   }
 
+  private static Value decodeStrictly(Arguments row) {
+    if (isHexFormat(row.getString(1))
+        && WHITESPACE
+            .splitAsStream(row.getString(0))
+            .anyMatch(digits -> digits.length() % 2 != 0)) {
+      throw new TermflowException(
+          SqlState.INVALID_PARAMETER_VALUE, "invalid hex data: a byte needs two adjacent digits");
+    }
+    return decodeText(row);
+  }
+
   private static Value decodeText(Arguments row) {
-    String text = row.getString(0).replaceAll("[ \t\r\n]", "");
+    String text = WHITESPACE.matcher(row.getString(0)).replaceAll("");
     boolean isHex = isHexFormat(row.getString(1));
     try {
       if (!isHex && text.length() % 4 != 0) {

@@ -50,7 +50,7 @@ final class Casts {
     DataType source = cast.arguments().getFirst().type();
     DataType target = cast.type();
     if (source.kind().isArray() && target.kind().isArray()) {
-      return isInfallible(createElementCast(source, target));
+      return isInfallible(createElementCast(Expressions.CAST, source, target));
     }
     if (target.kind() == NUMERIC) {
       DataType exact = TypeRules.toNumericType(source);
@@ -79,7 +79,8 @@ final class Casts {
       return RowKernels.computeObjects(arguments, Casts::extractTime);
     }
     return switch (source.kind()) {
-      case TEXT, VARCHAR, CHAR, JSON, UNKNOWN -> parseTexts(arguments);
+      case TEXT, VARCHAR, CHAR, JSON -> parseTexts(arguments, /* isStrict= */ false);
+      case UNKNOWN -> parseTexts(arguments, /* isStrict= */ true);
       case BOOLEAN, UUID, BYTEA -> arguments.getVector(0);
       case INTERVAL ->
           target.kind() == TypeKind.TIME
@@ -117,19 +118,36 @@ final class Casts {
       default ->
           source.kind() == target.kind() && target.precision() < 0
               ? arguments.getVector(0)
-              : ArrayFunctions.mapElements(arguments, createElementCast(source, target));
+              : ArrayFunctions.mapElements(
+                  arguments, createElementCast(Expressions.CAST, source, target));
     };
   }
 
-  private static Call createElementCast(DataType source, DataType target) {
+  private static Call createElementCast(String name, DataType source, DataType target) {
     return Expressions.createCall(
-        Expressions.CAST,
+        name,
         new DataType(target.kind().getElementKind(), target.precision(), target.scale()),
         new Expression.Column(0, source.getElementType()));
   }
 
-  static Vector parseTexts(Arguments arguments) {
-    ValueFormat format = ValueFormat.create(arguments.getResultType(), arguments.getZone());
+  static boolean needsStrictCast(DataType source, DataType target) {
+    TypeKind kind = target.getElementType().kind();
+    return TypeRules.getBaseKind(source.getElementType()) == TEXT
+        && (kind == TypeKind.JSON || kind == JSONB || kind == TypeKind.INTERVAL);
+  }
+
+  static Vector castStrictly(Arguments arguments) {
+    DataType source = arguments.getType(0);
+    return source.kind().isArray()
+        ? ArrayFunctions.mapElements(
+            arguments,
+            createElementCast(Expressions.STRICT_CAST, source, arguments.getResultType()))
+        : parseTexts(arguments, /* isStrict= */ true);
+  }
+
+  private static Vector parseTexts(Arguments arguments, boolean isStrict) {
+    ValueFormat format =
+        ValueFormat.create(arguments.getResultType(), arguments.getZone(), isStrict);
     return RowKernels.appendRows(
         arguments,
         (row, builder) ->

@@ -69,13 +69,23 @@ final class ComparisonResolver {
     for (Expression item : arguments.subList(1, arguments.size())) {
       (Expressions.collectColumns(item).isEmpty() ? listed : separate).add(item);
     }
+    if (listed.size() > 2 && findComparedKind(Expressions.EQUAL, listed) == TypeKind.INTERVAL) {
+      // An untyped item has the type of the value, which can be time.
+      listed.replaceAll(
+          item ->
+              item.type().kind() == UNKNOWN && value.type().kind() == TypeKind.TIME
+                  ? resolver.coerceKind(item, TypeKind.TIME)
+                  : item);
+    }
     List<Expression> disjuncts = new ArrayList<>();
     if (listed.size() > 2) {
       TypeKind kind = findComparedKind(Expressions.EQUAL, listed);
       boolean areItemsChars =
-          TypeRules.findCommonType(Expressions.IN, listed.stream().map(Expression::type).toList())
-                  .kind()
-              == TypeKind.CHAR;
+          kind == TypeKind.TEXT
+              && TypeRules.findCommonType(
+                          Expressions.IN, listed.stream().map(Expression::type).toList())
+                      .kind()
+                  == TypeKind.CHAR;
       for (int index = 1; index < listed.size(); index++) {
         listed.set(
             index,

@@ -24,7 +24,6 @@ import io.termflow.dataflow.value.Json;
 import io.termflow.dataflow.value.SumOverflows;
 import io.termflow.dataflow.value.Utf8;
 import io.termflow.dataflow.value.ValueOrder;
-import java.util.Arrays;
 import java.util.List;
 
 /** Casts, comparisons, and the functions that work on every type. */
@@ -49,7 +48,9 @@ final class CoreFunctions {
               .markCheap()
               .markInfallibleIf(Casts::isInfallible)
               .computeVector(Casts::castVector);
-      case ASSIGN_VARCHAR -> functions.define(ANY, TEXT).computeVector(Casts::parseTexts);
+      case Expressions.STRICT_CAST ->
+          functions.define(ANY, ANY).markCheap().computeVector(Casts::castStrictly);
+      case ASSIGN_VARCHAR -> functions.define(ANY, TEXT).computeVector(Casts::castStrictly);
       case Expressions.NOT ->
           functions
               .define(BOOLEAN, BOOLEAN)
@@ -112,12 +113,12 @@ final class CoreFunctions {
           functions
               .define(TEXT, TypeKind.BIGINT, INTEGER)
               .markNonStrict()
-              .markInfallible()
               .computeObject(
                   row ->
                       row.isNull(0)
                           ? null
-                          : formatType(row.getLong(0), row.isNull(1) ? -1 : row.getInt(1)));
+                          : TypeNames.formatType(
+                              row.getLong(0), row.isNull(1) ? null : row.getInt(1)));
       case "num_nulls" ->
           functions
               .define(INTEGER, ANY)
@@ -274,13 +275,5 @@ final class CoreFunctions {
             row.appendArgument(0, builder);
           }
         });
-  }
-
-  private static String formatType(long oid, int modifier) {
-    return Arrays.stream(TypeKind.values())
-        .filter(kind -> kind.getOid() == oid)
-        .map(kind -> DataType.fromModifier(kind, modifier).toString())
-        .findFirst()
-        .orElse("???");
   }
 }

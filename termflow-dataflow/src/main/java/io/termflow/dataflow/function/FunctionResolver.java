@@ -163,7 +163,10 @@ public final class FunctionResolver {
                 && context != CastContext.EXPLICIT
             ? Expressions.createCall(
                 CoreFunctions.ASSIGN_VARCHAR, type, convertToText(operand, type, context))
-            : Expressions.createCast(operand, type);
+            : Expressions.createCall(
+                Casts.needsStrictCast(source, type) ? Expressions.STRICT_CAST : Expressions.CAST,
+                type,
+                operand);
     if (!(operand instanceof Literal)) {
       return cast;
     }

@@ -91,11 +91,7 @@ final class PatternFunctions {
       case "regexp_match", "regexp_split_to_array" -> {
         Function<Arguments, @Nullable Object> kernel =
             row -> {
-              if (row.getCount() > 2 && row.getString(2).contains("g")) {
-                throw new TermflowException(
-                    SqlState.INVALID_PARAMETER_VALUE,
-                    name + "() does not support the \"global\" option");
-              }
+              checkNotGlobal(name, row);
               Regex regex = row.getCount() > 2 ? getRegexWithFlags(row, 2) : getRegex(row, "");
               return name.equals("regexp_match")
                   ? regex.findGroups(row.getString(0))
@@ -113,6 +109,15 @@ final class PatternFunctions {
             .markExpensive()
             .computeBoolean(row -> getRegexWithFlags(row, 2).matchesText(row.getString(0)));
       }
+      case Expressions.STRICT_PREFIX + "regexp_like" ->
+          functions
+              .define(BOOLEAN, TEXT, TEXT, TEXT)
+              .markExpensive()
+              .computeBoolean(
+                  row -> {
+                    checkNotGlobal("regexp_like", row);
+                    return getRegexWithFlags(row, 2).matchesText(row.getString(0));
+                  });
       case "regexp_replace" -> {
         functions
             .define(TEXT, TEXT, TEXT, TEXT)
@@ -129,6 +134,13 @@ final class PatternFunctions {
                             row.getString(0), row.getString(2), row.getString(3).contains("g")));
       }
       default -> {}
+    }
+  }
+
+  private static void checkNotGlobal(String name, Arguments row) {
+    if (row.getCount() > 2 && row.getString(2).contains("g")) {
+      throw new TermflowException(
+          SqlState.INVALID_PARAMETER_VALUE, name + "() does not support the \"global\" option");
     }
   }
 

@@ -1,8 +1,8 @@
 package io.termflow.dataflow.function;
 
 /**
- * Powers, logarithms and trigonometry with at least 68 bits of precision, rounded to the nearest
- * double. StrictMath is often one bit off that double, and the GNU C library almost never.
+ * Powers, roots, logarithms and trigonometry with at least 68 bits of precision, rounded to the
+ * nearest double. StrictMath is often one bit off that double, and the GNU C library almost never.
  */
 final class RoundedMath {
   /** The unevaluated sum of two doubles, of which {@code high} is the rounded value. */
@@ -31,6 +31,15 @@ final class RoundedMath {
           product, Math.fma(high, other.high, -product) + (high * other.low + low * other.high));
     }
 
+    DoubleDouble add(double addend) {
+      return add(new DoubleDouble(addend, 0));
+    }
+
+    DoubleDouble computeSquareRoot() {
+      double root = Math.sqrt(high);
+      return sumExactly(root, (Math.fma(-root, root, high) + low) / (2 * root));
+    }
+
     DoubleDouble multiply(double factor) {
       return multiply(new DoubleDouble(factor, 0));
     }
@@ -47,6 +56,15 @@ final class RoundedMath {
 
   /** Beyond it, a double does not determine the nearest multiple of a quarter turn. */
   private static final double MAX_ANGLE = 0x1p45;
+
+  /** Below it, the odd hyperbolic functions and their inverses round to their argument. */
+  private static final double MIN_HYPERBOLIC_ARGUMENT = 0x1p-28;
+
+  /** Beyond it, exp(-x) does not change exp(x). */
+  private static final double MAX_TWO_SIDED_EXPONENT = 40;
+
+  /** Beyond it, 1 does not change the square. */
+  private static final double MAX_SQUARED_ARGUMENT = 0x1p60;
 
   private static final int TERM_COUNT = 20;
 
@@ -123,6 +141,95 @@ final class RoundedMath {
     return refineAngle(StrictMath.atan2(y, x), new DoubleDouble(y, 0), new DoubleDouble(x, 0));
   }
 
+  static double computeCubeRoot(double value) {
+    if (value == 0 || !Double.isFinite(value)) {
+      return value;
+    }
+    int exponent = Math.getExponent(value) / 3;
+    double scaled = Math.scalb(value, -3 * exponent);
+    double root = StrictMath.cbrt(scaled);
+    double excess = new DoubleDouble(root, 0).multiply(root).multiply(root).add(-scaled).high;
+    return Math.scalb(root - excess / (3 * root * root), exponent);
+  }
+
+  static double computeHyperbolicSine(double value) {
+    return Math.abs(value) < MIN_HYPERBOLIC_ARGUMENT
+        ? value
+        : Math.copySign(averageExponentials(Math.abs(value), -1), value);
+  }
+
+  static double computeHyperbolicCosine(double value) {
+    return averageExponentials(Math.abs(value), 1);
+  }
+
+  static double computeHyperbolicTangent(double value) {
+    double magnitude = Math.abs(value);
+    if (magnitude < MIN_HYPERBOLIC_ARGUMENT || Double.isNaN(value)) {
+      return value;
+    }
+    if (magnitude > MAX_TWO_SIDED_EXPONENT) {
+      return Math.signum(value);
+    }
+    DoubleDouble power = expandExponential(2 * value);
+    return power.add(-1).multiply(DoubleDouble.divide(1, power.add(1))).high;
+  }
+
+  static double computeAreaSine(double value) {
+    return Math.abs(value) < MIN_HYPERBOLIC_ARGUMENT
+        ? value
+        : Math.copySign(computeArea(Math.abs(value), 1), value);
+  }
+
+  /** Returns NaN outside the domain. */
+  static double computeAreaCosine(double value) {
+    return value < 1 ? Double.NaN : value == 1 ? 0 : computeArea(value, -1);
+  }
+
+  /** Returns NaN outside the domain. */
+  static double computeAreaTangent(double value) {
+    if (!(Math.abs(value) < 1)) {
+      return Math.abs(value) == 1 ? value * Double.POSITIVE_INFINITY : Double.NaN;
+    }
+    return Math.abs(value) < MIN_HYPERBOLIC_ARGUMENT
+        ? value
+        : expandLogarithm(DoubleDouble.sumExactly(1, value))
+                .add(expandLogarithm(DoubleDouble.sumExactly(1, -value)).multiply(-1))
+                .high
+            / 2;
+  }
+
+  /** Returns half of exp(magnitude) + sign * exp(-magnitude). */
+  private static double averageExponentials(double magnitude, int sign) {
+    if (magnitude <= MAX_TWO_SIDED_EXPONENT) {
+      return expandExponential(magnitude).add(expandExponential(-magnitude).multiply(sign)).high
+          / 2;
+    }
+    double estimate = StrictMath.cosh(magnitude);
+    return Double.isFinite(estimate)
+        ? roundExponential(LN_2.multiply(-1).add(magnitude))
+        : estimate;
+  }
+
+  /** Returns ln(magnitude + sqrt(magnitude * magnitude + addend)). */
+  private static double computeArea(double magnitude, int addend) {
+    if (magnitude <= MAX_SQUARED_ARGUMENT) {
+      return expandLogarithm(
+              new DoubleDouble(magnitude, 0)
+                  .multiply(magnitude)
+                  .add(addend)
+                  .computeSquareRoot()
+                  .add(magnitude))
+          .high;
+    }
+    return Double.isFinite(magnitude) ? expandLogarithm(magnitude).add(LN_2).high : magnitude;
+  }
+
+  private static DoubleDouble expandExponential(double value) {
+    double exponent = Math.rint(value / LN_2.high);
+    return evaluatePolynomial(EXP_COEFFICIENTS, LN_2.multiply(-exponent).add(value))
+        .multiply(Math.scalb(1.0, (int) exponent));
+  }
+
   /** Adds the angle that remains after rotating the point (x, y) back by {@code estimate}. */
   private static double refineAngle(double estimate, DoubleDouble y, DoubleDouble x) {
     if (!isReducible(estimate) || Math.abs(y.high) < 0x1p-900) {
@@ -138,11 +245,9 @@ final class RoundedMath {
 
   /** Returns the square root of 1 - value * value, or NaN unless that is positive. */
   private static DoubleDouble expandComplement(double value) {
-    DoubleDouble square =
-        DoubleDouble.sumExactly(1, value).multiply(DoubleDouble.sumExactly(1, -value));
-    double root = Math.sqrt(square.high);
-    return DoubleDouble.sumExactly(
-        root, (Math.fma(-root, root, square.high) + square.low) / (2 * root));
+    return DoubleDouble.sumExactly(1, value)
+        .multiply(DoubleDouble.sumExactly(1, -value))
+        .computeSquareRoot();
   }
 
   private static boolean isReducible(double angle) {
@@ -175,6 +280,10 @@ final class RoundedMath {
     return Math.scalb(
         evaluatePolynomial(EXP_COEFFICIENTS, value.add(LN_2.multiply(-exponent))).high,
         (int) exponent);
+  }
+
+  private static DoubleDouble expandLogarithm(DoubleDouble value) {
+    return expandLogarithm(value.high).add(value.low / value.high);
   }
 
   private static DoubleDouble expandLogarithm(double value) {

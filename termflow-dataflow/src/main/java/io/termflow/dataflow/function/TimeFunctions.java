@@ -35,6 +35,7 @@ final class TimeFunctions {
   private TimeFunctions() {}
 
   static void defineOverloads(String name, Functions functions) {
+    boolean isStrict = name.startsWith(Expressions.STRICT_PREFIX);
     switch (name) {
       case "timezone" -> {
         for (TypeKind zoneKind : List.of(TEXT, INTERVAL)) {
@@ -63,8 +64,10 @@ final class TimeFunctions {
                           operands.getFirst()));
         }
       }
-      case "to_timestamp", Expressions.REVISED_PREFIX + "to_timestamp" -> {
-        boolean isRevised = name.startsWith(Expressions.REVISED_PREFIX);
+      case "to_timestamp",
+          Expressions.REVISED_PREFIX + "to_timestamp",
+          Expressions.STRICT_PREFIX + "to_timestamp" -> {
+        boolean isRevised = isStrict || name.startsWith(Expressions.REVISED_PREFIX);
         functions
             .define(TIMESTAMPTZ, DOUBLE)
             .computeLong(row -> convertEpochSeconds(row.getDouble(0)));
@@ -72,16 +75,19 @@ final class TimeFunctions {
             .define(TIMESTAMPTZ, TEXT, TEXT)
             .computeLong(
                 row ->
-                    new TimeTemplateParser(row.getString(0), getTemplate(row), isRevised)
+                    new TimeTemplateParser(row.getString(0), getTemplate(row), isRevised, isStrict)
                         .toTimestamp(row.getZone()));
       }
-      case "to_date" ->
+      case "to_date", Expressions.STRICT_PREFIX + "to_date" ->
           functions
               .define(DATE, TEXT, TEXT)
               .computeLong(
                   row ->
                       new TimeTemplateParser(
-                              row.getString(0), getTemplate(row), /* isRevised= */ false)
+                              row.getString(0),
+                              getTemplate(row),
+                              /* isRevised= */ isStrict,
+                              isStrict)
                           .toDay());
       case "to_char", Expressions.REVISED_PREFIX + "to_char" -> {
         boolean isRevised = name.startsWith(Expressions.REVISED_PREFIX);
@@ -144,7 +150,7 @@ final class TimeFunctions {
           functions
               .define(TIMESTAMP, INTEGER, INTEGER, INTEGER, INTEGER, INTEGER, DOUBLE)
               .computeLong(row -> toUtc(makeTimestamp(row), ZoneOffset.UTC));
-      case "make_timestamptz" -> {
+      case "make_timestamptz", Expressions.STRICT_PREFIX + "make_timestamptz" -> {
         functions
             .define(TIMESTAMPTZ, INTEGER, INTEGER, INTEGER, INTEGER, INTEGER, DOUBLE)
             .computeLong(row -> toUtc(makeTimestamp(row), row.getZone()));
@@ -154,7 +160,10 @@ final class TimeFunctions {
                 row ->
                     toUtc(
                         makeTimestamp(row),
-                        row.parseString(6, ZoneId.class, TimeFunctions::parseIsoZone)));
+                        row.parseString(
+                            6,
+                            ZoneId.class,
+                            isStrict ? TimeZones::parseIsoZone : TimeFunctions::parseIsoZone)));
       }
       case "make_interval" -> {
         TypeKind[] parameters = {INTEGER, INTEGER, INTEGER, INTEGER, INTEGER, INTEGER, DOUBLE};

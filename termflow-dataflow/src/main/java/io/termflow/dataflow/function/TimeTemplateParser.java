@@ -18,24 +18,34 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
  * Reads one text by a template. Unlike PostgreSQL, it refuses text that does not fit the template.
  */
 final class TimeTemplateParser {
+  private static final Set<String> NON_DIGIT_KEYWORDS =
+      Set.of("MONTH", "MON", "DAY", "DY", "AM", "PM", "A.M.", "P.M.", "TZH");
+
   private final String text;
   private final Map<String, Integer> fields = new HashMap<>();
   private final boolean isRevised;
+  private final boolean isStrict;
   private int position;
   private int offsetSign = 1;
+  private boolean needsAllDigits;
 
   /** The characters skipped since the last field, less the template's separators since then. */
   private int extraSkipCount;
 
-  /** Only with {@code isRevised} do offsets and repeated fractions follow PostgreSQL. */
-  TimeTemplateParser(String text, TimeTemplate template, boolean isRevised) {
+  /**
+   * Only with {@code isRevised} do offsets and repeated fractions follow PostgreSQL. Only {@code
+   * isStrict} refuses a short number before another one, and checks the time of a date.
+   */
+  TimeTemplateParser(String text, TimeTemplate template, boolean isRevised, boolean isStrict) {
     this.text = text;
+    this.isStrict = isStrict;
     this.isRevised = isRevised;
     List<TimeTemplate.Item> items = template.getItems();
     for (int index = 0; index < items.size() && position < text.length(); index++) {
@@ -43,12 +53,17 @@ final class TimeTemplateParser {
       TimeTemplate.Item next = index + 1 < items.size() ? items.get(index + 1) : null;
       if (!item.keyword().isEmpty()) {
         skipSpaces();
-        readField(
-            item,
+        boolean isFixedWidth =
             next != null
                 && !next.keyword().isEmpty()
                 && !item.isFillMode()
-                && item.ordinalSuffix().isEmpty());
+                && item.ordinalSuffix().isEmpty();
+        needsAllDigits =
+            isStrict
+                && isFixedWidth
+                && next != null
+                && !NON_DIGIT_KEYWORDS.contains(next.keyword());
+        readField(item, isFixedWidth);
         position = Math.min(text.length(), position + item.ordinalSuffix().length());
         extraSkipCount = 0;
         skipSpaces();
@@ -71,6 +86,9 @@ final class TimeTemplateParser {
   }
 
   long toDay() {
+    if (isStrict) {
+      computeTimeMicros();
+    }
     int year = getField("YYYY", 0);
     if (fields.containsKey("DDD")) {
       long day = DateTimes.toDay(year, 1, 1) + getField("DDD", 0) - 1;
@@ -83,7 +101,8 @@ final class TimeTemplateParser {
     return DateTimes.toDay(year, getField("MM", 1), getField("DD", 1));
   }
 
-  long toTimestamp(ZoneId defaultZone) {
+  /** Validates the time and the offset. */
+  private long computeTimeMicros() {
     int hour = getField("HH", 0);
     if (fields.containsKey("PM")) {
       checkInput(hour >= 1 && hour <= 12, "the 12-hour clock");
@@ -97,12 +116,14 @@ final class TimeTemplateParser {
             && getField("SS", 0) < 60
             && getField("TZH", 0) < 16
             && getField("TZM", 0) < 60);
-    long local =
-        toDay() * MICROS_PER_DAY
-            + hour * MICROS_PER_HOUR
-            + getField("MI", 0) * MICROS_PER_MINUTE
-            + getField("SS", 0) * MICROS_PER_SECOND
-            + fractionMicros;
+    return hour * MICROS_PER_HOUR
+        + getField("MI", 0) * MICROS_PER_MINUTE
+        + getField("SS", 0) * MICROS_PER_SECOND
+        + fractionMicros;
+  }
+
+  long toTimestamp(ZoneId defaultZone) {
+    long local = computeTimeMicros() + toDay() * MICROS_PER_DAY;
     ZoneId zone =
         fields.containsKey("TZH") || (isRevised && fields.containsKey("TZM"))
             ? TimeZones.createOffset(
@@ -186,7 +207,7 @@ final class TimeTemplateParser {
         && text.charAt(position) <= '9') {
       position++;
     }
-    checkInput(position > start, item.text());
+    checkInput(needsAllDigits ? position == start + maxWidth : position > start, item.text());
     return Integer.parseInt(text, start, position, 10);
   }
 

@@ -123,7 +123,8 @@ final class TranscendentalFunctions {
             .computeObject(row -> DecimalMath.computePower(row.getDecimal(0), row.getDecimal(1)));
       }
       case "pi" -> functions.define(DOUBLE).markInfallible().computeDouble(_ -> Math.PI);
-      case "cbrt", "||/" -> defineUnary(functions, StrictMath::cbrt);
+      case "cbrt", "||/" -> defineReplaced("cbrt", functions, StrictMath::cbrt);
+      case ROUNDED + "cbrt" -> defineUnary(functions, RoundedMath::computeCubeRoot);
       case "degrees" ->
           defineUnary(
               functions, value -> DoubleKernels.computeRow('/', value, RADIANS_PER_DEGREE, false));
@@ -167,9 +168,12 @@ final class TranscendentalFunctions {
       case "cotd" -> defineReplaced(name, functions, Trigonometry::computeCotangent);
       case "asind" -> defineReplaced(name, functions, Trigonometry::computeArcSine);
       case "acosd" -> defineReplaced(name, functions, Trigonometry::computeArcCosine);
-      case "asinh" -> defineBounded(name, functions, Trigonometry::computeAreaSine);
-      case "acosh" -> defineBounded(name, functions, Trigonometry::computeAreaCosine);
-      case "atanh" -> defineBounded(name, functions, Trigonometry::computeAreaTangent);
+      case ROUNDED + "asinh" -> defineBounded("asinh", functions, RoundedMath::computeAreaSine);
+      case "asinh" -> defineReplaced(name, functions, Trigonometry::computeAreaSine);
+      case ROUNDED + "acosh" -> defineBounded("acosh", functions, RoundedMath::computeAreaCosine);
+      case "acosh" -> defineReplaced(name, functions, Trigonometry::computeAreaCosine);
+      case ROUNDED + "atanh" -> defineBounded("atanh", functions, RoundedMath::computeAreaTangent);
+      case "atanh" -> defineReplaced(name, functions, Trigonometry::computeAreaTangent);
       case "atand" ->
           defineReplaced(name, functions, value -> Math.toDegrees(StrictMath.atan(value)));
       case "atan2d" ->
@@ -193,9 +197,12 @@ final class TranscendentalFunctions {
               .markInfallible()
               .computeDouble(
                   row -> DegreeMath.computeArcTangent(row.getDouble(0), row.getDouble(1)));
-      case "sinh" -> defineUnary(functions, StrictMath::sinh);
-      case "cosh" -> defineUnary(functions, StrictMath::cosh);
-      case "tanh" -> defineUnary(functions, StrictMath::tanh);
+      case ROUNDED + "sinh" -> defineUnary(functions, RoundedMath::computeHyperbolicSine);
+      case "sinh" -> defineReplaced(name, functions, StrictMath::sinh);
+      case ROUNDED + "cosh" -> defineUnary(functions, RoundedMath::computeHyperbolicCosine);
+      case "cosh" -> defineReplaced(name, functions, StrictMath::cosh);
+      case ROUNDED + "tanh" -> defineUnary(functions, RoundedMath::computeHyperbolicTangent);
+      case "tanh" -> defineReplaced(name, functions, StrictMath::tanh);
       default -> {}
     }
   }

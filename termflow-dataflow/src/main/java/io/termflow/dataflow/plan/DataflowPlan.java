@@ -24,7 +24,7 @@ public record DataflowPlan(
     boolean isAppendOnly,
     @Added int plannerVersion) {
   /** Increases with each correction of a planner defect that remains in stored plans. */
-  public static final int PLANNER_VERSION = 3;
+  public static final int PLANNER_VERSION = 4;
 
   public DataflowPlan(
       List<Source> sources,

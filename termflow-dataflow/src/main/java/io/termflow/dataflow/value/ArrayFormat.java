@@ -24,10 +24,13 @@ final class ArrayFormat extends ValueFormat {
 
   private final ValueFormat outputFormat;
 
-  ArrayFormat(DataType type, ZoneId zone) {
+  ArrayFormat(DataType type, ZoneId zone, boolean isStrict) {
     super(type);
     inputFormat =
-        create(new DataType(type.kind().getElementKind(), type.precision(), type.scale()), zone);
+        create(
+            new DataType(type.kind().getElementKind(), type.precision(), type.scale()),
+            zone,
+            isStrict);
     outputFormat = create(type.getElementType(), zone);
   }
 

@@ -10,13 +10,17 @@ import java.util.List;
 final class IntervalFormat extends ValueFormat {
   private static final List<String> UNITS = List.of(" year", " mon", " day");
 
-  IntervalFormat() {
+  private final boolean isStrict;
+
+  IntervalFormat(boolean isStrict) {
     super(DataType.INTERVAL);
+    this.isStrict = isStrict;
   }
 
   @Override
   public void parseText(byte[] source, int start, int end, VectorBuilder builder) {
-    builder.appendValue(Intervals.toValue(IntervalParser.parse(Utf8.decode(source, start, end))));
+    builder.appendValue(
+        Intervals.toValue(IntervalParser.parse(Utf8.decode(source, start, end), isStrict)));
   }
 
   @Override

@@ -33,18 +33,22 @@ final class IntervalParser {
           TimeField.SECOND);
 
   private final String text;
+  private final boolean isStrict;
   private final Set<TimeField> seenFields = EnumSet.noneOf(TimeField.class);
   private long months;
   private long days;
   private long micros;
+  private boolean hasTime;
 
-  private IntervalParser(String text) {
+  private IntervalParser(String text, boolean isStrict) {
     this.text = text;
+    this.isStrict = isStrict;
   }
 
-  static Interval parse(String text) {
+  /** See {@link ValueFormat#create} for {@code isStrict}. */
+  static Interval parse(String text, boolean isStrict) {
     try {
-      return new IntervalParser(text).parseText();
+      return new IntervalParser(text, isStrict).parseText();
     } catch (ArithmeticException | NumberFormatException _) {
       throw new TermflowException(
           SqlState.INTERVAL_FIELD_OVERFLOW,
@@ -112,6 +116,7 @@ final class IntervalParser {
             TimeField.MILLISECOND,
             TimeField.MICROSECOND)
         .forEach(this::markField);
+    hasTime = true;
     String fraction = token.group("fraction");
     String third = token.group("third");
     long seconds =
@@ -137,6 +142,10 @@ final class IntervalParser {
     BigDecimal quantity = new BigDecimal(number);
     long whole = quantity.toBigInteger().longValueExact();
     double fraction = quantity.remainder(BigDecimal.ONE).doubleValue();
+    if (isStrict && field == TimeField.SECOND && fraction != 0) {
+      markField(TimeField.MILLISECOND);
+      markField(TimeField.MICROSECOND);
+    }
     if (field.getMonths() > 1) {
       months +=
           (long) Math.toIntExact(whole) * field.getMonths()
@@ -144,6 +153,9 @@ final class IntervalParser {
     } else if (field.isShorterThanDay()) {
       micros = Math.addExact(micros, Math.multiplyExact(whole, field.getMicros()));
       addFractionalMicros(fraction * field.getMicros());
+    } else if (isStrict && field == TimeField.DAY) {
+      days += Math.toIntExact(whole);
+      addFractionalMicros(fraction * DateTimes.MICROS_PER_DAY);
     } else {
       long unitDays =
           field == TimeField.MONTH
@@ -161,6 +173,8 @@ final class IntervalParser {
   }
 
   private void addFractionalMicros(double amount) {
+    // PostgreSQL silently drops the fraction of a day that follows a time.
+    checkSyntax(!isStrict || !hasTime || Math.rint(amount) == 0);
     micros = Math.addExact(micros, (long) amount + (long) Math.rint(amount % 1));
   }
 

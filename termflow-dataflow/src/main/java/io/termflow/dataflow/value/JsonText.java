@@ -25,6 +25,7 @@ public final class JsonText {
   }
 
   private static final int MIN_CHARGED_LENGTH = 16 << 10;
+  private static final int ESCAPE_DIGIT_COUNT = 4;
   private static final long NODE_BYTES = 96;
 
   private static final JsonFactory FACTORY =
@@ -80,6 +81,22 @@ public final class JsonText {
       throw createSyntaxError(text, String.valueOf(e.getOriginalMessage()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Jackson reads only the low byte of each digit of a Unicode escape. */
+  static void checkEscapes(byte[] source, int start, int end) {
+    for (int index = start; index < end - 1; index++) {
+      if (source[index] == '\\' && source[++index] == 'u') {
+        for (int digit = index + 1;
+            digit < Math.min(end, index + 1 + ESCAPE_DIGIT_COUNT);
+            digit++) {
+          if (source[digit] < 0) {
+            throw createSyntaxError(
+                Utf8.decode(source, start, end), "a Unicode escape needs four hexadecimal digits");
+          }
+        }
+      }
     }
   }
 

@@ -11,13 +11,19 @@ import io.termflow.core.type.DataType;
 final class JsonbFormat extends ValueFormat {
   private static final int BINARY_VERSION = 1;
 
-  JsonbFormat() {
+  private final boolean isStrict;
+
+  JsonbFormat(boolean isStrict) {
     super(DataType.JSONB);
+    this.isStrict = isStrict;
   }
 
   @Override
   public void parseText(byte[] source, int start, int end, VectorBuilder builder) {
     Utf8.validate(source, start, end);
+    if (isStrict) {
+      JsonText.checkEscapes(source, start, end);
+    }
     ((BytesVectorBuilder) builder)
         .appendBytes(Utf8.encode(Json.format(Json.parse(source, start, end))));
   }

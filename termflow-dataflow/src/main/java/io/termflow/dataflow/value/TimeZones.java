@@ -15,7 +15,10 @@ import org.jspecify.annotations.Nullable;
 public final class TimeZones {
   private static final Pattern POSIX_OFFSET =
       Pattern.compile(
-          "(?:[a-z]{3,}|<[^>]*>)?([+-]?)([0-9]{1,2})(?::([0-9]{1,2}))?(?::([0-9]{1,2}))?");
+          "(?:[a-z]{3,}|<[^>]*>)?([+-]?)([0-9]{1,2})(?::([0-5]?[0-9])(?::([0-5]?[0-9]|60))?)?");
+
+  private static final Pattern ISO_OFFSET =
+      Pattern.compile("([+-])(1[0-5]|0?[0-9])(?:([0-5][0-9])|:([0-5]?[0-9])(?::([0-5]?[0-9]))?)?");
 
   private static final Pattern INTERVAL_SETTING = Pattern.compile("(?i)interval *'([^']*)'");
   private static final Pattern HOURS_SETTING = Pattern.compile("[+-]?[0-9]{1,2}(\\.[0-9]+)?");
@@ -34,7 +37,7 @@ public final class TimeZones {
     if (!setting.matches()) {
       return value;
     }
-    Interval interval = IntervalParser.parse(setting.group(1));
+    Interval interval = IntervalParser.parse(setting.group(1), /* isStrict= */ true);
     if (interval.months() != 0 || interval.days() != 0) {
       throw new TermflowException(
           SqlState.INVALID_PARAMETER_VALUE,
@@ -82,6 +85,32 @@ public final class TimeZones {
     return zone;
   }
 
+  /**
+   * Like {@link #parseZoneArgument}, but a number needs a sign, and is positive east of Greenwich.
+   */
+  public static ZoneId parseIsoZone(String name) {
+    Matcher offset = ISO_OFFSET.matcher(name);
+    if (offset.matches()) {
+      long seconds =
+          parseGroup(offset, 2) * 3600
+              + (parseGroup(offset, 3) + parseGroup(offset, 4)) * 60
+              + parseGroup(offset, 5);
+      return createOffset(offset.group(1).equals("-") ? -seconds : seconds);
+    }
+    if (name.matches("(?s)[-+0-9].*")) {
+      throw new TermflowException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "numeric time zone "
+              + ValueFormat.quoteInput(name)
+              + " must have a sign, and be less than 16 hours");
+    }
+    return parseZoneArgument(name);
+  }
+
+  private static long parseGroup(Matcher matcher, int group) {
+    return matcher.group(group) == null ? 0 : Long.parseLong(matcher.group(group));
+  }
+
   public static ZoneOffset createOffset(long seconds) {
     if (seconds < -18 * 3600 || seconds > 18 * 3600) {
       throw new TermflowException(
@@ -125,8 +154,7 @@ public final class TimeZones {
     }
     long seconds = 0;
     for (int group = 2; group <= 4; group++) {
-      seconds =
-          seconds * 60 + (posix.group(group) == null ? 0 : Integer.parseInt(posix.group(group)));
+      seconds = seconds * 60 + parseGroup(posix, group);
     }
     return createOffset(posix.group(1).equals("-") ? seconds : -seconds);
   }

@@ -28,6 +28,13 @@ public abstract class ValueFormat {
 
   /** Returns the format of {@code type} in a session with the time zone {@code zone}. */
   public static ValueFormat create(DataType type, ZoneId zone) {
+    return create(type, zone, /* isStrict= */ true);
+  }
+
+  /**
+   * Without {@code isStrict}, it reads JSON and intervals as the casts of stored plans always have.
+   */
+  public static ValueFormat create(DataType type, ZoneId zone, boolean isStrict) {
     return switch (type.kind()) {
       case BOOLEAN -> new BooleanFormat();
       case SMALLINT -> new IntegerFormat(type, Short.BYTES);
@@ -37,13 +44,13 @@ public abstract class ValueFormat {
       case NUMERIC -> new NumericFormat(type);
       case TEXT, VARCHAR, CHAR, UNKNOWN -> new TextFormat(type);
       case DATE, TIMESTAMP, TIMESTAMPTZ -> new DateTimeFormat(type, zone);
-      case INTERVAL -> new IntervalFormat();
+      case INTERVAL -> new IntervalFormat(isStrict);
       case BYTEA -> new ByteaFormat();
       case UUID -> new UuidFormat();
-      case JSONB -> new JsonbFormat();
-      case JSON -> new JsonFormat();
+      case JSONB -> new JsonbFormat(isStrict);
+      case JSON -> new JsonFormat(isStrict);
       case TIME -> new TimeFormat(type);
-      default -> new ArrayFormat(type, zone);
+      default -> new ArrayFormat(type, zone, isStrict);
     };
   }
 

@@ -300,9 +300,8 @@ final class CatalogExecutor {
                 relation instanceof Relation.View view ? view.indexes() : List.of(),
                 alter.droppedViews().stream().map(Relation::id).toList(),
                 relation instanceof Relation.View view ? view.stateLimitBytes() : 0,
-                !relation
-                    .name()
-                    .equals(execution.plan.catalog().getRelation(relation.id()).name())));
+                !relation.name().equals(execution.plan.catalog().getRelation(relation.id()).name()),
+                relation instanceof Relation.View view ? view.acceptedPlannerVersion() : 0));
     alter.notices().forEach(session.client::sendNotice);
     return result;
   }

@@ -107,7 +107,8 @@ public final class ViewRepair {
           failure.getSqlState(),
           defect.message()
               + "; run CREATE OR REPLACE MATERIALIZED VIEW for it, which is not automatic because "
-              + failure.getMessage());
+              + failure.getMessage()
+              + "; to keep reading its rows as they are, run ALTER MATERIALIZED VIEW with SET (allow_defective_plan = true)");
     }
     long deadlineMillis = services.cluster().getMonotonicMillis() + READ_TIMEOUT_MILLIS;
     while (services.catalogCache().getCurrent(cancellation).findRelation(defect.view().id())
@@ -155,7 +156,10 @@ public final class ViewRepair {
   }
 
   private boolean hasDefect(CatalogVersion catalog, Relation.View view) {
-    return !services.defectiveViews().listDefects(catalog, view).isEmpty();
+    // The acceptance of a defect can be withdrawn.
+    return (view.acceptedPlannerVersion() > 0
+            && view.plan().plannerVersion() < DataflowPlan.PLANNER_VERSION)
+        || !services.defectiveViews().listDefects(catalog, view).isEmpty();
   }
 
   private boolean isResponsibleFrontend() {

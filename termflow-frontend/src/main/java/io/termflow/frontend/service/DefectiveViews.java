@@ -39,6 +39,9 @@ public final class DefectiveViews {
   /** The latest report of each of those views. */
   private final Map<Long, RowErrors> errorsByViewId = new ConcurrentHashMap<>();
 
+  /** Has only the tables that such views read. */
+  private final Map<Long, Long> shortestRetentionByTableId = new ConcurrentHashMap<>();
+
   private volatile @Nullable Suspects cachedSuspects;
 
   /** Returns the defect of the view, or of one of its inputs, that prevents reads of it. */
@@ -85,6 +88,16 @@ public final class DefectiveViews {
     }
   }
 
+  /**
+   * Returns the shortest retention in ms since this frontend started; a longer one restores no row.
+   */
+  public long recordRetention(Relation.Table table) {
+    return shortestRetentionByTableId.merge(
+        table.id(),
+        table.retentionMillis() < 0 ? Long.MAX_VALUE : table.retentionMillis(),
+        Math::min);
+  }
+
   public boolean hasReportedErrors(Relation.View view) {
     return errorsByViewId.containsKey(view.id());
   }
@@ -106,12 +119,15 @@ public final class DefectiveViews {
     return listDefects(catalog, view).stream().anyMatch(defect -> defect.needsReplacement(errors));
   }
 
-  /** Returns the defects in the plan of {@code view} itself. */
+  /** Returns the defects in the plan of {@code view} itself that its user has not accepted. */
   public List<PlanDefect> listDefects(CatalogVersion catalog, Relation.View view) {
     return view.plan().plannerVersion() == DataflowPlan.PLANNER_VERSION
         ? List.of()
-        : defectsByViewId.computeIfAbsent(
-            view.id(), _ -> analyzePlan(catalog.getCommitted(), view));
+        : defectsByViewId
+            .computeIfAbsent(view.id(), _ -> analyzePlan(catalog.getCommitted(), view))
+            .stream()
+            .filter(defect -> defect.isPresentIn(view.acceptedPlannerVersion()))
+            .toList();
   }
 
   /**
@@ -153,6 +169,12 @@ public final class DefectiveViews {
               .forEach(input -> suspects.put(input.id(), input));
         }
         suspectsByViewId.put(view.id(), List.copyOf(suspects.values()));
+        for (DataflowPlan.Source source : view.plan().sources()) {
+          if (!suspects.isEmpty()
+              && catalog.findRelation(source.relationId()) instanceof Relation.Table table) {
+            recordRetention(table);
+          }
+        }
       }
     }
     return suspectsByViewId;

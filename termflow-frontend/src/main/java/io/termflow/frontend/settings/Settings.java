@@ -1,5 +1,7 @@
 package io.termflow.frontend.settings;
 
+import static java.util.Objects.requireNonNull;
+
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.dataflow.value.TimeZones;
@@ -151,7 +153,12 @@ public final class Settings {
       return lastWrite;
     }
     if (key.startsWith("transaction_") && !values.containsKey(key)) {
-      return findValue("default_" + key);
+      // A changed default applies from the next transaction.
+      return TRANSACTION_MODES.contains(key)
+          ? rollbackValues.getOrDefault(
+              "default_" + key,
+              requireNonNull(SettingDefinitions.findDefinition("default_" + key)).defaultValue())
+          : findValue("default_" + key);
     }
     Definition definition = SettingDefinitions.findDefinition(key);
     return definition == null

@@ -263,7 +263,8 @@ public final class RelationCatalog {
       case Relation.PlainView view -> view.withSchema(name, change.columns());
       case Relation.View view ->
           view.withSchema(name, change.columns(), change.indexes())
-              .withStateLimit(change.stateLimitBytes());
+              .withStateLimit(change.stateLimitBytes())
+              .withAcceptedPlannerVersion(change.acceptedPlannerVersion());
     };
   }
 

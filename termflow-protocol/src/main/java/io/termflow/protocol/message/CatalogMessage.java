@@ -162,7 +162,8 @@ public sealed interface CatalogMessage extends Message {
       List<Relation.Index> indexes,
       List<Long> droppedViewIds,
       @Added long stateLimitBytes,
-      @Added boolean isRename)
+      @Added boolean isRename,
+      @Added int acceptedPlannerVersion)
       implements CatalogChange {}
 
   /**

@@ -399,6 +399,8 @@ public sealed interface Relation {
    * @param dependencyIds the relations that {@code query} names, also through plain views. A
    *     restore needs them even if {@code plan} does not scan them.
    * @param skipsFailingRows whether readers receive epochs with failing rows, without those rows
+   * @param acceptedPlannerVersion the user accepts the defects of the plan that this version knows;
+   *     0 for none
    * @param stateLimitBytes no epoch with more state commits; 0 for no limit
    */
   @StoredName("View")
@@ -414,14 +416,16 @@ public sealed interface Relation {
       @Added @Nullable Predecessor predecessor,
       @Added boolean skipsFailingRows,
       @Added long stateLimitBytes,
-      @Added @Nullable String comment)
+      @Added @Nullable String comment,
+      @Added int acceptedPlannerVersion)
       implements Relation {
     public static final int MAX_PARALLELISM = 1024;
 
     /** A materialized view that depends only on the sources of {@code plan}. */
     public View(
         long id, String name, List<ColumnDefinition> columns, String query, DataflowPlan plan) {
-      this(id, name, columns, query, plan, List.of(), List.of(), List.of(), null, false, 0, null);
+      this(
+          id, name, columns, query, plan, List.of(), List.of(), List.of(), null, false, 0, null, 0);
     }
 
     /** Returns whether {@code plan} scans the relation itself, and not only through other views. */
@@ -443,7 +447,8 @@ public sealed interface Relation {
           predecessor,
           skipsFailingRows,
           stateLimitBytes,
-          newComment);
+          newComment,
+          acceptedPlannerVersion);
     }
 
     public View withId(long newId) {
@@ -459,7 +464,8 @@ public sealed interface Relation {
           predecessor == null ? null : predecessor.resolveFirstViewId(newId),
           skipsFailingRows,
           stateLimitBytes,
-          comment);
+          comment,
+          acceptedPlannerVersion);
     }
 
     public View withSchema(
@@ -476,7 +482,8 @@ public sealed interface Relation {
           predecessor,
           skipsFailingRows,
           stateLimitBytes,
-          comment);
+          comment,
+          acceptedPlannerVersion);
     }
 
     /** Returns this view with a plan that reads and yields nothing. */
@@ -503,7 +510,8 @@ public sealed interface Relation {
           predecessor,
           skipsFailingRows,
           stateLimitBytes,
-          comment);
+          comment,
+          acceptedPlannerVersion);
     }
 
     public View withInputBindings(List<InputBinding> bindings) {
@@ -519,7 +527,8 @@ public sealed interface Relation {
           predecessor,
           skipsFailingRows,
           stateLimitBytes,
-          comment);
+          comment,
+          acceptedPlannerVersion);
     }
 
     public View withErrorPolicy(boolean shouldSkip) {
@@ -535,7 +544,8 @@ public sealed interface Relation {
           predecessor,
           shouldSkip,
           stateLimitBytes,
-          comment);
+          comment,
+          acceptedPlannerVersion);
     }
 
     public View withStateLimit(long byteCount) {
@@ -551,7 +561,25 @@ public sealed interface Relation {
           predecessor,
           skipsFailingRows,
           byteCount,
-          comment);
+          comment,
+          acceptedPlannerVersion);
+    }
+
+    public View withAcceptedPlannerVersion(int version) {
+      return new View(
+          id,
+          name,
+          columns,
+          query,
+          plan,
+          dependencyIds,
+          inputBindings,
+          indexes,
+          predecessor,
+          skipsFailingRows,
+          stateLimitBytes,
+          comment,
+          version);
     }
 
     public View withPredecessor(@Nullable Predecessor replaced) {
@@ -567,7 +595,8 @@ public sealed interface Relation {
           replaced,
           skipsFailingRows,
           stateLimitBytes,
-          comment);
+          comment,
+          acceptedPlannerVersion);
     }
 
     /**

@@ -27,6 +27,8 @@ public final class Failures {
           Expressions.JSON_MEMBERS,
           Expressions.ROUNDED_LN,
           Expressions.ROUNDED_PREFIX + "acos",
+          Expressions.ROUNDED_PREFIX + "acosh",
+          Expressions.ROUNDED_PREFIX + "atanh",
           Expressions.ROUNDED_PREFIX + "acosd",
           Expressions.ROUNDED_PREFIX + "asin",
           Expressions.ROUNDED_PREFIX + "asind",
@@ -315,7 +317,7 @@ public final class Failures {
           !(operand instanceof Expression.Literal)
               && !Expressions.containsNode(
                   operand, node -> Expressions.isCall(node, Expressions.NULLIF));
-      case Expressions.CAST ->
+      case Expressions.CAST, Expressions.STRICT_CAST ->
           (!operand.type().isLong() && operand.type().kind() != TypeKind.NUMERIC)
               || call.type().kind() == TypeKind.SMALLINT;
       case "substr",
@@ -327,7 +329,7 @@ public final class Failures {
           "timezone" ->
           !Columns.readsNone(
               call.name().equals("timezone") ? call.arguments().getFirst() : operand);
-      default -> PARTIAL_FUNCTIONS.contains(call.name());
+      default -> PARTIAL_FUNCTIONS.contains(call.name().replace(Expressions.STRICT_PREFIX, ""));
     };
   }
 }

@@ -13,44 +13,29 @@ public enum PlanDefect {
       2,
       "two evaluations of one floating-point sum or string_agg can differ where the query compares them"),
   IGNORED_RETRACTIONS(2, "the first rank of an inequality join can count a row more than once"),
-  TEXT_MATCHING(
-      3, Effect.UNLIKELY, "a regular expression or initcap can have matched other characters"),
+  TEXT_MATCHING(3, "a regular expression or initcap can have matched other characters"),
   ASCII_CLASSES(3, "a class or word boundary of a regular expression has matched only ASCII"),
   MIXED_GREEDINESS(
       3, "a regular expression with greedy and non-greedy quantifiers has chosen other matches"),
   SIMILAR_BRACKET(3, "SIMILAR TO ends a bracket expression at a leading ]"),
-  REAL_DIGITS(3, Effect.UNLIKELY, "to_char can show more than 6 digits of a real"),
-  LAST_BIT(
-      3,
-      Effect.UNLIKELY,
-      "a power, logarithm or trigonometric function of doubles can differ in its last bit"),
-  ZONE_HISTORY(3, Effect.UNLIKELY, "a time before 1970 can have had the offset of another zone"),
+  REAL_DIGITS(3, "to_char can show more than 6 digits of a real"),
+  LAST_BIT(3, "a power, logarithm or trigonometric function of doubles can differ in its last bit"),
+
+  ZONE_HISTORY(3, "a time before 1970 can have had the offset of another zone"),
   RARE_ARGUMENT(
       3,
-      Effect.UNLIKELY,
       "to_char, to_timestamp or a json path operator can differ for a rare template or an empty path"),
-  PADDED_ELEMENTS(
-      3, Effect.UNLIKELY, "ANY or ALL over an array of char does not ignore trailing spaces"),
-  CATALOG_TYPE_RANGE(
-      3, Effect.UNLIKELY, "a cast to name or \"char\" can exceed the range of that type"),
+  PADDED_ELEMENTS(3, "ANY or ALL over an array of char does not ignore trailing spaces"),
+  CATALOG_TYPE_RANGE(3, "a cast to name or \"char\" can exceed the range of that type"),
   SHARED_CONSTANT_KEY(
-      3,
-      Effect.UNLIKELY,
-      "a constant of the select list can be NULL in the grouping sets that lack an equal key"),
-  REAL_FRACTION_DIGITS(3, "to_char shows more than 6 digits of a real"),
+      3, "a constant of the select list can be NULL in the grouping sets that lack an equal key"),
   SHIFTED_NULLIF(3, "nullif moves a local time that the time zone skips"),
-  NARROWED_DEFAULT(3, "lag or lead rounds its default to the column's type"),
-  PADDED_DEFAULT(
-      3, Effect.UNLIKELY, "lag or lead shows its default with the column's scale or length"),
+  NARROWED_DEFAULT(3, "lag or lead converts its default to the column's scale or length"),
   NARROWED_ELEMENTS(3, "ANY or ALL converts the elements of an array to real or char"),
-  NARROWED_COLUMNS(3, Effect.UNLIKELY, "ANY or ALL can round a column in an array to real or char"),
   UNPAIRED_SET_TYPES(
-      3, Effect.UNLIKELY, "a chain of set operations compares its first inputs in a later type"),
-  UNPAIRED_REALS(3, "a chain of set operations compares a real and a numeric as doubles"),
-  ROUNDED_STATISTICS(
-      3, Effect.UNLIKELY, "a variance or regression rounds its arguments to 15 digits"),
-  STALE_WINDOW_PREFIX(
-      3, Effect.UNLIKELY, "identical rows can have the rank or running total of an expired row"),
+      3, "a chain of set operations converts its first inputs directly to a later type"),
+  ROUNDED_STATISTICS(3, "a variance or regression rounds its arguments to 15 digits"),
+  STALE_WINDOW_PREFIX(3, "identical rows can have the rank or running total of an expired row"),
   SKIPPED_ROW_RANKED(3, Effect.FAILING_ROWS, "a skipped row can displace other rows from a top-N"),
   SKIPPED_ROW_COUNTED(
       3, Effect.FAILING_ROWS, "a skipped row can count in some aggregates of its group"),
@@ -68,18 +53,22 @@ public enum PlanDefect {
   GROUPING_SET_TIES(3, "each grouping set can choose other rows among ties"),
   CORRELATED_COPIES(
       3, "two floating-point sums of the same rows can differ where the query compares them"),
-  SCALED_COPIES(
-      3, Effect.UNLIKELY, "rounding can decide the comparison of a sum with a multiple of another"),
   IGNORED_ELEMENT_ORDER(3, "LIMIT, a window or an aggregate ignores the order of an array"),
-  IGNORED_INPUT_ORDER(
-      3, Effect.UNLIKELY, "LIMIT or an aggregate ignores the order of a series or a list"),
+  KEY_MATCHED_BY_VALUE(
+      4, "an expression that equals a key of grouping sets can be NULL in the wrong sets"),
+  CATALOG_TYPE_CONVERSION(
+      4, "a cast to or from oid, \"char\" or an array of name does not convert the value"),
+  HYPERBOLIC_LAST_BIT(4, "a cube root or hyperbolic function can differ in its last bit"),
+  TYPE_MODIFIER(4, "format_type can show a modifier that the type lacks"),
+  INVALID_INPUT(
+      4, Effect.MISSING_ERROR, "a conversion of text accepts input that PostgreSQL refuses"),
   NEEDLESS_SKIP(
       3,
       Effect.FAILING_ROWS,
       "a row can be skipped for a subquery or window argument whose value it does not use"),
   NEEDLESS_EVALUATION(
       3,
-      Effect.UNLIKELY,
+      Effect.FAILING_ROWS,
       "an expression can fail on a row for which PostgreSQL does not evaluate it"),
   NEEDLESS_OVERFLOW(
       3,
@@ -100,8 +89,8 @@ public enum PlanDefect {
     FAILING_ROWS,
     /** Only while the view skips a row for an overflow. */
     OVERFLOWING_ROWS,
-    /** Only by rounding, on rare inputs, or in some of the plans that the detection matches. */
-    UNLIKELY,
+    /** Never if PostgreSQL has a result. The view can have rows where PostgreSQL fails. */
+    MISSING_ERROR,
     /** Only by a reported overflow. Most plans have it, so it needs no replacement until then. */
     LATENT
   }
@@ -134,7 +123,7 @@ public enum PlanDefect {
       case WRONG_ROWS -> true;
       case FAILING_ROWS -> skippedErrors != RowErrors.NONE;
       case OVERFLOWING_ROWS -> skippedErrors == RowErrors.WITH_OVERFLOW;
-      case UNLIKELY, LATENT -> false;
+      case MISSING_ERROR, LATENT -> false;
     };
   }
 
@@ -143,7 +132,8 @@ public enum PlanDefect {
     return this == TEXT_MATCHING
         || this == ASCII_CLASSES
         || this == MIXED_GREEDINESS
-        || this == ZONE_HISTORY;
+        || this == ZONE_HISTORY
+        || this == TYPE_MODIFIER;
   }
 
   public boolean isPresentIn(int plannerVersion) {

@@ -51,8 +51,12 @@ public record QueryNode(
       List<NamedWindow> windows)
       implements Body {}
 
-  /** The grouping sets, with ROLLUP and CUBE expanded. A plain GROUP BY has one. */
-  public record GroupBy(List<List<ExpressionNode>> sets, boolean isDistinct) {}
+  /**
+   * The grouping sets, with ROLLUP and CUBE expanded. A plain GROUP BY has one. {@code items} are
+   * their keys in the order of the text.
+   */
+  public record GroupBy(
+      List<ExpressionNode> items, List<List<ExpressionNode>> sets, boolean isDistinct) {}
 
   public record Values(List<List<ExpressionNode>> rows) implements Body {}
 

@@ -46,6 +46,7 @@ final class BindContext {
   private final ColumnAllocator allocator = new ColumnAllocator();
   private final StatementParameters parameters;
   private final ComplexityCounter complexity = new ComplexityCounter();
+  private final CatalogTypes catalogTypes = new CatalogTypes(this);
   private final Map<Long, Relation> relations = new LinkedHashMap<>();
 
   /** The WITH queries with several references, by identity. It outlives one binding pass. */
@@ -62,6 +63,7 @@ final class BindContext {
 
   private @Nullable String sessionFunction;
   private long expandedLength;
+  private int groupingSetDepth;
   private final Set<PlanDefect> avoidedDefects = EnumSet.noneOf(PlanDefect.class);
 
   /** Those of the stored view whose query text is being bound; null for a client's own text. */
@@ -91,6 +93,10 @@ final class BindContext {
 
   StatementParameters getParameters() {
     return parameters;
+  }
+
+  CatalogTypes getCatalogTypes() {
+    return catalogTypes;
   }
 
   ComplexityCounter getComplexity() {
@@ -309,8 +315,9 @@ final class BindContext {
     if (result != null) {
       sessionFunction = name;
       parameters.inferParameters(result);
+      return markIfStable(true, result);
     }
-    return result;
+    return null;
   }
 
   /** Returns the name of one session function that the statement calls, or null. */
@@ -346,7 +353,8 @@ final class BindContext {
     return expression;
   }
 
-  Expression resolveCall(String name, List<Expression> arguments) {
+  Expression resolveCall(String name, List<Expression> operands) {
+    List<Expression> arguments = catalogTypes.convertArguments(name, operands);
     // Release 1c89524 had no type json, and stored views in which such a literal means jsonb.
     if (storedNames != null
         && JSON_PATH_OPERATORS.contains(name)
@@ -357,16 +365,14 @@ final class BindContext {
     }
     FunctionDefects.findDefect(name, arguments, zone).ifPresent(avoidedDefects::add);
     Expression call = resolver.resolveCall(name, arguments);
-    if (call instanceof Expression.Call original && RevisedCalls.needsRevision(original)) {
-      avoidedDefects.add(PlanDefect.RARE_ARGUMENT);
-      call =
-          new Expression.Call(
-              Expressions.REVISED_PREFIX + original.name(), original.arguments(), original.type());
+    if (call instanceof Expression.Call original) {
+      call = RevisedCalls.selectImplementation(original, avoidedDefects);
     }
     if (name.equals(Expressions.NULLIF) && Expressions.isCall(call, Expressions.CASE)) {
       getComplexity().countTree(arguments.getFirst());
     }
-    return parameters.inferParameters(call, arguments);
+    call = parameters.inferParameters(call, arguments);
+    return groupingSetDepth > 0 ? Volatility.markCall(name, arguments, call) : call;
   }
 
   Expression resolveCall(String name, Expression... arguments) {
@@ -374,12 +380,26 @@ final class BindContext {
   }
 
   Expression resolveCast(Expression operand, DataType type) {
-    return parameters.inferParameters(resolver.resolveCast(operand, type), List.of(operand));
+    return finishCast(operand, resolver.resolveCast(operand, type));
   }
 
   Expression coerceTo(Expression operand, DataType type, CastContext castContext) {
-    return parameters.inferParameters(
-        resolver.coerceTo(operand, type, castContext), List.of(operand));
+    return finishCast(operand, resolver.coerceTo(operand, type, castContext));
+  }
+
+  private Expression finishCast(Expression operand, Expression cast) {
+    return markIfStable(
+        Volatility.isStableCast(operand.type(), cast.type()),
+        parameters.inferParameters(cast, List.of(operand)));
+  }
+
+  /** Counts the enclosing queries with several grouping sets; only they need {@link Volatility}. */
+  void changeGroupingSetDepth(int change) {
+    groupingSetDepth += change;
+  }
+
+  Expression markIfStable(boolean isStable, Expression value) {
+    return isStable && groupingSetDepth > 0 ? Volatility.markStable(value) : value;
   }
 
   /**

@@ -80,7 +80,8 @@ public sealed interface BoundStatement {
           null,
           skipsFailingRows != null && skipsFailingRows,
           stateLimitBytes,
-          null);
+          null,
+          0);
     }
 
     public List<Relation.ColumnDefinition> getColumns() {

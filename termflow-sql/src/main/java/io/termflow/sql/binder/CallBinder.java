@@ -17,6 +17,7 @@ import io.termflow.sql.ast.QualifiedName;
 import io.termflow.sql.ast.TypeName;
 import io.termflow.sql.logical.AggregateSignatures;
 import io.termflow.sql.logical.OrderKey;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -49,6 +50,12 @@ final class CallBinder {
           Expressions.ADD_SATURATING,
           Expressions.CAST_TO_NAME,
           Expressions.CAST_TO_CHAR,
+          Expressions.CAST_TO_OID,
+          Expressions.BIGINT_TO_OID,
+          Expressions.OID_TO_INTEGER,
+          Expressions.INTEGER_TO_CHAR,
+          Expressions.CHAR_TO_INTEGER,
+          Expressions.CHECK_ASCII_CHAR,
           Expressions.CHECK_SINGLE_ROW);
 
   private static final Set<String> SYSTEM_SCHEMAS =
@@ -77,7 +84,8 @@ final class CallBinder {
     if (Catalog.USER_SCHEMA.equals(schema)
         || INTERNAL_NAMES.contains(name.getName())
         || name.getName().startsWith(Expressions.ROUNDED_PREFIX)
-        || name.getName().startsWith(Expressions.REVISED_PREFIX)) {
+        || name.getName().startsWith(Expressions.REVISED_PREFIX)
+        || name.getName().startsWith(Expressions.STRICT_PREFIX)) {
       throw createError(SqlState.UNDEFINED_FUNCTION, "function " + name + " does not exist");
     }
   }
@@ -149,7 +157,7 @@ final class CallBinder {
       return sessionValue;
     }
     if (arguments.size() == 1 && TypeBinder.isTypeFunction(name)) {
-      return TypeBinder.bindCast(arguments.getFirst(), TypeName.of(name), context);
+      return context.getCatalogTypes().bindCast(arguments.getFirst(), TypeName.of(name));
     }
     if (name.equals("current_time")) {
       throw TermflowException.createUnsupported(name.toUpperCase(Locale.ROOT));
@@ -170,7 +178,9 @@ final class CallBinder {
       throw createError(
           SqlState.GROUPING_ERROR, "aggregate function calls cannot contain window function calls");
     }
-    List<Expression> arguments = bindAggregateArguments(call, input);
+    List<Expression> arguments =
+        new ArrayList<>(
+            context.getCatalogTypes().convertArguments(name, bindAggregateArguments(call, input)));
     List<OrderKey> order = input.bindOrder(modifiers.order());
     if (modifiers.isDistinct()
         && !order.stream().allMatch(key -> arguments.contains(key.expression()))) {

@@ -26,6 +26,7 @@ final class ColumnNames {
           case Cast cast -> cast.type().name();
           case Case _ -> "case";
           case Collate collate -> deriveName(collate.operand(), subqueryNames);
+          case ExpressionNode.Subscript subscript -> deriveName(subscript.operand(), subqueryNames);
           default -> ANONYMOUS;
         };
   }

@@ -168,12 +168,7 @@ final class ComparisonBinder {
     for (Expression element : elements) {
       if (!FunctionDefects.convertsExactly(
           element, DataType.of(kind), wideType, context.getZone())) {
-        context
-            .getAvoidedDefects()
-            .add(
-                Expressions.collectColumns(element).isEmpty()
-                    ? PlanDefect.NARROWED_ELEMENTS
-                    : PlanDefect.NARROWED_COLUMNS);
+        context.getAvoidedDefects().add(PlanDefect.NARROWED_ELEMENTS);
       }
     }
     return resolveIn(context.resolveCast(value, wideType), elements);

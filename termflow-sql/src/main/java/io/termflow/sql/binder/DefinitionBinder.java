@@ -8,6 +8,7 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
+import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.value.Interval;
 import io.termflow.dataflow.value.Intervals;
@@ -194,20 +195,19 @@ final class DefinitionBinder {
       return KafkaOptions.bindSettings(table, options, alter.isReset());
     }
     if (relation instanceof Relation.View view
-        && alter.options().stream().anyMatch(option -> option.name().equals("on_error"))) {
-      if (alter.options().size() > 1) {
-        throw TermflowException.createUnsupported(
-            "changing \"on_error\" together with another option");
-      }
+        && hasOnlyOption(alter.options(), "allow_defective_plan")) {
+      boolean isAllowed = !alter.isReset() && options.takeBoolean("allow_defective_plan");
+      return new BoundStatement.AlterSchema(
+          "ALTER MATERIALIZED VIEW",
+          view.withAcceptedPlannerVersion(isAllowed ? DataflowPlan.PLANNER_VERSION : 0),
+          List.of(),
+          List.of());
+    }
+    if (relation instanceof Relation.View view && hasOnlyOption(alter.options(), "on_error")) {
       return new BoundStatement.SetErrorPolicy(
           view, !alter.isReset() && parseErrorPolicy(options.takeText("on_error")));
     }
-    if (relation instanceof Relation.View view
-        && alter.options().stream().anyMatch(option -> option.name().equals("state_limit"))) {
-      if (alter.options().size() > 1) {
-        throw TermflowException.createUnsupported(
-            "changing state_limit together with another option");
-      }
+    if (relation instanceof Relation.View view && hasOnlyOption(alter.options(), "state_limit")) {
       return new BoundStatement.AlterSchema(
           "ALTER MATERIALIZED VIEW",
           view.withStateLimit(alter.isReset() ? 0 : options.takeSize("state_limit")),
@@ -263,6 +263,7 @@ final class DefinitionBinder {
 
   ColumnDefinition bindColumn(StatementNode.ColumnNode column, boolean isKey) {
     DataType type = TypeBinder.bindType(column.type());
+    CatalogTypes.checkColumnType(column.name(), column.type());
     if (isKey && type.kind().getElementKind() == TypeKind.JSON) {
       throw createError(
           SqlState.UNDEFINED_OBJECT,
@@ -390,6 +391,16 @@ final class DefinitionBinder {
 
   private static Options createOptions(List<StatementNode.Option> options) {
     return new Options(options, SqlState.INVALID_PARAMETER_VALUE);
+  }
+
+  /** Returns whether {@code options} has {@code name}, and fails if it also has another one. */
+  private static boolean hasOnlyOption(List<StatementNode.Option> options, String name) {
+    boolean isPresent = options.stream().anyMatch(option -> option.name().equals(name));
+    if (isPresent && options.size() > 1) {
+      throw TermflowException.createUnsupported(
+          "changing " + quoteName(name) + " together with another option");
+    }
+    return isPresent;
   }
 
   /** Returns whether the value of the option on_error, if any, skips failing rows. */

@@ -97,7 +97,12 @@ final class ExpressionBinder {
 
   /** Binds an expression by which rows are sorted or partitioned. */
   Expression bindKey(ExpressionNode node) {
-    Expression key = bindTyped(node);
+    Expression value = bindExpression(node);
+    // An untyped literal does not denote a key of grouping sets, which has a type.
+    Expression key =
+        context.markIfStable(
+            value instanceof Literal && BindContext.isUntyped(value),
+            context.resolveUnknown(value));
     FunctionResolver.checkComparable(key.type());
     return key;
   }
@@ -200,12 +205,13 @@ final class ExpressionBinder {
       }
     }
     DataType type = TypeBinder.bindType(cast.type());
-    return TypeBinder.bindCast(
-        cast.operand() instanceof ArrayConstructor array && type.kind().isArray()
-            ? new ArrayBinder(this).bindConstructor(array, type.getElementType())
-            : bindExpression(cast.operand()),
-        cast.type(),
-        context);
+    return context
+        .getCatalogTypes()
+        .bindCast(
+            cast.operand() instanceof ArrayConstructor array && type.kind().isArray()
+                ? new ArrayBinder(this).bindConstructor(array, type.getElementType())
+                : bindExpression(cast.operand()),
+            cast.type());
   }
 
   private Expression bindBooleanTest(BooleanTest test) {

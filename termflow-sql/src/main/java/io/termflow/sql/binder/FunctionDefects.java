@@ -19,8 +19,13 @@ import org.jspecify.annotations.Nullable;
 final class FunctionDefects {
   private static final Set<String> MATCH_FUNCTIONS = Set.of("~", "!~", "~*", "!~*", "regexp_like");
 
-  /** Literal text, which every matcher treats alike unless it ignores case. */
-  private static final Pattern LITERAL_PATTERN = Pattern.compile("[\\w ,:;/@=%^$.-]*");
+  /**
+   * An option, a named class, or an escape other than punctuation, a digit or a control character.
+   */
+  private static final Pattern CLASS_OR_OPTION =
+      Pattern.compile("\\(\\?[^:]|\\[[:.=]|\\\\[^\\p{Punct}dDtnr ]");
+
+  private static final Pattern GROUP_OR_NON_GREEDY = Pattern.compile("\\((?!\\?)|[*+?}]\\?");
 
   /** An escape or a bracket expression. */
   private static final Pattern ATOM =
@@ -34,8 +39,6 @@ final class FunctionDefects {
   private static final Pattern LEADING_BRACKET = Pattern.compile("\\[\\^?][^]]*[%_(]");
 
   private static final int REAL_DIGIT_COUNT = 6;
-  private static final Pattern LONG_FRACTION =
-      Pattern.compile("[.dD][09]{" + REAL_DIGIT_COUNT + "}");
 
   private FunctionDefects() {}
 
@@ -59,11 +62,7 @@ final class FunctionDefects {
     if (name.equals("to_char")
         && firstKind == TypeKind.REAL
         && exceedsRealDigits(arguments.get(1))) {
-      String template = findText(arguments.get(1));
-      return Optional.of(
-          template != null && LONG_FRACTION.matcher(template).find()
-              ? PlanDefect.REAL_FRACTION_DIGITS
-              : PlanDefect.REAL_DIGITS);
+      return Optional.of(PlanDefect.REAL_DIGITS);
     }
     return name.equals(Expressions.NULLIF)
             && (firstKind == TypeKind.TIMESTAMP || firstKind == TypeKind.DATE)
@@ -74,13 +73,19 @@ final class FunctionDefects {
   }
 
   /**
-   * Returns the defect of an untyped default of lag or lead, which was converted to {@code
-   * columnType}.
+   * Returns whether the conversion to {@code columnType} changed an untyped default of lag or lead.
    */
-  static PlanDefect classifyDefault(Expression literal, DataType columnType, ZoneId zone) {
-    return convertsExactly(literal, columnType, DataType.of(columnType.kind()), zone)
-        ? PlanDefect.PADDED_DEFAULT
-        : PlanDefect.NARROWED_DEFAULT;
+  static boolean changesDefault(Expression literal, DataType columnType, ZoneId zone) {
+    FunctionResolver resolver = new FunctionResolver(zone);
+    try {
+      return !resolver
+          .resolveCast(resolver.resolveCast(literal, columnType), DataType.TEXT)
+          .equals(
+              resolver.resolveCast(
+                  resolver.resolveCast(literal, DataType.of(columnType.kind())), DataType.TEXT));
+    } catch (TermflowException _) {
+      return true;
+    }
   }
 
   /**
@@ -131,9 +136,17 @@ final class FunctionDefects {
     return name.endsWith("*")
             || flags == null
             || flags.contains("i")
-            || !LITERAL_PATTERN.matcher(pattern).matches()
+            || dependsOnMatcher(name, Expressions.isCall(operand, "similar_to_escape"), pattern)
         ? Optional.of(PlanDefect.TEXT_MATCHING)
         : Optional.empty();
+  }
+
+  /** Matchers agree on the longest match, but not on their classes or on how groups divide it. */
+  private static boolean dependsOnMatcher(String name, boolean isSimilar, String pattern) {
+    return CLASS_OR_OPTION.matcher(pattern).find()
+        || (!MATCH_FUNCTIONS.contains(name)
+            && (isSimilar
+                || GROUP_OR_NON_GREEDY.matcher(ATOM.matcher(pattern).replaceAll(".")).find()));
   }
 
   /** The first quantifier decides where such a match ends, unless an anchor does. */

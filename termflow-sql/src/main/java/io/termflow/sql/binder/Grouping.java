@@ -10,7 +10,9 @@ import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Column;
+import io.termflow.sql.analysis.Lists;
 import io.termflow.sql.analysis.PlanDefect;
+import io.termflow.sql.binder.GroupingSetKeys.Item;
 import io.termflow.sql.logical.AggregateFunction;
 import io.termflow.sql.logical.AggregateSignatures;
 import io.termflow.sql.logical.Assignment;
@@ -20,11 +22,13 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +59,15 @@ final class Grouping {
   private final Map<List<Expression>, Column> groupingCalls = new LinkedHashMap<>();
   private final List<Expression> correlatedValues = new ArrayList<>();
   private final BitSet inputColumns = new BitSet();
+  private final Set<Expression> constantKeys = new HashSet<>();
+  private final Set<Expression> dependentKeys = new LinkedHashSet<>();
+  private List<Item> items = List.of();
+  private List<List<Item>> itemSets = List.of();
+  private boolean hasDistinctSets;
+
+  /** Null with fewer than two sets, and until the select list is bound. */
+  private @Nullable GroupingSetKeys setKeys;
+
   private boolean isExplicit;
 
   Grouping(Environment environment, Scope scope) {
@@ -76,15 +89,67 @@ final class Grouping {
   }
 
   /** Sets the grouping sets; HAVING without GROUP BY has one that is empty. */
-  void defineSets(List<List<Expression>> keySets, boolean isDistinct) {
-    keySets.forEach(BindContext::checkComparable);
+  void defineSets(List<Item> allItems, List<List<Item>> keySets, boolean isDistinct) {
+    BindContext.checkComparable(Lists.mapList(allItems, Item::value));
     isExplicit = true;
-    for (List<Expression> keySet : keySets) {
-      keySet.forEach(this::addKey);
-      Set<Expression> set = new LinkedHashSet<>(keySet);
-      if (!isDistinct || !sets.contains(set)) {
+    items = allItems;
+    itemSets = keySets;
+    hasDistinctSets = isDistinct;
+    items.stream().filter(Item::isConstant).forEach(item -> constantKeys.add(item.value()));
+    createSets(Item::value);
+  }
+
+  private void createSets(Function<Item, Expression> getKey) {
+    sets.clear();
+    for (List<Item> itemSet : itemSets) {
+      Set<Expression> set = new LinkedHashSet<>(Lists.mapList(itemSet, getKey));
+      set.addAll(dependentKeys);
+      set.forEach(this::addKey);
+      if (!hasDistinctSets || !sets.contains(set)) {
         sets.add(set);
       }
+    }
+  }
+
+  /** Returns the select list, with the column of each key of several sets in place of its entry. */
+  List<Expression> resolveTargets(List<Expression> targets) {
+    if (itemSets.size() < 2) {
+      return targets;
+    }
+    GroupingSetKeys resolved = new GroupingSetKeys(context, items, itemSets, targets);
+    setKeys = resolved;
+    createSets(resolved::getKey);
+    return IntStream.range(0, targets.size())
+        .mapToObj(
+            index ->
+                resolved.findTargetKey(index) instanceof Expression key
+                    ? addKey(key)
+                    : targets.get(index))
+        .toList();
+  }
+
+  /** Like {@link #resolveTargets}, for a key of ORDER BY, DISTINCT ON or a window. */
+  Expression resolveSortKey(Expression value) {
+    if (setKeys == null || !(setKeys.findSortKey(value) instanceof Expression key)) {
+      return value;
+    }
+    recordDefectIf(value instanceof Expression.Literal, value);
+    return addKey(key);
+  }
+
+  /** Returns whether {@code expression} denotes a key, where it is not the key's own entry. */
+  private boolean denotesKey(Expression expression) {
+    if (!keys.containsKey(expression)) {
+      return false;
+    }
+    boolean isConstant = constantKeys.contains(expression);
+    recordDefectIf(isConstant || Volatility.isMarkedLiteral(expression), expression);
+    return !isConstant;
+  }
+
+  private void recordDefectIf(boolean wasMatchedOtherwise, Expression value) {
+    if (wasMatchedOtherwise && setKeys != null && setKeys.canBeAbsent(value)) {
+      context.getAvoidedDefects().add(PlanDefect.KEY_MATCHED_BY_VALUE);
     }
   }
 
@@ -126,16 +191,6 @@ final class Grouping {
     return value;
   }
 
-  /** Returns whether {@code expression} is a key, and there are several grouping sets. */
-  boolean isKeyOfSomeSets(Expression expression) {
-    return sets.size() > 1 && keys.containsKey(expression);
-  }
-
-  /** Maps an output or sort expression, which can be a constant that is a key of only some sets. */
-  Expression rewriteOutput(Expression expression) {
-    return isKeyOfSomeSets(expression) ? addKey(expression) : rewriteExpression(expression);
-  }
-
   /**
    * Replaces the group keys in {@code expression} by their columns; any other input column is an
    * error.
@@ -144,9 +199,8 @@ final class Grouping {
     if (!isAggregated() || expression instanceof Expression.Literal) {
       return expression;
     }
-    Column key = keys.get(expression);
-    if (key != null) {
-      return key;
+    if (denotesKey(expression)) {
+      return addKey(expression);
     }
     if (expression
         instanceof Expression.Call(String name, List<Expression> arguments, DataType type)) {
@@ -218,15 +272,15 @@ final class Grouping {
   }
 
   private LogicalPlan createSetPlan(LogicalPlan input, Set<Expression> set) {
-    List<Assignment> setKeys = new ArrayList<>();
+    List<Assignment> assignments = new ArrayList<>();
     List<AggregateFunction> functions = new ArrayList<>();
     List<Expression> outputs = new ArrayList<>();
     for (Expression key : keys.keySet()) {
       if (set.contains(key)) {
-        setKeys.add(new Assignment(context.createColumn(key.type()), key));
+        assignments.add(new Assignment(context.createColumn(key.type()), key));
       }
       outputs.add(
-          set.contains(key) ? setKeys.getLast().column() : Expressions.createNull(key.type()));
+          set.contains(key) ? assignments.getLast().column() : Expressions.createNull(key.type()));
     }
     for (Call call : aggregates.keySet()) {
       functions.add(
@@ -236,11 +290,15 @@ final class Grouping {
     for (List<Expression> arguments : groupingCalls.keySet()) {
       long mask = 0;
       for (Expression argument : arguments) {
-        mask = mask << 1 | (set.contains(argument) ? 0 : 1);
+        mask =
+            mask << 1
+                | (set.contains(setKeys == null ? argument : setKeys.getFirstKey(argument))
+                    ? 0
+                    : 1);
       }
       outputs.add(new Expression.Literal(Value.of(mask), DataType.INTEGER));
     }
-    return context.createProject(new LogicalPlan.Aggregate(input, setKeys, functions), outputs);
+    return context.createProject(new LogicalPlan.Aggregate(input, assignments, functions), outputs);
   }
 
   /** The direct arguments of an ordered-set aggregate read the keys of its group. */
@@ -262,7 +320,7 @@ final class Grouping {
     if (set.contains(expression) || expression instanceof Expression.Literal) {
       return expression;
     }
-    if (keys.containsKey(expression)) {
+    if (denotesKey(expression)) {
       context.getAvoidedDefects().add(PlanDefect.PERCENTILE_OF_ABSENT_KEY);
       return Expressions.createNull(expression.type());
     }
@@ -296,6 +354,7 @@ final class Grouping {
               + quoteName(scope.describeColumn(column))
               + " must appear in the GROUP BY clause or be used in an aggregate function");
     }
+    dependentKeys.add(column);
     sets.forEach(set -> set.add(column));
     return addKey(column);
   }

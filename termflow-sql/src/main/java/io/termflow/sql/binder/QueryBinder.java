@@ -54,6 +54,9 @@ final class QueryBinder {
   private static final Set<TypeKind> INEXACT_KINDS =
       Set.of(TypeKind.REAL, TypeKind.DOUBLE, TypeKind.TIMESTAMPTZ);
 
+  private static final Set<TypeKind> EXACT_NUMBER_KINDS =
+      Set.of(TypeKind.SMALLINT, TypeKind.INTEGER, TypeKind.BIGINT, TypeKind.NUMERIC);
+
   private QueryBinder() {}
 
   static BoundRelation bindQuery(QueryNode query, Environment outer) {
@@ -180,13 +183,8 @@ final class QueryBinder {
       if (inputs.size() > 1
           && convertsInexactly(earlierTypes, types)
           && combineEarlierInputs(operation, inputs, context) instanceof BoundRelation combined) {
-        if (dependsOnPairing(construct, inputs, types)) {
-          context
-              .getAvoidedDefects()
-              .add(
-                  comparesRealWithNumeric(operation, inputs, types)
-                      ? PlanDefect.UNPAIRED_REALS
-                      : PlanDefect.UNPAIRED_SET_TYPES);
+        if (dependsOnPairing(operation, inputs, types)) {
+          context.getAvoidedDefects().add(PlanDefect.UNPAIRED_SET_TYPES);
         }
         inputs = new ArrayList<>(List.of(combined));
       }
@@ -230,7 +228,8 @@ final class QueryBinder {
    * same rows.
    */
   private static boolean dependsOnPairing(
-      String construct, List<BoundRelation> inputs, List<DataType> types) {
+      SetOperation operation, List<BoundRelation> inputs, List<DataType> types) {
+    String construct = operation.operator().name();
     return IntStream.range(0, types.size())
         .anyMatch(
             column -> {
@@ -239,21 +238,12 @@ final class QueryBinder {
               return INEXACT_KINDS.contains(types.get(column).getElementType().kind())
                   && !kinds.contains(target)
                   && !(kinds.size() == 1 && construct.equals("UNION"))
+                  && !(operation.isAll()
+                      && construct.equals("UNION")
+                      && EXACT_NUMBER_KINDS.containsAll(kinds))
                   && !(target == TypeKind.DOUBLE
                       && Set.of(TypeKind.SMALLINT, TypeKind.INTEGER).containsAll(kinds));
             });
-  }
-
-  /** 0.1 equals its real as a real, but not as one of the doubles in {@code types}. */
-  private static boolean comparesRealWithNumeric(
-      SetOperation operation, List<BoundRelation> inputs, List<DataType> types) {
-    return !(operation.isAll() && operation.operator().name().equals("UNION"))
-        && IntStream.range(0, types.size())
-            .anyMatch(
-                column ->
-                    types.get(column).kind() == TypeKind.DOUBLE
-                        && collectKinds(inputs, column)
-                            .containsAll(Set.of(TypeKind.REAL, TypeKind.NUMERIC)));
   }
 
   private static Set<TypeKind> collectKinds(List<BoundRelation> inputs, int column) {

@@ -8,9 +8,15 @@ import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Call;
 import io.termflow.dataflow.plan.Expression.Literal;
 import io.termflow.dataflow.value.ArrayValue;
+import io.termflow.sql.analysis.PlanDefect;
+import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 
-/** Selects the calls that need the implementation with {@link Expressions#REVISED_PREFIX}. */
+/**
+ * Selects the calls that need the implementation with {@link Expressions#REVISED_PREFIX} or {@link
+ * Expressions#STRICT_PREFIX}.
+ */
 final class RevisedCalls {
   /** The suffix SP of a time template, or a number template without integer digits. */
   private static final Pattern REVISED_TEMPLATE =
@@ -20,10 +26,48 @@ final class RevisedCalls {
   private static final Pattern REVISED_INPUT_TEMPLATE =
       Pattern.compile("(?is)TZ[HM]|MS.*(US|FF)|(US|FF).*MS");
 
+  /** Two fields without a separator. */
+  private static final String ADJACENT_FIELDS =
+      "(?:YYYY|(?<!Y)YY(?!Y)|MM|DDD?+|HH(?:12|24)?+|MI|SS|MS|US|FF\\d|TZ[HM])[YMDHSUFT]";
+
+  private static final Pattern STRICT_TIMESTAMP_TEMPLATE =
+      Pattern.compile("(?i)" + ADJACENT_FIELDS);
+  private static final Pattern STRICT_DATE_TEMPLATE =
+      Pattern.compile("(?i)HH|MI|SS|TZ|" + ADJACENT_FIELDS);
+  private static final Pattern HEX_FORMAT = Pattern.compile("(?i)hex");
+  private static final Pattern GLOBAL_FLAG = Pattern.compile("g");
+  private static final Pattern NUMERIC_ZONE = Pattern.compile("^[-+0-9]");
+
   private RevisedCalls() {}
 
+  static Call selectImplementation(Call call, Set<PlanDefect> avoidedDefects) {
+    String prefix = "";
+    if (needsRevision(call)) {
+      avoidedDefects.add(PlanDefect.RARE_ARGUMENT);
+      prefix = Expressions.REVISED_PREFIX;
+    }
+    if (acceptsInvalidInput(call)) {
+      prefix = Expressions.STRICT_PREFIX;
+    }
+    return prefix.isEmpty() ? call : new Call(prefix + call.name(), call.arguments(), call.type());
+  }
+
+  private static boolean acceptsInvalidInput(Call call) {
+    List<Expression> arguments = call.arguments();
+    return switch (call.name()) {
+      case "to_date" -> canContain(arguments.getLast(), STRICT_DATE_TEMPLATE);
+      case "to_timestamp" ->
+          arguments.size() == 2 && canContain(arguments.getLast(), STRICT_TIMESTAMP_TEMPLATE);
+      case "decode" -> canContain(arguments.getLast(), HEX_FORMAT);
+      case "regexp_like" -> canContain(arguments.getLast(), GLOBAL_FLAG);
+      case "make_timestamptz" ->
+          arguments.size() == 7 && canContain(arguments.getLast(), NUMERIC_ZONE);
+      default -> false;
+    };
+  }
+
   /** Returns whether the original implementation can differ from PostgreSQL for {@code call}. */
-  static boolean needsRevision(Call call) {
+  private static boolean needsRevision(Call call) {
     return switch (call.name()) {
       case "to_char" -> canContain(call.arguments().getLast(), REVISED_TEMPLATE);
       case "to_timestamp" ->

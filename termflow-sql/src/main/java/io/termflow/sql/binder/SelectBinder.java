@@ -11,6 +11,7 @@ import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Column;
+import io.termflow.sql.analysis.Lists;
 import io.termflow.sql.analysis.PlanDefect;
 import io.termflow.sql.ast.ExpressionNode;
 import io.termflow.sql.ast.QualifiedName;
@@ -25,6 +26,7 @@ import io.termflow.sql.parser.SqlLimits;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -54,8 +56,8 @@ final class SelectBinder {
   /** The select list, followed by the sort and DISTINCT ON keys that are not in it. */
   private final List<Expression> outputs = new ArrayList<>();
 
-  /** For each constant that is a key of grouping sets, the index of the target that it denotes. */
-  private final Map<Expression, Integer> targetIndexByConstantKey = new HashMap<>();
+  /** {@link #outputs} before the keys of grouping sets replace them. */
+  private final List<Expression> outputValues = new ArrayList<>();
 
   private SelectBinder(QueryNode query, Select select, Environment environment, Scope scope) {
     this.query = query;
@@ -98,23 +100,29 @@ final class SelectBinder {
       Expression predicate = new ExpressionBinder(where).bindCondition(select.where(), "WHERE");
       input = new LogicalPlan.Filter(where.attachSteps(from), predicate);
     }
+    int depthChange = select.groupBy() != null && select.groupBy().sets().size() > 1 ? 1 : 0;
+    context.changeGroupingSetDepth(depthChange);
+    BoundRelation relation = bindOutputs(input, targets);
+    context.changeGroupingSetDepth(-depthChange);
+    return relation;
+  }
+
+  private BoundRelation bindOutputs(LogicalPlan input, List<Target> targets) {
     bindGroupBy(targets);
     outputClause.allowAggregates(grouping);
-    outputClause.allowSelectListFunctions(new WindowBinder(outputBinder, select.windows()));
+    outputClause.allowSelectListFunctions(
+        new WindowBinder(outputBinder, select.windows(), grouping));
     for (Target target : targets) {
       ExpressionNode node = target.node();
       Expression value =
           node == null ? requireNonNull(target.value()) : outputBinder.bindExpression(node);
-      outputs.add(
-          value instanceof Expression.Literal
-                  && grouping.isKeyOfSomeSets(context.resolveUnknown(value))
-              ? distinguishConstant(context.resolveUnknown(value), outputs.size())
-              : value);
+      outputValues.add(value);
       names.add(
           node == null || !target.name().isEmpty()
               ? target.name()
               : ColumnNames.deriveName(node, outputClause::getSubqueryName));
     }
+    outputs.addAll(grouping.resolveTargets(outputValues));
     List<Integer> sortOutputs =
         query.order().stream()
             .map(item -> bindOutputReference(item.expression(), "ORDER BY"))
@@ -217,18 +225,23 @@ final class SelectBinder {
   private void bindGroupBy(List<Target> targets) {
     GroupBy groupBy = select.groupBy();
     if (groupBy != null) {
+      Map<ExpressionNode, GroupingSetKeys.Item> items = new LinkedHashMap<>();
+      for (ExpressionNode node : groupBy.items()) {
+        items.computeIfAbsent(node, _ -> bindGroupKey(node, targets));
+      }
       grouping.defineSets(
+          List.copyOf(items.values()),
           groupBy.sets().stream()
-              .map(set -> set.stream().map(node -> bindGroupKey(node, targets)).toList())
+              .map(set -> Lists.mapList(set, node -> requireNonNull(items.get(node))))
               .toList(),
           groupBy.isDistinct());
     } else if (select.having() != null) {
-      grouping.defineSets(List.of(List.of()), false);
+      grouping.defineSets(List.of(), List.of(List.of()), false);
     }
   }
 
   /** A name is an input column if there is one, and otherwise an entry of the select list. */
-  private Expression bindGroupKey(ExpressionNode node, List<Target> targets) {
+  private GroupingSetKeys.Item bindGroupKey(ExpressionNode node, List<Target> targets) {
     ExpressionBinder binder = grouping.createInputBinder();
     Function<Target, Expression> bindTarget =
         target ->
@@ -255,29 +268,37 @@ final class SelectBinder {
             SqlState.AMBIGUOUS_COLUMN, "GROUP BY " + quoteName(name) + " is ambiguous");
       }
       if (!matches.isEmpty()) {
-        return distinguishConstant(matches.getFirst(), targets.indexOf(namedTargets.getFirst()));
+        return createItem(
+            matches.getFirst(),
+            namedTargets.getFirst().node(),
+            targets.indexOf(namedTargets.getFirst()));
       }
     }
     int position = findPosition(node, targets.size(), "GROUP BY");
     return position < 0
-        ? binder.bindTyped(node)
-        : distinguishConstant(bindTarget.apply(targets.get(position)), position);
+        ? createItem(binder.bindTyped(node), node, GroupingSetKeys.BY_VALUE)
+        : createItem(
+            bindTarget.apply(targets.get(position)), targets.get(position).node(), position);
   }
 
-  /**
-   * A constant key of grouping sets denotes one target, and is NULL only there. For any other
-   * target with that constant, this returns an expression of the same value that is unique to the
-   * target.
-   */
-  private Expression distinguishConstant(Expression value, int targetIndex) {
-    if (!(value instanceof Expression.Literal)
-        || requireNonNull(select.groupBy()).sets().size() < 2
-        || targetIndexByConstantKey.computeIfAbsent(value, _ -> targetIndex) == targetIndex) {
-      return value;
+  private GroupingSetKeys.Item createItem(
+      Expression value, @Nullable ExpressionNode node, int targetIndex) {
+    return new GroupingSetKeys.Item(
+        value,
+        targetIndex,
+        requireNonNull(select.groupBy()).sets().size() > 1
+            && (Volatility.foldsToConstant(value, context.getZone())
+                || (node != null && readsOnlySubqueries(node))));
+  }
+
+  /** PostgreSQL evaluates each copy of an uncorrelated subquery by itself, so none equals a key. */
+  private boolean readsOnlySubqueries(ExpressionNode node) {
+    if (grouping.getInputClause().getSteps().isEmpty()) {
+      return false;
     }
-    context.getAvoidedDefects().add(PlanDefect.SHARED_CONSTANT_KEY);
-    Expression index = Expressions.createBigint(targetIndex);
-    return Expressions.createIf(context.resolveCall(Expressions.EQUAL, index, index), value, value);
+    Clause probe = grouping.getInputClause().createProbe();
+    new ExpressionBinder(probe).bindExpression(node);
+    return !probe.isReferenced() && !probe.getSteps().isEmpty();
   }
 
   /** Returns the index in {@link #outputs} of an output name, a position or an expression. */
@@ -288,18 +309,22 @@ final class SelectBinder {
       position = names.indexOf(name.getName());
       for (int index = position + 1; position >= 0 && index < names.size(); index++) {
         if (names.get(index).equals(name.getName())
-            && !outputs.get(index).equals(outputs.get(position))) {
+            && !outputValues.get(index).equals(outputValues.get(position))) {
           throw createError(
               SqlState.AMBIGUOUS_COLUMN, construct + " " + quoteName(name) + " is ambiguous");
         }
       }
     }
-    Expression expression = position < 0 ? outputBinder.bindTyped(node) : outputs.get(position);
-    if (!outputs.contains(expression)) {
-      context.getComplexity().countNodes(outputs.size());
-      outputs.add(expression);
+    if (position >= 0) {
+      return outputs.indexOf(outputs.get(position));
     }
-    return outputs.indexOf(expression);
+    Expression value = outputBinder.bindTyped(node);
+    if (!outputValues.contains(value)) {
+      context.getComplexity().countNodes(outputs.size());
+      outputValues.add(value);
+      outputs.add(grouping.resolveSortKey(value));
+    }
+    return outputs.indexOf(outputs.get(outputValues.indexOf(value)));
   }
 
   /** Returns the zero-based position that a constant stands for, or -1 for any other node. */
@@ -366,7 +391,7 @@ final class SelectBinder {
           output instanceof Expression.Parameter && BindContext.isUntyped(output)
               ? Expressions.createNull(DataType.TEXT)
               : context.resolveUnknown(output);
-      Expression value = outputClause.rebindSubqueries(grouping.rewriteOutput(typed));
+      Expression value = outputClause.rebindSubqueries(grouping.rewriteExpression(typed));
       if (BindContext.isUntyped(output) && value.equals(typed)) {
         untypedValues.put(values.size(), output);
       }

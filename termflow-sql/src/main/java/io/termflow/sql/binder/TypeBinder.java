@@ -8,11 +8,7 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
-import io.termflow.dataflow.expression.Expressions;
-import io.termflow.dataflow.plan.Expression;
-import io.termflow.sql.analysis.PlanDefect;
 import io.termflow.sql.ast.TypeName;
-import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -106,30 +102,6 @@ final class TypeBinder {
     return name.isArray()
         ? new DataType(type.kind().getArrayKind(), modified.precision(), modified.scale())
         : modified;
-  }
-
-  /**
-   * A cast to name or "char" also truncates. An integer is not converted to a character, because
-   * the result has type text, and a cast back could not invert that.
-   */
-  static Expression bindCast(Expression operand, TypeName name, BindContext context) {
-    Expression cast = context.resolveCast(operand, bindType(name));
-    Expression restricted =
-        switch (name.isArray() ? "" : name.name()) {
-          case "name" -> context.resolveCall(Expressions.CAST_TO_NAME, cast);
-          case "char" ->
-              operand.type().kind() == TypeKind.INTEGER
-                  ? null
-                  : context.resolveCall(Expressions.CAST_TO_CHAR, cast);
-          default -> null;
-        };
-    if (restricted == null
-        || (cast instanceof Expression.Literal
-            && Expressions.foldConstants(restricted, ZoneOffset.UTC).equals(cast))) {
-      return cast;
-    }
-    context.getAvoidedDefects().add(PlanDefect.CATALOG_TYPE_RANGE);
-    return restricted;
   }
 
   static boolean isObjectIdentifierType(TypeName name) {

@@ -8,6 +8,7 @@ import io.termflow.sql.analysis.PlanDefect;
 import io.termflow.sql.ast.QualifiedName;
 import io.termflow.sql.ast.StatementNode;
 import io.termflow.sql.parser.SqlParser;
+import io.termflow.sql.planner.InputWindow;
 import io.termflow.sql.planner.Planner;
 import java.time.ZoneId;
 import java.util.List;
@@ -128,6 +129,12 @@ public record ViewDefinition(
         ((BoundStatement.CreateView) binding.statement()).query().plan(),
         binding.avoidedDefects(),
         view.plan());
+  }
+
+  public static List<InputWindow> listInputWindows(Relation.View view, Catalog catalog) {
+    Binding binding = fromView(view).bindMaterializedView(catalog, /* hasTextShifts= */ false);
+    return InputWindow.listWindows(
+        ((BoundStatement.CreateView) binding.statement()).query().plan(), view.plan().timeZone());
   }
 
   /** Returns whether the query of {@code view} fails, or means something else, without a column. */

@@ -7,10 +7,13 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
+import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.function.CastContext;
 import io.termflow.dataflow.function.FunctionResolver;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Column;
+import io.termflow.sql.analysis.FrameOffsets;
+import io.termflow.sql.analysis.PlanDefect;
 import io.termflow.sql.ast.ExpressionNode;
 import io.termflow.sql.ast.QueryNode;
 import io.termflow.sql.ast.WindowNode;
@@ -23,6 +26,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -30,14 +34,20 @@ import org.jspecify.annotations.Nullable;
 final class WindowBinder {
   /** The functions that share one partitioning and order. */
   private record WindowStep(
-      List<Expression> partition, List<OrderKey> order, List<WindowFunction> functions)
+      List<Expression> partition,
+      List<OrderKey> order,
+      List<WindowFunction> functions,
+      Grouping grouping)
       implements Clause.Step {
     @Override
     public LogicalPlan attachTo(LogicalPlan input, UnaryOperator<Expression> rewrite) {
+      Function<Expression, Expression> rewriteKey = rewrite.compose(grouping::resolveSortKey);
       return new LogicalPlan.Window(
           input,
-          partition.stream().map(rewrite).toList(),
-          order.stream().map(key -> key.withExpression(rewrite.apply(key.expression()))).toList(),
+          partition.stream().map(rewriteKey).toList(),
+          order.stream()
+              .map(key -> key.withExpression(rewriteKey.apply(key.expression())))
+              .toList(),
           functions.stream()
               .map(
                   function ->
@@ -61,12 +71,15 @@ final class WindowBinder {
 
   private final ExpressionBinder binder;
   private final BindContext context;
+  private final Grouping grouping;
   private final Map<String, WindowNode> namedWindows = new HashMap<>();
   private final Map<WindowCall, Column> calls = new HashMap<>();
   private boolean isInCall;
 
-  WindowBinder(ExpressionBinder binder, List<QueryNode.NamedWindow> definitions) {
+  WindowBinder(
+      ExpressionBinder binder, List<QueryNode.NamedWindow> definitions, Grouping grouping) {
     this.binder = binder;
+    this.grouping = grouping;
     this.context = binder.getContext();
     for (QueryNode.NamedWindow definition : definitions) {
       if (namedWindows.put(definition.name(), resolveWindow(definition.window())) != null) {
@@ -93,18 +106,19 @@ final class WindowBinder {
     }
     WindowNode window = resolveWindow(over);
     isInCall = true;
-    List<Expression> arguments = castStoredShiftArguments(name, binder.bindAll(call.arguments()));
+    List<Expression> arguments =
+        castStoredShiftArguments(
+            name,
+            context.getCatalogTypes().convertArguments(name, binder.bindAll(call.arguments())));
     AggregateSignatures.Signature signature =
         AggregateSignatures.resolveWindowFunction(
             name, arguments.stream().map(Expression::type).toList());
     if (arguments.size() == 3
         && arguments.getFirst().type().precision() >= 0
-        && BindContext.isUntyped(arguments.getLast())) {
-      context
-          .getAvoidedDefects()
-          .add(
-              FunctionDefects.classifyDefault(
-                  arguments.getLast(), arguments.getFirst().type(), context.getZone()));
+        && BindContext.isUntyped(arguments.getLast())
+        && FunctionDefects.changesDefault(
+            arguments.getLast(), arguments.getFirst().type(), context.getZone())) {
+      context.getAvoidedDefects().add(PlanDefect.NARROWED_DEFAULT);
     }
     List<OrderKey> order = binder.bindOrder(window.order());
     WindowCall bound =
@@ -161,7 +175,7 @@ final class WindowBinder {
         return window;
       }
     }
-    WindowStep step = new WindowStep(partition, order, new ArrayList<>());
+    WindowStep step = new WindowStep(partition, order, new ArrayList<>(), grouping);
     binder.getClause().addWindowStep(step);
     return step;
   }
@@ -229,8 +243,7 @@ final class WindowBinder {
     }
     Expression offset = SelectBinder.bindRowCount(bound.offset(), binder.getClause(), unit.name());
     if (unit != WindowNode.Unit.RANGE) {
-      return new WindowFunction.Bound(
-          kind, context.coerceArgument(offset, DataType.BIGINT, unit.name()));
+      return createBound(kind, context.coerceArgument(offset, DataType.BIGINT, unit.name()));
     }
     if (order.size() != 1) {
       throw createWindowError(
@@ -252,7 +265,16 @@ final class WindowBinder {
               + " and offset type "
               + offset.type().kind().getSqlName());
     }
-    return new WindowFunction.Bound(kind, context.resolveCast(offset, type));
+    return createBound(kind, context.resolveCast(offset, type));
+  }
+
+  /** The planner checks only the offsets of the functions that read their frame. */
+  private WindowFunction.Bound createBound(BoundKind kind, Expression offset) {
+    if (Expressions.foldConstants(offset, context.getZone())
+        instanceof Expression.Literal literal) {
+      FrameOffsets.checkOffset(literal);
+    }
+    return new WindowFunction.Bound(kind, offset);
   }
 
   private static TermflowException createWindowError(String message) {

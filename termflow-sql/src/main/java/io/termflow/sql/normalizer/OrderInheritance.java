@@ -158,13 +158,13 @@ public final class OrderInheritance {
     if (found == null) {
       return node;
     }
-    if (node instanceof Sort sort
-        ? selectsRows(sort) && (hasNewSource || findOrder(sort.input(), false) == null)
-        : hasNewSource) {
-      avoidedDefects.add(
-          hasArraySource && exposesOrder(node)
-              ? PlanDefect.IGNORED_ELEMENT_ORDER
-              : PlanDefect.IGNORED_INPUT_ORDER);
+    // SQL leaves the order of a series, a list or a union open, so ignoring it was no defect.
+    boolean isOrderNew =
+        node instanceof Sort sort
+            ? selectsRows(sort) && (hasNewSource || findOrder(sort.input(), false) == null)
+            : hasNewSource;
+    if (isOrderNew && hasArraySource && exposesOrder(node)) {
+      avoidedDefects.add(PlanDefect.IGNORED_ELEMENT_ORDER);
     }
     Ordered input = numberCopies(found, node);
     LogicalPlan ordered =

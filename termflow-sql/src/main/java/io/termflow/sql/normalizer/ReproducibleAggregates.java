@@ -99,7 +99,7 @@ public final class ReproducibleAggregates {
     for (WindowFunction sum :
         Lists.extractItems(calls, call -> comparedIds.get(call.column().index()))) {
       if (!identicalIds.get(sum.column().index())) {
-        context.avoidedDefects().add(classifyCopy(sum.column().index()));
+        recordCorrelatedCopy(sum.column().index());
       }
       AggregateReducer reducer =
           new AggregateReducer(
@@ -153,17 +153,20 @@ public final class ReproducibleAggregates {
                     Lists.concatenate(call.order(), tieBreakers))));
   }
 
-  private PlanDefect classifyCopy(int id) {
-    return unscaledIds.get(id) ? PlanDefect.CORRELATED_COPIES : PlanDefect.SCALED_COPIES;
+  /** Rounding may decide the comparison of a sum with a multiple of another, also in PostgreSQL. */
+  private void recordCorrelatedCopy(int id) {
+    if (unscaledIds.get(id)) {
+      context.avoidedDefects().add(PlanDefect.CORRELATED_COPIES);
+    }
   }
 
   private void recordDefect(Aggregate aggregate, BitSet comparedIds) {
     for (AggregateFunction call : aggregate.functions()) {
       int id = call.column().index();
-      if (comparedIds.get(id)) {
-        context
-            .avoidedDefects()
-            .add(identicalIds.get(id) ? PlanDefect.DIFFERENT_COPIES : classifyCopy(id));
+      if (comparedIds.get(id) && identicalIds.get(id)) {
+        context.avoidedDefects().add(PlanDefect.DIFFERENT_COPIES);
+      } else if (comparedIds.get(id)) {
+        recordCorrelatedCopy(id);
       }
     }
   }

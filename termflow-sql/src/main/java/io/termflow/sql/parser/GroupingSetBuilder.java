@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 /** Expands a GROUP BY clause into its grouping sets. */
 final class GroupingSetBuilder {
   private final ExpressionBuilder expressions;
+  private final List<ExpressionNode> items = new ArrayList<>();
 
   GroupingSetBuilder(ExpressionBuilder expressions) {
     this.expressions = expressions;
@@ -24,7 +25,7 @@ final class GroupingSetBuilder {
     for (GroupingElementContext element : context.groupingElement()) {
       sets = combineSets(sets, expandElement(element));
     }
-    return new QueryNode.GroupBy(sets, context.distinct != null);
+    return new QueryNode.GroupBy(items, sets, context.distinct != null);
   }
 
   private List<List<ExpressionNode>> expandElement(GroupingElementContext context) {
@@ -32,7 +33,7 @@ final class GroupingSetBuilder {
       return List.of(
           context.expression() == null
               ? List.of()
-              : getFields(expressions.buildExpression(context.expression())));
+              : addItems(expressions.buildExpression(context.expression())));
     }
     List<List<ExpressionNode>> sets = new ArrayList<>();
     if (context.expressionList() == null) {
@@ -45,10 +46,10 @@ final class GroupingSetBuilder {
     sets.add(List.of());
     for (ExpressionNode item : expressions.buildList(context.expressionList())) {
       if (NameBuilder.hasText(context.kind, "rollup")) {
-        sets.addFirst(concatenateKeys(sets.getFirst(), getFields(item)));
+        sets.addFirst(concatenateKeys(sets.getFirst(), addItems(item)));
         checkSetCount(sets.size());
       } else {
-        sets = combineSets(sets, List.of(getFields(item), List.of()));
+        sets = combineSets(sets, List.of(addItems(item), List.of()));
       }
     }
     return sets;
@@ -67,10 +68,13 @@ final class GroupingSetBuilder {
     return Stream.concat(first.stream(), second.stream()).toList();
   }
 
-  private static List<ExpressionNode> getFields(ExpressionNode node) {
-    return node instanceof ExpressionNode.RowConstructor(List<ExpressionNode> fields)
-        ? fields
-        : List.of(node);
+  private List<ExpressionNode> addItems(ExpressionNode node) {
+    List<ExpressionNode> keys =
+        node instanceof ExpressionNode.RowConstructor(List<ExpressionNode> fields)
+            ? fields
+            : List.of(node);
+    items.addAll(keys);
+    return keys;
   }
 
   private static void checkSetCount(int setCount) {

@@ -1,7 +1,5 @@
 package io.termflow.sql.physical;
 
-import io.termflow.core.SqlState;
-import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
@@ -15,6 +13,7 @@ import io.termflow.dataflow.value.Intervals;
 import io.termflow.dataflow.value.ValueOrder;
 import io.termflow.sql.analysis.Columns;
 import io.termflow.sql.analysis.Failures;
+import io.termflow.sql.analysis.FrameOffsets;
 import io.termflow.sql.analysis.Lists;
 import io.termflow.sql.analysis.PlanDefect;
 import io.termflow.sql.analysis.PlannerContext;
@@ -274,24 +273,7 @@ public final class WindowPlanner {
   private Expression.Literal evaluateOffset(Expression offset) {
     Expression.Literal literal =
         new Expression.Literal(context.evaluateConstant(offset, "a frame offset"), offset.type());
-    if (literal.value().isNull()) {
-      throw new TermflowException(SqlState.NULL_VALUE_NOT_ALLOWED, "frame offset must not be null");
-    }
-    if (literal.type().kind() == TypeKind.DOUBLE
-        && Double.isNaN(Double.longBitsToDouble(literal.value().getLong()))) {
-      throw new TermflowException(
-          SqlState.INVALID_PRECEDING_OR_FOLLOWING_SIZE, "frame offset must not be NaN");
-    }
-    if (!isPositiveInfinity(literal)
-        && context
-                .evaluateConstant(
-                    context.createCall("<", literal, context.createCall("-", literal, literal)),
-                    "a frame offset")
-                .getLong()
-            != 0) {
-      throw new TermflowException(
-          SqlState.INVALID_PRECEDING_OR_FOLLOWING_SIZE, "frame offset must not be negative");
-    }
+    FrameOffsets.checkOffset(literal);
     return literal;
   }
 

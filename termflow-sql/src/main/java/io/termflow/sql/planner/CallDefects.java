@@ -16,6 +16,7 @@ import io.termflow.sql.analysis.Plans;
 import io.termflow.sql.logical.LogicalPlan;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Finds the defects of stored plans that only resolved calls, including implicit casts, reveal. */
@@ -37,18 +38,29 @@ final class CallDefects {
                             expression,
                             part -> {
                               if (part instanceof Call call) {
-                                if (call.name().startsWith(Expressions.ROUNDED_PREFIX)
-                                    && !(call.name().equals(Expressions.ROUNDED_POWER)
-                                        && context
-                                            .foldConstants(call.arguments().getLast())
-                                            .equals(TWO))) {
-                                  context.avoidedDefects().add(PlanDefect.LAST_BIT);
-                                }
-                                if (readsChangedZone(call, context)) {
-                                  context.avoidedDefects().add(PlanDefect.ZONE_HISTORY);
-                                }
+                                recordDefects(call, context);
                               }
                             })));
+  }
+
+  private static void recordDefects(Call call, PlannerContext context) {
+    String name = call.name();
+    Set<PlanDefect> defects = context.avoidedDefects();
+    if (name.matches(Expressions.ROUNDED_PREFIX + "(cbrt|\\w+h)")) {
+      defects.add(PlanDefect.HYPERBOLIC_LAST_BIT);
+    } else if (name.startsWith(Expressions.ROUNDED_PREFIX)
+        && !(name.equals(Expressions.ROUNDED_POWER)
+            && context.foldConstants(call.arguments().getLast()).equals(TWO))) {
+      defects.add(PlanDefect.LAST_BIT);
+    } else if (name.startsWith(Expressions.STRICT_PREFIX)
+        && !(context.foldConstants(call) instanceof Literal)) {
+      defects.add(PlanDefect.INVALID_INPUT);
+    } else if (name.equals("format_type")) {
+      defects.add(PlanDefect.TYPE_MODIFIER);
+    }
+    if (readsChangedZone(call, context)) {
+      defects.add(PlanDefect.ZONE_HISTORY);
+    }
   }
 
   private static boolean readsChangedZone(Call call, PlannerContext context) {
@@ -56,7 +68,7 @@ final class CallDefects {
     boolean isZoneFirst = call.name().equals("timezone");
     if (isZoneFirst
         || (call.name().equals("date_trunc") && arguments.size() == 3)
-        || (call.name().equals("make_timestamptz") && arguments.size() == 7)) {
+        || (call.name().endsWith("make_timestamptz") && arguments.size() == 7)) {
       Expression name =
           context.foldConstants(isZoneFirst ? arguments.getFirst() : arguments.getLast());
       return name.type().kind() != TypeKind.INTERVAL

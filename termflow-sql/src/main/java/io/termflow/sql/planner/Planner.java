@@ -63,6 +63,8 @@ public final class Planner {
           TopNPruning.class,
           WindowedCalls.class);
 
+  private static final int PARTIAL_SUMS_VERSION = 3;
+
   private Planner() {}
 
   /** Plans a materialized view, or refuses one that cannot be maintained with SQLSTATE 0A000. */
@@ -95,8 +97,10 @@ public final class Planner {
     context.avoidedDefects().addAll(binderDefects);
     context.avoidedDefects().addAll(orderDefects);
     CallDefects.recordDefects(root, context);
-    // No earlier plan marks its partial sums, which must not make it differ from this one.
-    context.disabledRules().add(PartialSums.class);
+    if (stored.plannerVersion() < PARTIAL_SUMS_VERSION) {
+      // Such a plan does not mark its partial sums, which must not make it differ from this one.
+      context.disabledRules().add(PartialSums.class);
+    }
     DataflowPlan current = planView(root, context);
     if (current.root().equals(stored.root()) && current.sources().equals(stored.sources())) {
       context.avoidedDefects().removeIf(defect -> !defect.isInEvaluation());

@@ -35,31 +35,38 @@ final class PlanDefectTest {
       textBlock =
 """
 UNREADABLE | SELECT lag(n, 1, '0.25') OVER (ORDER BY k) FROM e
-REPLACED | SELECT lag(n, 1, '0') OVER (ORDER BY k), lead(n, 1, NULL) OVER (ORDER BY k) FROM e
+UNREADABLE | SELECT lag(n, 1, '0') OVER (ORDER BY k), lead(n, 1, NULL) OVER (ORDER BY k) FROM e
 UNREADABLE | SELECT to_char(r, '99.999999') FROM e
-REPLACED | SELECT to_char(r, '999999.99'), r = ANY (ARRAY[k, 1]) FROM e
+UNREADABLE | SELECT to_char(r, '999999.99'), r = ANY (ARRAY[k, 1]) FROM e
 UNREADABLE_IF_SKIPPING | SELECT count(DISTINCT 1 / k), count(DISTINCT s) FROM e
+KEPT | SELECT lag(n, 1, '0.5') OVER (ORDER BY k), lead(n, 1, NULL) OVER (ORDER BY k) FROM e
+KEPT | SELECT s ~ '^(DE)-.*?\\d+$', regexp_replace(s, '(?:[^0-9])+', '', 'g') FROM e
+KEPT | SELECT k FROM e UNION ALL SELECT n FROM e UNION ALL SELECT f FROM e
+UNREADABLE | SELECT var_samp(f) FROM e
+UNREADABLE | SELECT s ~ '\\s' FROM e
+REPLACED | SELECT to_date(s, 'YYYYMMDD'), s::jsonb FROM e
+KEPT | SELECT to_date(s, 'YYYY-MM-DD'), to_timestamp(s, 'YYYY-MM-DD HH24:MI:SS'), decode(s, 'base64') FROM e
 KEPT | SELECT to_char(r, '999.99') FROM e
-REPLACED | SELECT to_char(n, '.99') FROM e
-REPLACED | SELECT to_timestamp(s, 'HH24:MI TZH') FROM e
+UNREADABLE | SELECT to_char(n, '.99') FROM e
+UNREADABLE | SELECT to_timestamp(s, 'HH24:MI TZH') FROM e
 KEPT | SELECT to_timestamp(s, 'HH24:MI:SS.MS') FROM e
-REPLACED | SELECT s::varchar = ANY (ARRAY['a'::char(3), 'b'::char(3)]) FROM e
-REPLACED | SELECT s::name FROM e
-KEPT | SELECT to_char(l, 'DD.MM'), to_char(n, '0.99'), s::json #>> '{a}', s = 'a'::name FROM e
-REPLACED | SELECT 'all' AS x, 'all' AS y, k FROM e GROUP BY ROLLUP (x, k)
-REPLACED | SELECT 10 ^ k FROM e
-REPLACED | SELECT atan2(f, 2) FROM e
-REPLACED | SELECT t AT TIME ZONE 'Europe/Oslo' FROM e
-REPLACED | SELECT t AT TIME ZONE s FROM e
+UNREADABLE | SELECT s::varchar = ANY (ARRAY['a'::char(3), 'b'::char(3)]) FROM e
+UNREADABLE | SELECT s::name FROM e
+KEPT | SELECT to_char(l, 'DD.MM'), to_char(n, '0.99'), to_json(s) #>> '{a}', s = 'a'::name FROM e
+UNREADABLE | SELECT 'all' AS x, 'all' AS y, k FROM e GROUP BY ROLLUP (x, k)
+UNREADABLE | SELECT 10 ^ k FROM e
+UNREADABLE | SELECT atan2(f, 2) FROM e
+UNREADABLE | SELECT t AT TIME ZONE 'Europe/Oslo' FROM e
+UNREADABLE | SELECT t AT TIME ZONE s FROM e
 KEPT | SELECT f ^ 2, t::date, t AT TIME ZONE 'America/New_York' FROM e
 UNREADABLE | SELECT r = ANY (ARRAY[0.1, 2]) FROM e
 UNREADABLE | SELECT s::char(2) = ANY (ARRAY['a ', 'b']) FROM e
 KEPT | SELECT r = ANY (ARRAY[0.5, 2]), s::char(2) = ANY (ARRAY['a', 'abc']) FROM e
 KEPT | SELECT n FROM e UNION ALL SELECT n FROM e UNION ALL SELECT f FROM e
 KEPT | SELECT s, count(DISTINCT m) FROM (SELECT s, max(n) OVER (PARTITION BY k) m FROM e) d GROUP BY ROLLUP (s)
-REPLACED | SELECT s ~* 'k' FROM e
-REPLACED | SELECT regexp_replace(s, 'k', '', 'gi') FROM e
-REPLACED | SELECT s ~ '(?i)k' FROM e
+UNREADABLE | SELECT s ~* 'k' FROM e
+UNREADABLE | SELECT regexp_replace(s, 'k', '', 'gi') FROM e
+UNREADABLE | SELECT s ~ '(?i)k' FROM e
 KEPT | SELECT s ~ '^k', regexp_replace(s, 'k', 'i', 'g') FROM e
 UNREADABLE | SELECT nullif(l, t) FROM e
 UNREADABLE | SELECT n FROM e EXCEPT SELECT r FROM e EXCEPT SELECT f FROM e
@@ -70,20 +77,20 @@ UNREADABLE | SELECT regexp_match(s, '.*?([0-9]+)') FROM e
 UNREADABLE | SELECT regexp_replace(s, '[^[:print:]]', '') FROM e
 UNREADABLE_IF_SKIPPING_OVERFLOW | SELECT count(DISTINCT k * k), count(DISTINCT s) FROM e
 UNREADABLE_IF_SKIPPING | SELECT CASE WHEN k > 0 THEN (SELECT sum(i.k / e.k) FROM e i) END FROM e
-REPLACED | SELECT n FROM e UNION ALL SELECT r FROM e UNION ALL SELECT f FROM e
-REPLACED | SELECT k FROM e WHERE k > 0 GROUP BY k HAVING sum(f) > (SELECT sum(f) / 10 FROM e)
+UNREADABLE | SELECT n FROM e UNION ALL SELECT r FROM e UNION ALL SELECT f FROM e
+KEPT | SELECT k FROM e WHERE k > 0 GROUP BY k HAVING sum(f) > (SELECT sum(f) / 10 FROM e)
 UNREADABLE | SELECT k, string_agg(x::text, ',') FROM e, unnest(a) x GROUP BY k
-REPLACED | SELECT k FROM e WHERE EXISTS (SELECT x FROM unnest(a) x WHERE x > k LIMIT 1)
-REPLACED | SELECT (SELECT 1 FROM unnest(a) x WHERE x > k LIMIT 1) FROM e
-REPLACED | SELECT (SELECT x FROM generate_series(1, k) x LIMIT 1) FROM e
+KEPT | SELECT k FROM e WHERE EXISTS (SELECT x FROM unnest(a) x WHERE x > k LIMIT 1)
+KEPT | SELECT (SELECT 1 FROM unnest(a) x WHERE x > k LIMIT 1) FROM e
+KEPT | SELECT (SELECT x FROM generate_series(1, k) x LIMIT 1) FROM e
 KEPT | SELECT (SELECT x FROM unnest(a) x ORDER BY x LIMIT 1), (SELECT array_agg(x) FROM unnest(a) x) FROM e
 UNREADABLE | SELECT s ~ '\\yk' FROM e
 UNREADABLE | SELECT s ~ '[\\W_]' FROM e
 UNREADABLE | SELECT s SIMILAR TO '[^]_%]+' FROM e
-REPLACED | SELECT s ~ '.*?[0-9]+', s ~ '\\\\y[a-z]\\W', regexp_replace(s, '(?:<).*?[*>]', '') FROM e
-REPLACED | SELECT regexp_match(s, '^(.*?)-(.*)$'), regexp_match(s, '\\*?([0-9]+)') FROM e
+UNREADABLE | SELECT s ~ '.*?[0-9]+', s ~ '\\\\y[a-z]\\W', regexp_replace(s, '(?:<).*?[*>]', '') FROM e
+UNREADABLE | SELECT regexp_match(s, '^(.*?)-(.*)$'), regexp_match(s, '\\*?([0-9]+)') FROM e
 """)
-  void defectPreventsReadsOnlyIfOrdinaryRowsAreWrong(Effect expected, String sql) {
+  void defectPreventsReadsIfRowsCanBeWrong(Effect expected, String sql) {
     assertEquals(expected, findEffect(sql), sql);
   }
 

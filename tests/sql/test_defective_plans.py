@@ -1,0 +1,94 @@
+"""After an upgrade, a view whose stored plan can be wrong has exact rows, or its reads fail with 55000."""
+
+from harness import wait_until
+
+ROLLUP = "SELECT n AS x, n AS y, count(*) FROM {} GROUP BY x, ROLLUP (y)"
+WINDOW = "events WHERE t > now() - interval '{}'"
+UNREADABLE_VIEWS = {
+    "two_names": ROLLUP.format("events"),
+    "constant": "SELECT 1 + 1 AS x, 1 + 1 AS y, count(*) FROM events GROUP BY ROLLUP (x)",
+    "window_key": "SELECT 1 AS x, count(*) OVER (PARTITION BY 1) FROM events GROUP BY ROLLUP (x)",
+    "unsigned": "SELECT (-n)::oid::text FROM events",
+    "roots": "SELECT cbrt(n) FROM events",
+    "long_window": ROLLUP.format(WINDOW.format("1 hour")),
+    "deadlines": ROLLUP.format("events WHERE t > now()"),
+}
+UNCHANGED_VIEWS = {
+    "subtotals": "SELECT 'all' AS label, n, count(*) FROM events GROUP BY ROLLUP (label, n)",
+    "stable_key": "SELECT coalesce(concat('a'), 'total'), count(*) FROM events GROUP BY ROLLUP (concat('a'))",
+    "same_sets": "SELECT n AS x, n AS y, sum(n ^ 3) FROM events GROUP BY ROLLUP ((x, y))",
+    "parsed": "SELECT s::jsonb AS a, s::interval AS b, to_date(s, 'YYYYMM') FROM events",
+}
+
+
+def is_refused(cluster, name):
+    return str(cluster.try_sql(f"TABLE {name}")).startswith("ERROR 55000")
+
+
+def describe_views(cluster, names):
+    return {
+        name: (
+            cluster.run_sql(f"SELECT oid FROM pg_class WHERE relname = '{name}'"),
+            sorted(cluster.run_sql(f"TABLE {name}"), key=str),
+        )
+        for name in names
+    }
+
+
+def test_views_of_the_third_release(start_cluster, third_release):
+    cluster = start_cluster(workers=1, release=third_release)
+    cluster.run_sql("CREATE TABLE events (n int, s text, t timestamptz) WITH (retention = '1 second')")
+    cluster.run_sql("CREATE TABLE items (n int PRIMARY KEY, s text)")
+    views = {
+        **UNREADABLE_VIEWS,
+        **UNCHANGED_VIEWS,
+        "replaced": ROLLUP.format("items"),
+        "days": "SELECT count(to_date(s, 'YYYYMMDD')) FROM items",
+    }
+    for name, query in views.items():
+        cluster.run_sql(f"CREATE MATERIALIZED VIEW {name} AS {query}")
+    cluster.run_sql("INSERT INTO items VALUES (1, '20240301'), (2, '20243')")
+    cluster.run_sql("INSERT INTO events VALUES (1, '202403', now())")
+    assert wait_until(lambda: cluster.run_sql("TABLE events") == [], 60)
+    unchanged_views = describe_views(cluster, UNCHANGED_VIEWS)
+    accepted_view = describe_views(cluster, ["two_names"])
+    cluster.restart()
+
+    assert [name for name in UNREADABLE_VIEWS if not is_refused(cluster, name)] == []
+    expected = [(1, 1, 1), (1, None, 1), (2, 2, 1), (2, None, 1)]
+    assert wait_until(lambda: cluster.run_sql("SELECT * FROM replaced ORDER BY 1, 2") == expected, 120)
+    assert describe_views(cluster, UNCHANGED_VIEWS) == unchanged_views
+
+    # The stored plan retracts the invalid row that it has accepted.
+    cluster.run_sql("DELETE FROM items WHERE n = 2; FLUSH")
+    assert cluster.run_sql("TABLE days") == [(1,)]
+
+    cluster.run_sql("ALTER MATERIALIZED VIEW two_names SET (allow_defective_plan = true)")
+    cluster.run_sql("ALTER MATERIALIZED VIEW two_names SET (state_limit = '1 GB')")
+    cluster.restart()
+    assert wait_until(lambda: describe_views(cluster, ["two_names"]) == accepted_view, 60)
+    cluster.run_sql("ALTER MATERIALIZED VIEW two_names RESET (allow_defective_plan)")
+    assert is_refused(cluster, "two_names")
+
+
+def test_window_within_the_retention_is_rebuilt(start_cluster, third_release):
+    cluster = start_cluster(workers=1, release=third_release)
+    for table in ("events", "schedules"):
+        cluster.run_sql(f"CREATE TABLE {table} (n int, t timestamptz) WITH (retention = '1 second')")
+        window = f"{table} WHERE t > now() - interval '1 hour'"
+        cluster.run_sql(f"CREATE MATERIALIZED VIEW recent_{table} AS {ROLLUP.format(window)}")
+        cluster.run_sql(f"INSERT INTO {table} VALUES (1, now() - interval '1 day')")
+        assert wait_until(lambda table=table: cluster.run_sql(f"TABLE {table}") == [], 60)
+        cluster.run_sql(f"ALTER TABLE {table} SET (retention = '2 hours')")
+    cluster.run_sql("CREATE MATERIALIZED VIEW totals AS SELECT count(y) FROM recent_events")
+    cluster.run_sql("INSERT INTO events VALUES (2, now())")
+    cluster.run_sql("INSERT INTO schedules VALUES (2, now() + interval '1 day')")
+    cluster.restart()
+
+    rows = wait_until(lambda: cluster.run_sql("SELECT * FROM recent_events ORDER BY 2"), 120)
+    assert rows == [(2, 2, 1), (2, None, 1)]
+    assert cluster.run_sql("TABLE totals") == [(1,)]
+    # Rows that are dated ahead can be in the window after their removal, also of a retention that is then raised.
+    assert is_refused(cluster, "recent_schedules")
+    cluster.run_sql("ALTER TABLE schedules SET (retention = '2 days')")
+    assert is_refused(cluster, "recent_schedules")
