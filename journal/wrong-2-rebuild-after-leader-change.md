@@ -20,7 +20,8 @@ What else a leader knows only in memory:
 | Backoffs, avoided workers, memory demand, checkpoints in doubt | Learns them from the next failure |
 | Waiting `FLUSH`es and subscribers | Their frontends repeat the requests |
 
-**Existing damage.** Nothing stored tells a damaged state from a correct one, so the changelog has a manual upgrade step.
+**Existing damage.** Nothing stored tells a damaged state from a correct one, so the changelog has a manual upgrade step. A `PlanDefect` for
+every earlier view on a view was tried. It made the correct views of both releases' fixtures unreadable where retention had removed input.
 
 **Cost.** A change of leader restarts a rebuild, as the view's first timer already did.
 

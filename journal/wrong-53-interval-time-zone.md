@@ -8,7 +8,8 @@ With `HOUR TO MINUTE` or `HOUR`, the statement was a syntax error.
 **Cause.** The parser discarded `INTERVAL`, so the text was read as a POSIX offset, which is positive west of Greenwich.
 
 **Fix.** The text is parsed as an interval, and the setting becomes `<+03>-03`, as in PostgreSQL. A view that was created
-under the wrong zone keeps it, because its definition stores only the offset.
+under the wrong zone stores only the offset, so no replacement can correct it. If its rows depend on that offset, its reads fail
+until the user replaces or accepts it (`OPPOSITE_OFFSET`).
 
 An independent tester of the fix found that `SET TIME ZONE 3` stored `3`, which `AT TIME ZONE` reads with the opposite sign.
 A number is now stored under its POSIX name too.

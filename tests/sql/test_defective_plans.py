@@ -92,3 +92,29 @@ def test_window_within_the_retention_is_rebuilt(start_cluster, third_release):
     assert is_refused(cluster, "recent_schedules")
     cluster.run_sql("ALTER TABLE schedules SET (retention = '2 days')")
     assert is_refused(cluster, "recent_schedules")
+
+
+def test_offset_of_the_second_release_is_refused_if_rows_depend_on_it(start_cluster, second_release):
+    cluster = start_cluster(workers=1, release=second_release)
+    cluster.run_sql("CREATE TABLE events (t timestamptz)")
+    views = {
+        "days": "SELECT t::date FROM events",
+        "later": "SELECT count(*) FROM events WHERE t > '2024-01-01 12:00'",
+        "instants": "SELECT max(t + interval '1 day') FROM events WHERE t > '2000-01-01 00:00Z'",
+    }
+    with cluster.connect() as connection:
+        connection.execute("SET TIME ZONE INTERVAL '+03:00'")
+        for name, query in views.items():
+            connection.execute(f"CREATE MATERIALIZED VIEW {name} AS {query}")
+    cluster.run_sql("INSERT INTO events VALUES ('2024-01-01 22:00Z')")
+    cluster.run_sql("FLUSH")
+    old_views = describe_views(cluster, ["instants"])
+    cluster.restart()
+
+    assert is_refused(cluster, "days")
+    assert is_refused(cluster, "later")
+    assert describe_views(cluster, old_views) == old_views
+    with cluster.connect() as connection:
+        connection.execute("SET TIME ZONE INTERVAL '+03:00'")
+        connection.execute(f"CREATE OR REPLACE MATERIALIZED VIEW days AS {views['days']}")
+    assert cluster.run_sql("SELECT t::text FROM days") == [("2024-01-02",)]

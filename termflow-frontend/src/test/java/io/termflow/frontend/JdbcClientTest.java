@@ -268,9 +268,9 @@ class JdbcClientTest {
 
   @Test
   void blockKeepsItsModesWhenSettingsAreReset() throws SQLException {
-    for (String begin :
-        List.of("BEGIN READ ONLY", "SET default_transaction_read_only = on; BEGIN")) {
-      execute(begin + "; RESET ALL");
+    for (boolean isDefault : List.of(false, true)) {
+      execute("SET default_transaction_read_only = " + isDefault);
+      execute((isDefault ? "BEGIN" : "BEGIN READ ONLY") + "; RESET ALL");
       assertFails("25006", "INSERT INTO u VALUES (1)");
       execute("ROLLBACK; RESET ALL");
     }

@@ -23,6 +23,7 @@ import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Predecessor;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.ViewState;
+import io.termflow.sql.analysis.PlanDefect;
 import io.termflow.sql.binder.ViewDefinition;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -148,6 +149,7 @@ public final class ViewReplacement {
 
   /** Replaces {@code view} with a new plan of its own query. */
   void replanView(Relation.View view) {
+    listWithDependents(view).forEach(this::checkTimeZone);
     trustsWindows = defectiveViews.findDefect(oldCatalog, view.id()) != null;
     replaceWithDependents(
         view, (Relation.View) bindStoredView(view), 0, List.of(ViewProperty.values()));
@@ -157,6 +159,7 @@ public final class ViewReplacement {
   void checkReplannable(Relation.View view) {
     trustsWindows = true;
     List<Relation> oldViews = listWithDependents(view);
+    oldViews.forEach(this::checkTimeZone);
     checkInputIsRetained(oldViews, view);
     oldViews.forEach(this::checkBinding);
   }
@@ -171,6 +174,19 @@ public final class ViewReplacement {
       if (dependent instanceof Relation.View view) {
         checkRemovedRows(view, cluster.getOffsets(listStreams(view), cancellation));
       }
+    }
+  }
+
+  /** A new plan would keep the stored zone, and so hide its defect. */
+  private void checkTimeZone(Relation relation) {
+    if (relation instanceof Relation.View view
+        && defectiveViews.listDefects(oldCatalog, view).contains(PlanDefect.OPPOSITE_OFFSET)) {
+      throw new TermflowException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "only you can tell whether materialized view \""
+              + view.name()
+              + "\" should have the UTC offset "
+              + view.plan().timeZone());
     }
   }
 

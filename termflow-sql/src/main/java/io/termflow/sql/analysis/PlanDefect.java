@@ -54,6 +54,7 @@ public enum PlanDefect {
   CORRELATED_COPIES(
       3, "two floating-point sums of the same rows can differ where the query compares them"),
   IGNORED_ELEMENT_ORDER(3, "LIMIT, a window or an aggregate ignores the order of an array"),
+  OPPOSITE_OFFSET(3, "SET TIME ZONE INTERVAL can have given the time zone the opposite sign"),
   KEY_MATCHED_BY_VALUE(
       4, "an expression that equals a key of grouping sets can be NULL in the wrong sets"),
   CATALOG_TYPE_CONVERSION(
@@ -133,7 +134,8 @@ public enum PlanDefect {
         || this == ASCII_CLASSES
         || this == MIXED_GREEDINESS
         || this == ZONE_HISTORY
-        || this == TYPE_MODIFIER;
+        || this == TYPE_MODIFIER
+        || this == OPPOSITE_OFFSET;
   }
 
   public boolean isPresentIn(int plannerVersion) {

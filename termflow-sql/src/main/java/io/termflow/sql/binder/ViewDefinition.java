@@ -11,8 +11,11 @@ import io.termflow.sql.parser.SqlParser;
 import io.termflow.sql.planner.InputWindow;
 import io.termflow.sql.planner.Planner;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -125,10 +128,22 @@ public record ViewDefinition(
   /** Returns the defects of an older planner that can affect the rows of {@code view}. */
   public static List<PlanDefect> findPlanDefects(Relation.View view, Catalog catalog) {
     Binding binding = fromView(view).bindMaterializedView(catalog, /* hasTextShifts= */ false);
+    Set<PlanDefect> defects = new HashSet<>(binding.avoidedDefects());
+    if (ZoneId.of(view.plan().timeZone()) instanceof ZoneOffset offset
+        && !fromView(view)
+            .withTimeZone(ZoneOffset.ofTotalSeconds(-offset.getTotalSeconds()))
+            .bindMaterializedView(catalog, /* hasTextShifts= */ false)
+            .statement()
+            .equals(binding.statement())) {
+      defects.add(PlanDefect.OPPOSITE_OFFSET);
+    }
     return Planner.findDefects(
-        ((BoundStatement.CreateView) binding.statement()).query().plan(),
-        binding.avoidedDefects(),
-        view.plan());
+        ((BoundStatement.CreateView) binding.statement()).query().plan(), defects, view.plan());
+  }
+
+  private ViewDefinition withTimeZone(ZoneId zone) {
+    return new ViewDefinition(
+        name, columns, query, zone.getId(), isMaterialized, inputBindings, dependencyIds);
   }
 
   public static List<InputWindow> listInputWindows(Relation.View view, Catalog catalog) {

@@ -7,6 +7,7 @@ import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Call;
 import io.termflow.dataflow.plan.Expression.Literal;
+import io.termflow.dataflow.value.Intervals;
 import io.termflow.dataflow.value.TimeZones;
 import io.termflow.dataflow.value.ZoneHistory;
 import io.termflow.sql.analysis.Columns;
@@ -15,6 +16,7 @@ import io.termflow.sql.analysis.PlannerContext;
 import io.termflow.sql.analysis.Plans;
 import io.termflow.sql.logical.LogicalPlan;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -24,6 +26,20 @@ final class CallDefects {
   /** A square was always rounded correctly. */
   private static final Expression TWO =
       new Literal(Value.of(Double.doubleToLongBits(2)), DataType.DOUBLE);
+
+  private static final Set<String> ZONE_INDEPENDENT_FUNCTIONS =
+      Set.of(
+          Expressions.CASE,
+          Expressions.COALESCE,
+          Expressions.GREATEST,
+          Expressions.LEAST,
+          Expressions.IN,
+          Expressions.IS_NULL,
+          Expressions.IS_NOT_DISTINCT,
+          Expressions.MICROSECONDS_BETWEEN,
+          "date_bin",
+          "isfinite",
+          "timezone");
 
   private CallDefects() {}
 
@@ -58,9 +74,40 @@ final class CallDefects {
     } else if (name.equals("format_type")) {
       defects.add(PlanDefect.TYPE_MODIFIER);
     }
+    if (context.zone() instanceof ZoneOffset offset
+        && offset.getTotalSeconds() != 0
+        && readsFixedOffset(call)) {
+      defects.add(PlanDefect.OPPOSITE_OFFSET);
+    }
     if (readsChangedZone(call, context)) {
       defects.add(PlanDefect.ZONE_HISTORY);
     }
+  }
+
+  private static boolean readsFixedOffset(Call call) {
+    List<Expression> arguments = call.arguments();
+    boolean isIndependent =
+        switch (call.name()) {
+          case "+", "-" ->
+              arguments.stream()
+                  .allMatch(
+                      argument ->
+                          argument.type().kind() != TypeKind.INTERVAL
+                              || (argument instanceof Literal(Value.BytesValue interval, _)
+                                  && Intervals.fromValue(interval).months() == 0));
+          case Expressions.CAST -> arguments.getFirst().type().kind() == call.type().kind();
+          case "date_trunc" -> arguments.size() == 3;
+          case "to_timestamp" -> arguments.size() == 1;
+          default ->
+              Expressions.isComparison(call.name())
+                  || ZONE_INDEPENDENT_FUNCTIONS.contains(call.name());
+        };
+    return !isIndependent && hasInstant(call);
+  }
+
+  private static boolean hasInstant(Call call) {
+    return Stream.concat(Stream.of(call), call.arguments().stream())
+        .anyMatch(value -> value.type().getElementType().kind() == TypeKind.TIMESTAMPTZ);
   }
 
   private static boolean readsChangedZone(Call call, PlannerContext context) {
@@ -78,8 +125,7 @@ final class CallDefects {
     }
     return !Expressions.isComparison(call.name())
         && !(Columns.readsNone(call) && Expressions.containsNow(call))
-        && Stream.concat(Stream.of(call), arguments.stream())
-            .anyMatch(value -> value.type().getElementType().kind() == TypeKind.TIMESTAMPTZ)
+        && hasInstant(call)
         && ZoneHistory.differsFromRuntime(context.zone());
   }
 }
