@@ -49,6 +49,10 @@ final class DiskFormatTest {
     Fixture fixture = new Fixture(releaseDirectory);
     LocalCluster cluster = startStoredCluster(fixture.getArchive(), name, Fixture.getSize(name));
     try (var client = new SqlClient(cluster.getLayout().getSqlAddresses(), 0)) {
+      if (releaseDirectory.endsWith("6d0b823e")) {
+        acceptRefusedView(client, "truncated_recent_ranks");
+        acceptRefusedView(client, "truncated_spreads");
+      }
       TruncatedInput truncatedInput = new TruncatedInput(client, fixture.listViews());
       truncatedInput.checkStoredContent();
       checkContentAndWrite(fixture, client);
@@ -82,6 +86,7 @@ final class DiskFormatTest {
             "single",
             new ClusterSize(1, 1, 1, 1, 1));
     try (var client = new SqlClient(cluster.getLayout().getSqlAddresses(), 0)) {
+      acceptRefusedView(client, "float_spread");
       String reportedViews =
           "SELECT view_name FROM termflow.views WHERE last_error LIKE 'rows can be wrong%'";
       TruncatedInput.waitUntil(
@@ -134,6 +139,13 @@ final class DiskFormatTest {
     } finally {
       cluster.killAll();
     }
+  }
+
+  /** The plan of {@code view} can be wrong for rare input, and retention has removed its input. */
+  private static void acceptRefusedView(SqlClient client, String view) {
+    assertEquals(
+        "55000", assertThrows(SQLException.class, () -> readWarning(client, view)).getSQLState());
+    client.execute("ALTER MATERIALIZED VIEW " + view + " SET (allow_defective_plan = true)");
   }
 
   @Test
