@@ -85,7 +85,8 @@ record StagedChange(
             alter.indexes(),
             alter.droppedViewIds(),
             alter.stateLimitBytes(),
-            /* isRename= */ false);
+            /* isRename= */ false,
+            alter.acceptedPlannerVersion());
     if (!hasSameSchema(boundRelations.getFirst(), catalog.getRelation(alter.relationId()))) {
       throw createConflict("\"" + boundRelations.getFirst().name() + "\" was altered");
     }
