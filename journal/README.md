@@ -119,6 +119,7 @@ attempts. Its figures are those of the code at that time. [docs/](../docs) descr
 
 ## Tests and reviews
 
+- [Scheduling the tests](test-scheduling.md)
 - [Comparing the SQL with PostgreSQL](differential-testing.md)
 - [The tests can fail](mutation-checks.md)
 - [An independent audit, and the disk faults that it closed](audit.md)

@@ -39,7 +39,7 @@ All are single runs on a machine with other load.
 
 `dimension_update_exhausts_heap` took 120 s on shared cores, too near its timeouts, so it has cores of its own.
 
-The split also found that five JUnit tests had lost their resources in the move of the packages.
+The measurement of `mvn verify` found that five JUnit tests had lost their resources in the move of the packages.
 
 ## Not done
 
