@@ -298,10 +298,12 @@ public final class ChangeReader {
     }
 
     private void requestPage(String nodeId, Connection connection, Request<ResultPage> request) {
+      CompletableFuture<ResultPage> response = connection.call(request, OWNER_TIMEOUT_MILLIS);
       views.loop.observe(
-          connection.call(request, OWNER_TIMEOUT_MILLIS),
+          response,
           page -> handlePage(nodeId, connection, page),
           failure -> {
+            connection.cancelCall(response);
             if (failure.getSqlState() == SqlState.CONNECTION_FAILURE
                 && views.silentNodeIds.add(nodeId)) {
               views.loop.schedule(SILENCE_MILLIS, () -> views.silentNodeIds.remove(nodeId));

@@ -28,18 +28,18 @@ import org.jspecify.annotations.Nullable;
  * Reads one task's rows at one epoch from whichever worker returns all of them first.
  *
  * <p>A round tries the owner, the holders of the newest chunks, and then the view's other workers.
- * The next worker is tried at once after an error, and in parallel after silence. Between rounds
- * the list of live workers is refreshed. Pages of different workers are never combined, because
- * their row orders can differ.
+ * The next worker is tried at once after an error, and in parallel if it does not answer a ping. A
+ * worker that is merely busy keeps the read, because the next one would have to load a checkpoint.
+ * Every attempt that is no longer needed is canceled on its worker. Between rounds the list of live
+ * workers is refreshed. Pages of different workers are never combined, because their row orders can
+ * differ.
  */
 final class TaskRead {
   /** After this much silence the worker is pinged. */
   private static final long PING_DELAY_MILLIS = 50;
 
-  /** A worker that answers pings gets longer, because the next one must load a checkpoint. */
-  private static final long BUSY_HEDGE_DELAY_MILLIS = 400;
-
-  private static final long BULK_HEDGE_DELAY_MILLIS = 5000;
+  /** A worker that has answered a ping is pinged again after this much further silence. */
+  private static final long PING_INTERVAL_MILLIS = 100;
 
   /** A bulk read avoids a worker that has this many pages to send that nobody needs any more. */
   private static final int MAX_ABANDONED_PAGE_COUNT = 4;
@@ -160,13 +160,19 @@ final class TaskRead {
   }
 
   private @Nullable WorkerEndpoint findIfUntried(String nodeId) {
-    boolean isCongested =
-        read.isBulk() && abandonedPageCounts.getOrDefault(nodeId, 0) >= MAX_ABANDONED_PAGE_COUNT;
-    return isCongested || triedNodeIds.contains(nodeId) ? null : epochClient.findLiveWorker(nodeId);
+    WorkerEndpoint worker =
+        triedNodeIds.contains(nodeId) ? null : epochClient.findLiveWorker(nodeId);
+    if (worker != null
+        && read.isBulk()
+        && abandonedPageCounts.getOrDefault(nodeId, 0) >= MAX_ABANDONED_PAGE_COUNT) {
+      lastError = "worker " + nodeId + " is still sending the pages of earlier reads";
+      return null;
+    }
+    return worker;
   }
 
   private void requestPage(Attempt attempt, Request<ResultPage> request) {
-    scheduleHedge(attempt);
+    scheduleProbe(attempt, probes.isSilent(attempt.nodeId) ? 0 : PING_DELAY_MILLIS);
     CompletableFuture<ResultPage> response = attempt.connection.call(request, PAGE_TIMEOUT_MILLIS);
     attempt.page = response;
     loop.observe(
@@ -210,7 +216,11 @@ final class TaskRead {
       failRead(failure.getMessage());
     } else {
       lastError = "worker " + attempt.nodeId + ": " + failure.getMessage();
-      tryNextWorker();
+      if (activeAttempts.isEmpty()) {
+        tryNextWorker();
+      } else {
+        scheduleProbe(activeAttempts.getLast(), 0);
+      }
     }
   }
 
@@ -227,6 +237,9 @@ final class TaskRead {
     activeAttempts.remove(attempt);
     attempt.batches.clear();
     memory.reserveBytes(-attempt.reservedBytes);
+    if (attempt.page != null) {
+      attempt.connection.cancelCall(attempt.page);
+    }
     if (read.isBulk() && attempt.page != null) {
       abandonedPageCounts.merge(attempt.nodeId, 1, Integer::sum);
       var _ =
@@ -235,23 +248,27 @@ final class TaskRead {
     }
   }
 
-  private void scheduleHedge(Attempt attempt) {
+  private void scheduleProbe(Attempt attempt, long delayMillis) {
     cancelHedge();
     long generation = hedgeGeneration;
-    long busyDelayMillis = read.isBulk() ? BULK_HEDGE_DELAY_MILLIS : BUSY_HEDGE_DELAY_MILLIS;
     hedgeTimer =
         loop.schedule(
-            probes.isSilent(attempt.nodeId) ? 0 : PING_DELAY_MILLIS,
+            delayMillis,
             () ->
                 loop.observe(
                     probes.probeWorker(attempt.nodeId, attempt.connection),
-                    isResponsive -> hedgeAfter(generation, isResponsive ? busyDelayMillis : 0),
+                    isResponsive -> handleProbe(attempt, generation, isResponsive),
                     _ -> {}));
   }
 
-  private void hedgeAfter(long generation, long delayMillis) {
-    if (generation == hedgeGeneration) {
-      hedgeTimer = loop.schedule(delayMillis, this::tryNextWorker);
+  private void handleProbe(Attempt attempt, long generation, boolean isResponsive) {
+    if (generation != hedgeGeneration) {
+      return;
+    }
+    if (isResponsive) {
+      scheduleProbe(attempt, PING_INTERVAL_MILLIS);
+    } else {
+      hedgeTimer = loop.schedule(0, this::tryNextWorker);
     }
   }
 
@@ -268,7 +285,6 @@ final class TaskRead {
         && activeAttempts.stream()
             .allMatch(attempt -> epochClient.findLiveWorker(attempt.nodeId) == null)) {
       failRead(lastError);
-
       return;
     }
     isBetweenRounds = true;

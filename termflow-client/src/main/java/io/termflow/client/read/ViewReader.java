@@ -25,8 +25,8 @@ public final class ViewReader {
    *
    * @param retryMillis for how long to retry while no worker can serve the epoch; the read then
    *     fails with {@code SERIALIZATION_FAILURE}
-   * @param isBulk whether the rows are so many that asking several workers at once adds more load
-   *     than it saves time
+   * @param isBulk whether the rows are so many that the pages of abandoned reads can congest a
+   *     worker's link
    */
   public record ViewRead(
       long viewId,

@@ -2,6 +2,7 @@ package io.termflow.frontend.read;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.client.node.CoordinatorClient;
 import io.termflow.client.read.EpochClient;
@@ -62,6 +63,8 @@ class ViewReaderTest {
   private final Map<String, WorkerEndpoint> liveWorkers = new LinkedHashMap<>();
   private final Map<String, SqlState> errors = new HashMap<>();
   private final List<String> requestedWorkers = new ArrayList<>();
+  private final List<CompletableFuture<ResultPage>> responses = new ArrayList<>();
+  private long pageDelayMillis = 3;
   private long catalogVersion;
   private int epochRequestCount;
   private SimulatedCluster cluster;
@@ -127,8 +130,9 @@ class ViewReaderTest {
                                     List.of(
                                         Value.of((page + WORKERS.indexOf(name)) % PAGE_COUNT))));
                         CompletableFuture<ResultPage> response = new CompletableFuture<>();
+                        responses.add(response);
                         workerLoop.schedule(
-                            3,
+                            pageDelayMillis,
                             () ->
                                 response.complete(
                                     new ResultPage(List.of(rows), (page + 1) % PAGE_COUNT)));
@@ -209,6 +213,29 @@ class ViewReaderTest {
       cluster.runFor(300);
       assertEquals(pause == 0, requestedWorkers.contains("holder"), "pause " + pause);
     }
+  }
+
+  @Test
+  void busyOwnerKeepsTheRead() {
+    startCluster(8);
+    pageDelayMillis = 10_000;
+    assertAllRows(startRead(1000), 50_000);
+    assertEquals(Collections.nCopies(PAGE_COUNT, "owner"), requestedWorkers);
+  }
+
+  @Test
+  void busyOwnerThatBecomesSilentLosesTheRead() {
+    startCluster(9);
+    pageDelayMillis = 10_000;
+    CompletableFuture<List<Batch>> read = startRead(1000);
+    cluster.runFor(2000);
+    pageDelayMillis = 3;
+    cluster.getMachine("owner").setPaused(true);
+    assertAllRows(read, 300);
+
+    cluster.getMachine("owner").setPaused(false);
+    cluster.runFor(100);
+    assertTrue(responses.getFirst().isCompletedExceptionally(), "the owner's page is canceled");
   }
 
   @Test

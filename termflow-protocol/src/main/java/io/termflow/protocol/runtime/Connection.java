@@ -44,6 +44,17 @@ public interface Connection {
   <R extends Message> CompletableFuture<R> call(Request<R> request, long timeoutMillis);
 
   /**
+   * Asks the peer to stop working on {@code call}, a result of {@link #call} that may have timed
+   * out. The peer fails its handler's future with {@code QUERY_CANCELED}, so that future must not
+   * be shared between requests. The call still completes, with that error or with the response.
+   */
+  default void cancelCall(CompletableFuture<?> call) {}
+
+  static TermflowException createCancellationError() {
+    return new TermflowException(SqlState.QUERY_CANCELED, "the caller has canceled the request");
+  }
+
+  /**
    * Moves this connection's system calls to {@code socketLoop}, a loop of the same node, unless
    * they have been moved. Callbacks stay on the connection's loop, and received messages wait up to
    * {@code delayMillis}, which is the same for all connections of a socket loop, for others to

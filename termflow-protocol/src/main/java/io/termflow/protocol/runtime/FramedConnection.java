@@ -13,6 +13,7 @@ import io.termflow.protocol.message.Request;
 import io.termflow.protocol.message.StatusMessage.GetProcessUsage;
 import io.termflow.protocol.message.StatusMessage.ProcessUsage;
 import io.termflow.protocol.model.PeerIdentity;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,9 +46,18 @@ public abstract class FramedConnection implements Connection {
   private static final int REQUEST = 2;
   private static final int RESPONSE = 3;
   private static final int ERROR = 4;
+  private static final int CANCEL = 5;
   private static final int IDENTITY_FLAG = 0x40;
 
   private record RemoteError(SqlState sqlState, String message) {}
+
+  private static final class CallFuture extends CompletableFuture<Message> {
+    final long callId;
+
+    CallFuture(long callId) {
+      this.callId = callId;
+    }
+  }
 
   private record PendingCall(
       CompletableFuture<Message> future, long deadlineMillis, long timeoutMillis) {}
@@ -58,6 +68,7 @@ public abstract class FramedConnection implements Connection {
   private final IdentityExchange identities;
   private final String peerName;
   private final Map<Long, PendingCall> pendingCalls = new LinkedHashMap<>();
+  private final Map<Long, CompletableFuture<?>> pendingResponses = new HashMap<>();
   private long lastCallId;
   private EventLoop.@Nullable Timer expiryTimer;
   private long expiryMillis;
@@ -107,7 +118,7 @@ public abstract class FramedConnection implements Connection {
   public final <R extends Message> CompletableFuture<R> call(
       Request<R> request, long timeoutMillis) {
     long callId = ++lastCallId;
-    CompletableFuture<Message> future = new CompletableFuture<>();
+    CompletableFuture<Message> future = new CallFuture(callId);
     try {
       sendFrame(REQUEST, callId, Message.class, (Message) request);
     } catch (TermflowException unencodable) {
@@ -121,6 +132,11 @@ public abstract class FramedConnection implements Connection {
     pendingCalls.put(callId, call);
     scheduleExpiry(call.deadlineMillis());
     return (CompletableFuture<R>) future;
+  }
+
+  @Override
+  public final void cancelCall(CompletableFuture<?> call) {
+    sendFrame(CANCEL, ((CallFuture) call).callId, Message.class, Message.DONE);
   }
 
   @Override
@@ -217,6 +233,7 @@ public abstract class FramedConnection implements Connection {
         Request<?> request = (Request<?>) message;
         yield () -> answerRequest(callId, request);
       }
+      case CANCEL -> () -> cancelResponse(callId);
       case RESPONSE ->
           () -> {
             CompletableFuture<Message> future = removeCall(callId);
@@ -285,6 +302,10 @@ public abstract class FramedConnection implements Connection {
     } catch (TermflowException refusal) {
       response = CompletableFuture.failedFuture(refusal);
     }
+    if (!response.isDone()) {
+      pendingResponses.put(callId, response);
+      var _ = response.whenComplete((_, _) -> pendingResponses.remove(callId));
+    }
     loop.observe(
         response,
         result -> {
@@ -295,6 +316,12 @@ public abstract class FramedConnection implements Connection {
           }
         },
         failure -> sendError(callId, failure));
+  }
+
+  private void cancelResponse(long callId) {
+    if (pendingResponses.get(callId) instanceof CompletableFuture<?> response) {
+      response.completeExceptionally(Connection.createCancellationError());
+    }
   }
 
   private void sendError(long callId, TermflowException failure) {

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Results that are loaded from checkpoint chunks: for a task whose owner is dead or restoring, a
  * suspended view, or an epoch that was pinned for longer than its owner keeps it.
+ *
+ * <p>A load runs only while a reader waits for it. It is then paused and not discarded, so that
+ * readers whose timeout is shorter than the load succeed after some retries.
  */
 final class CheckpointResults implements Budget.Reclaimer {
   private static final int MAX_CACHED_COUNT = 32;
@@ -45,9 +48,34 @@ final class CheckpointResults implements Budget.Reclaimer {
     final Reservation reservation =
         services.memory().getBudget().createReservation("loaded results");
     long lastUseMillis;
+    int readerCount;
 
     Entry(ReadResult read) {
       this.read = read;
+    }
+
+    boolean isLoading() {
+      return !result.isDone() && readerCount > 0;
+    }
+
+    /** The reader waits until {@code page} completes. */
+    void addReader(CompletableFuture<?> page) {
+      lastUseMillis = services.loop().getMonotonicMillis();
+      if (!result.isDone()) {
+        readerCount++;
+        services.loop().observe(page, _ -> removeReader(), _ -> removeReader());
+        services.scheduler().wakeJob(this);
+      }
+    }
+
+    private void removeReader() {
+      readerCount--;
+      lastUseMillis = services.loop().getMonotonicMillis();
+    }
+
+    @Override
+    public boolean isRead() {
+      return true;
     }
 
     /** Frees the memory, and fails the readers if the load has not finished. */
@@ -87,7 +115,7 @@ final class CheckpointResults implements Budget.Reclaimer {
 
     @Override
     public boolean runStep() {
-      if (result.isDone() || loader == null || space == null || reader == null) {
+      if (!isLoading() || loader == null || space == null || reader == null) {
         return false;
       }
       try {
@@ -117,7 +145,7 @@ final class CheckpointResults implements Budget.Reclaimer {
       if (reservation.tryReserveBytes(Math.max(0, byteCount - reservation.getReservedBytes()))) {
         return;
       }
-      List<Entry> otherLoads = listEntries(entry -> entry != this && !entry.result.isDone());
+      List<Entry> otherLoads = listEntries(entry -> entry != this && entry.isLoading());
       if (byteCount > memoryLimit.getAsLong()
           || otherLoads.stream().anyMatch(other -> other.sequence < sequence)) {
         throw createShortageError();
@@ -152,7 +180,7 @@ final class CheckpointResults implements Budget.Reclaimer {
     this.coordinator = coordinator;
   }
 
-  CompletableFuture<ResultStore> loadResult(ReadResult read) {
+  CompletableFuture<ResultStore> loadResult(ReadResult read, CompletableFuture<?> page) {
     Key key = new Key(read.viewId(), read.term(), read.epoch(), read.taskIndex());
     Entry entry = entries.get(key);
     if (entry == null) {
@@ -171,19 +199,19 @@ final class CheckpointResults implements Budget.Reclaimer {
                   .thenAccept(entry::startLoading),
               _ -> {},
               entry::close);
-      listEntries(other -> other.result.isDone()).reversed().stream()
+      listEntries(other -> !other.isLoading()).reversed().stream()
           .skip(MAX_CACHED_COUNT)
           .forEach(Entry::evict);
     }
-    entry.lastUseMillis = services.loop().getMonotonicMillis();
+    entry.addReader(page);
     return entry.result;
   }
 
-  /** Evicts the finished results, least recently used first. */
+  /** Evicts the finished results and paused loads, least recently used first. */
   @Override
   public void reclaimBytes(long byteCount) {
     long freedBytes = 0;
-    for (Entry entry : listEntries(other -> other.result.isDone())) {
+    for (Entry entry : listEntries(other -> !other.isLoading())) {
       if (freedBytes < byteCount) {
         freedBytes += entry.reservation.getReservedBytes();
         entry.evict();
@@ -195,7 +223,7 @@ final class CheckpointResults implements Budget.Reclaimer {
     long nowMillis = services.loop().getMonotonicMillis();
     listEntries(
             entry ->
-                entry.result.isDone()
+                !entry.isLoading()
                     && nowMillis - entry.lastUseMillis
                         > WorkerTiming.CHECKPOINT_RESULT_RETENTION.getMillis())
         .forEach(Entry::evict);

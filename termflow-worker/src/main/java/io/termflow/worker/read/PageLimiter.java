@@ -57,6 +57,7 @@ final class PageLimiter {
     Pages pages = pagesByConnection.get(connection);
     if (pages != null && pages.byteCounts.remove(job) instanceof Long byteCount) {
       pages.totalBytes -= byteCount;
+      pages.waitingJobs.remove(job);
       if (pages.byteCounts.isEmpty()) {
         pagesByConnection.remove(connection);
       }

@@ -18,16 +18,23 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Answers reads of committed epochs in pages, sharing the thread fairly with the tasks. */
+/**
+ * Answers reads of committed epochs in pages. Failing the future of a page stops its work.
+ *
+ * <p>Reads of rows get the {@link Scheduler}'s share for reads. A read of changes is scheduled like
+ * a task, so that scans cannot delay a dependent view; each reader has one per commit.
+ */
 public final class ResultServer {
   private static final long PAGE_BYTES = 2 << 20;
 
   /** Readers of changes request the first page before they have reserved any memory. */
   private static final long FIRST_CHANGE_PAGE_BYTES = 256 << 10;
 
-  private record OpenCursor(Connection connection, ResultStore.Cursor cursor, long lastUseMillis) {}
+  private record OpenCursor(
+      Connection connection, ResultStore.Cursor cursor, boolean hasChanges, long lastUseMillis) {}
 
   private final WorkerServices services;
   private final TaskManager tasks;
@@ -65,28 +72,40 @@ public final class ResultServer {
   /** With a positive {@code maxWholeValueCount}, this answers a {@code ReadResultOrWhole}. */
   public CompletableFuture<ResultPage> readResult(
       Connection connection, ReadResult read, int maxWholeValueCount) {
-    ResultStore resident = tasks.findResult(read);
-    CompletableFuture<ResultStore> result =
-        resident != null ? CompletableFuture.completedFuture(resident) : loadResult(read);
-    return result.thenCompose(
+    CompletableFuture<ResultPage> page = new CompletableFuture<>();
+    Consumer<ResultStore> startPage =
         store -> {
-          if (maxWholeValueCount == 0 || store.getMaxValueCount() > maxWholeValueCount) {
-            return readPage(connection, store.openCursor(read.epoch(), read.scan(), read.slice()));
-          }
-          return readPage(connection, store.openWholeCursor(read.epoch()))
-              .thenApply(page -> new ResultPage(page.batches(), page.cursorId(), true));
-        });
+          boolean isWhole =
+              maxWholeValueCount != 0 && store.getMaxValueCount() <= maxWholeValueCount;
+          ResultStore.Cursor cursor =
+              isWhole
+                  ? store.openWholeCursor(read.epoch())
+                  : store.openCursor(read.epoch(), read.scan(), read.slice());
+          new PageJob(connection, cursor, false, isWhole, PAGE_BYTES, page).start();
+        };
+    ResultStore resident = tasks.findResult(read);
+    (resident != null ? CompletableFuture.completedFuture(resident) : loadResult(read, page))
+        .thenAccept(startPage)
+        .exceptionally(
+            failure -> {
+              page.completeExceptionally(failure);
+              return null;
+            });
+    return page;
   }
 
-  private CompletableFuture<ResultStore> loadResult(ReadResult read) {
+  private CompletableFuture<ResultStore> loadResult(ReadResult read, CompletableFuture<?> page) {
     return tasks
         .awaitEpoch(read)
         .thenCompose(
             _ -> {
               ResultStore resident = tasks.findResult(read);
-              return resident != null
-                  ? CompletableFuture.completedFuture(resident)
-                  : checkpointResults.loadResult(read);
+              if (resident != null) {
+                return CompletableFuture.completedFuture(resident);
+              }
+              return page.isDone()
+                  ? CompletableFuture.failedFuture(Connection.createCancellationError())
+                  : checkpointResults.loadResult(read, page);
             });
   }
 
@@ -105,62 +124,89 @@ public final class ResultServer {
     return readPage(
         connection,
         store.openChangeCursor(read.from().epoch(), to.epoch(), to.scan(), to.slice()),
+        true,
         FIRST_CHANGE_PAGE_BYTES);
   }
 
   public CompletableFuture<ResultPage> readNextPage(Connection connection, long cursorId) {
-    ResultStore.Cursor cursor = removeCursor(connection, cursorId);
-    if (cursor == null) {
+    OpenCursor open = removeCursor(connection, cursorId);
+    if (open == null) {
       throw new TermflowException(
           SqlState.SERIALIZATION_FAILURE, "result cursor " + cursorId + " has expired");
     }
-    return readPage(connection, cursor);
+    return readPage(connection, open.cursor(), open.hasChanges(), PAGE_BYTES);
   }
 
   public void closeCursor(Connection connection, long cursorId) {
-    ResultStore.Cursor cursor = removeCursor(connection, cursorId);
-    if (cursor != null) {
-      cursor.close();
+    OpenCursor open = removeCursor(connection, cursorId);
+    if (open != null) {
+      open.cursor().close();
     }
   }
 
-  private ResultStore.@Nullable Cursor removeCursor(Connection connection, long cursorId) {
+  private @Nullable OpenCursor removeCursor(Connection connection, long cursorId) {
     OpenCursor open = openCursors.get(cursorId);
     if (open == null || open.connection() != connection) {
       return null;
     }
     openCursors.remove(cursorId);
-    return open.cursor();
-  }
-
-  private CompletableFuture<ResultPage> readPage(Connection connection, ResultStore.Cursor cursor) {
-    return readPage(connection, cursor, PAGE_BYTES);
+    return open;
   }
 
   private CompletableFuture<ResultPage> readPage(
-      Connection connection, ResultStore.Cursor cursor, long pageBytes) {
-    PageJob job = new PageJob(connection, cursor, pageBytes);
-    services.scheduler().runSlice(job);
-    return job.page;
+      Connection connection, ResultStore.Cursor cursor, boolean hasChanges, long pageBytes) {
+    CompletableFuture<ResultPage> page = new CompletableFuture<>();
+    new PageJob(connection, cursor, hasChanges, false, pageBytes, page).start();
+    return page;
   }
 
   private final class PageJob implements Scheduler.Job {
     private final Connection connection;
     private final ResultStore.Cursor cursor;
-    private final List<Batch> batches = new ArrayList<>();
-    private final CompletableFuture<ResultPage> page = new CompletableFuture<>();
+    private final boolean hasChanges;
+    private final boolean isWhole;
     private final long pageBytes;
+    private final CompletableFuture<ResultPage> page;
+    private final List<Batch> batches = new ArrayList<>();
     private long byteCount;
 
-    PageJob(Connection connection, ResultStore.Cursor cursor, long pageBytes) {
-      this.pageBytes = pageBytes;
+    PageJob(
+        Connection connection,
+        ResultStore.Cursor cursor,
+        boolean hasChanges,
+        boolean isWhole,
+        long pageBytes,
+        CompletableFuture<ResultPage> page) {
       this.connection = connection;
       this.cursor = cursor;
+      this.hasChanges = hasChanges;
+      this.isWhole = isWhole;
+      this.pageBytes = pageBytes;
+      this.page = page;
+    }
+
+    void start() {
+      services
+          .loop()
+          .observe(
+              page,
+              _ -> limiter.finishPage(connection, this),
+              _ -> {
+                limiter.finishPage(connection, this);
+                batches.clear();
+                cursor.close();
+              });
+      services.scheduler().startJob(this);
+    }
+
+    @Override
+    public boolean isRead() {
+      return !hasChanges;
     }
 
     @Override
     public boolean runStep() {
-      if (!limiter.admitStep(connection, this, byteCount)) {
+      if (page.isDone() || !limiter.admitStep(connection, this, byteCount)) {
         return false;
       }
       try {
@@ -171,16 +217,12 @@ public final class ResultServer {
         Batch batch = cursor.readBatch();
         if (batch == null) {
           cursor.close();
-          page.complete(new ResultPage(batches, 0));
+          page.complete(new ResultPage(batches, 0, isWhole));
         } else if (batch.rowCount() > 0) {
           addBatch(batch);
         }
       } catch (RuntimeException | StackOverflowError | OutOfMemoryError failure) {
-        cursor.close();
         page.completeExceptionally(failure);
-      }
-      if (page.isDone()) {
-        limiter.finishPage(connection, this);
       }
       return !page.isDone();
     }
@@ -191,8 +233,8 @@ public final class ResultServer {
       if (byteCount >= pageBytes) {
         openCursors.put(
             ++lastCursorId,
-            new OpenCursor(connection, cursor, services.loop().getMonotonicMillis()));
-        page.complete(new ResultPage(batches, lastCursorId));
+            new OpenCursor(connection, cursor, hasChanges, services.loop().getMonotonicMillis()));
+        page.complete(new ResultPage(batches, lastCursorId, isWhole));
       }
     }
   }

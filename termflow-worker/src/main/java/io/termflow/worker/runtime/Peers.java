@@ -6,6 +6,8 @@ import io.termflow.protocol.model.WorkerEndpoint;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.ConnectionPool;
 import io.termflow.protocol.runtime.EventLoop;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -48,7 +50,18 @@ public final class Peers {
   }
 
   /** Never closes, so its calls need no timeout. One-way messages are handled within the send. */
-  private record LoopbackConnection(EventLoop loop, Handler handler) implements Connection {
+  private static final class LoopbackConnection implements Connection {
+    private final EventLoop loop;
+    private final Handler handler;
+
+    /** The handler's unfinished futures, by the future that the caller has. */
+    private final Map<CompletableFuture<?>, CompletableFuture<?>> responses = new HashMap<>();
+
+    LoopbackConnection(EventLoop loop, Handler handler) {
+      this.loop = loop;
+      this.handler = handler;
+    }
+
     @Override
     public void send(Message message) {
       handler.handleMessage(this, message);
@@ -57,8 +70,26 @@ public final class Peers {
     @Override
     @SuppressWarnings("unchecked")
     public <R extends Message> CompletableFuture<R> call(Request<R> request, long timeoutMillis) {
-      return CompletableFuture.supplyAsync(() -> handler.handleRequest(this, request), loop)
-          .thenCompose(response -> (CompletableFuture<R>) response);
+      CompletableFuture<CompletableFuture<? extends Message>> handled =
+          CompletableFuture.supplyAsync(() -> handler.handleRequest(this, request), loop);
+      CompletableFuture<R> call = handled.thenCompose(response -> (CompletableFuture<R>) response);
+      var _ =
+          handled.thenAccept(
+              response -> {
+                responses.put(call, response);
+                var _ = response.whenComplete((_, _) -> responses.remove(call));
+              });
+      return call;
+    }
+
+    @Override
+    public void cancelCall(CompletableFuture<?> call) {
+      loop.execute(
+          () -> {
+            if (responses.get(call) instanceof CompletableFuture<?> response) {
+              response.completeExceptionally(Connection.createCancellationError());
+            }
+          });
     }
 
     @Override

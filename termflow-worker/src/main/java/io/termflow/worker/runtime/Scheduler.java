@@ -13,6 +13,9 @@ import java.util.Map;
  * Gives each slice of the worker's thread to the ready job that has the lowest recent usage, and
  * handles network events between slices. A light job thus waits for one slice, however many heavy
  * ones there are, and those share the rest equally.
+ *
+ * <p>Reads have a queue of their own, because clients choose their number. All reads together get a
+ * quarter of the time while other jobs are ready.
  */
 public final class Scheduler {
   private static final long SLICE_MICROS = 2000;
@@ -20,6 +23,9 @@ public final class Scheduler {
 
   /** A longer slice usually contains a pause of the process, which is not the job's cost. */
   private static final long MAX_CHARGED_MICROS = 4 * SLICE_MICROS;
+
+  /** How much time other jobs get for each unit of time that reads take. */
+  private static final long OTHER_TIME_PER_READ_TIME = 3;
 
   /** Work that proceeds in steps of about a millisecond at most. */
   public interface Job {
@@ -40,6 +46,11 @@ public final class Scheduler {
 
     /** Such jobs together get an eighth of the slices while other jobs are ready. */
     default boolean isBackground() {
+      return false;
+    }
+
+    /** See {@link ReadQueue}. */
+    default boolean isRead() {
       return false;
     }
   }
@@ -64,6 +75,11 @@ public final class Scheduler {
   private final EventLoop loop;
   private final Map<Job, Usage> readyJobs = new LinkedHashMap<>();
   private final LinkedHashSet<Job> backgroundJobs = new LinkedHashSet<>();
+  private final ReadQueue reads = new ReadQueue();
+
+  /** The time that is due to other jobs, for the reads that ran while they were ready. */
+  private long readDebtMicros;
+
   private int sliceCount;
   private long microsSinceYield;
   private boolean isScheduled;
@@ -77,7 +93,9 @@ public final class Scheduler {
   }
 
   private void enqueueJob(Job job, Usage usage) {
-    if (job.isBackground()) {
+    if (job.isRead()) {
+      reads.addStartedRead(job);
+    } else if (job.isBackground()) {
       backgroundJobs.add(job);
     } else {
       readyJobs.putIfAbsent(job, usage);
@@ -85,8 +103,27 @@ public final class Scheduler {
     scheduleSlice();
   }
 
-  /** Gives {@code job} one slice at once, ahead of the ready jobs. */
-  public void runSlice(Job job) {
+  /**
+   * Gives a new job its first slice at once, unless it is a read and reads have had their share.
+   */
+  public void startJob(Job job) {
+    if (job.isRead() && (reads.hasNewReads() || !canRunRead())) {
+      reads.addNewRead(job);
+      scheduleSlice();
+    } else {
+      runSlice(job);
+    }
+  }
+
+  private boolean hasOtherJobs() {
+    return !readyJobs.isEmpty() || !backgroundJobs.isEmpty();
+  }
+
+  private boolean canRunRead() {
+    return !hasOtherJobs() || readDebtMicros < SLICE_MICROS;
+  }
+
+  private void runSlice(Job job) {
     runSlice(job, job.getUsage());
   }
 
@@ -103,14 +140,21 @@ public final class Scheduler {
     job.finishSlice(elapsedMicros);
     long sliceMicros = hasWork ? Math.max(SLICE_MICROS, elapsedMicros) : elapsedMicros;
     microsSinceYield += sliceMicros;
-    usage.addMicros(Math.min(sliceMicros, MAX_CHARGED_MICROS), loop.getMonotonicMillis());
+    long chargedMicros = Math.min(sliceMicros, MAX_CHARGED_MICROS);
+    usage.addMicros(chargedMicros, loop.getMonotonicMillis());
+    if (!job.isRead()) {
+      readDebtMicros = Math.max(0, readDebtMicros - chargedMicros);
+    } else {
+      readDebtMicros =
+          hasOtherJobs() ? readDebtMicros + OTHER_TIME_PER_READ_TIME * chargedMicros : 0;
+    }
     if (hasWork) {
       enqueueJob(job, usage);
     }
   }
 
   private void scheduleSlice() {
-    if (isScheduled || (readyJobs.isEmpty() && backgroundJobs.isEmpty())) {
+    if (isScheduled || (!hasOtherJobs() && reads.isEmpty())) {
       return;
     }
     isScheduled = true;
@@ -135,6 +179,16 @@ public final class Scheduler {
   }
 
   private void runNextSlice() {
+    if (!reads.isEmpty() && canRunRead()) {
+      runSlice(reads.removeNextRead());
+    } else {
+      runOtherSlice();
+    }
+    isScheduled = false;
+    scheduleSlice();
+  }
+
+  private void runOtherSlice() {
     sliceCount++;
     boolean isBackground =
         !backgroundJobs.isEmpty() && (readyJobs.isEmpty() || sliceCount % 8 == 0);
@@ -144,7 +198,5 @@ public final class Scheduler {
       Job job = chooseJob(sliceCount % 4 != 0);
       runSlice(job, requireNonNull(readyJobs.remove(job)));
     }
-    isScheduled = false;
-    scheduleSlice();
   }
 }

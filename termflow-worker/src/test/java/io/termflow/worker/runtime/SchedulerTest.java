@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 
 class SchedulerTest {
   private static final int URGENT_INDEX = 21;
+  private static final int FIRST_READ_INDEX = 100;
 
   private final SimulatedCluster cluster = new SimulatedCluster(1, 1, 1);
   private final Scheduler scheduler =
@@ -57,6 +58,30 @@ class SchedulerTest {
     assertTrue(slices.subList(0, 8).contains(20), slices::toString);
   }
 
+  @Test
+  void allReadsTogetherGetAQuarter() {
+    startScans();
+    cluster.runFor(1000);
+    assertEquals(
+        slices.size() / 4.0, slices.stream().filter(index -> index >= FIRST_READ_INDEX).count(), 2);
+  }
+
+  @Test
+  void lookupRunsBeforeScans() {
+    startScans();
+    cluster.runFor(2000);
+    slices.clear();
+    scheduler.startJob(new TestJob(1000, false));
+    cluster.runFor(100);
+    assertTrue(slices.subList(0, 8).contains(1000), slices::toString);
+  }
+
+  private void startScans() {
+    for (int index = 0; index < 100; index++) {
+      scheduler.startJob(new TestJob(FIRST_READ_INDEX + index, true));
+    }
+  }
+
   private final class TestJob implements Scheduler.Job {
     private final int index;
     private final boolean hasWork;
@@ -74,6 +99,11 @@ class SchedulerTest {
     @Override
     public boolean isBackground() {
       return index == 0;
+    }
+
+    @Override
+    public boolean isRead() {
+      return index >= FIRST_READ_INDEX;
     }
 
     @Override
