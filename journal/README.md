@@ -94,6 +94,7 @@ attempts. Its figures are those of the code at that time. [docs/](../docs) descr
 - [RETURNING from a dry run](returning.md)
 - [What real clients and connectors showed](real-clients-and-connectors.md)
 - [Kafka positions are producer sequences of the log](kafka-exactly-once.md)
+- [Debezium events are merged by their source positions, in the log](debezium-merge.md)
 - [Parsing Kafka records](kafka-record-parsing.md)
 
 ## Operation

@@ -1,4 +1,4 @@
-# LOSS-22: a Debezium key change lost its row (open)
+# LOSS-22: a Debezium key change lost its row
 
 Found in the project's own documents, which admitted it.
 
@@ -30,3 +30,5 @@ and `keyChangeKeepsOmittedValueIfOneEventIsLate`.
 
 **Expected failures.** `reproductions/clients/debezium_key_change_without_headers_loses_row.py` and `reproductions/operations/backup_within_key_change_loses_row.py`.
 A row over 32 MiB and a compacted log have no script.
+
+**Closed** by the [merge in the log](debezium-merge.md), which replaced the mechanism above. The deleted row is stored under the LSN that both events share, so headers, delays, restarts and backups no longer matter.

@@ -1,4 +1,4 @@
-# LOSS-41: changes from a replica's binlog were skipped after a truncate (open)
+# LOSS-41: changes from a replica's binlog were skipped after a truncate
 
 An independent tester of Kafka input found it.
 
@@ -19,3 +19,5 @@ truncate waited for, if the source's clock is ahead of the connector's. It is sk
 
 **Tests.** In `reproductions/clients`: `debezium_gtid_orders_failover_with_truncate.py` and `debezium_replica_binlog_after_truncate_loses_changes.py`.
 `debezium_equal_binlog_number_after_truncate_loses_changes.py` is the expected failure of the skipped case.
+
+**Closed** by the [merge in the log](debezium-merge.md), which replaced the mechanism above. A change that is later by both times is applied, whatever its offset. Where the evidence is undecided, the table stops.

@@ -1,4 +1,4 @@
-# LOSS-48: a new snapshot within a minute of a truncate is skipped (open)
+# LOSS-48: a new snapshot within a minute of a truncate is skipped
 
 An independent tester of Kafka input found it.
 
@@ -13,3 +13,5 @@ An independent tester of Kafka input found it.
 **Open.** PostgreSQL's rows are still skipped, but reported as `UNVERIFIED`. A snapshot just before the truncate, by a connector whose clock is ahead, has the same positions and times, so letting the times decide would keep truncated rows.
 
 **Tests.** In `reproductions/clients`: `debezium_failover_keeps_truncated_row.py`. `debezium_postgres_snapshot_after_truncate_is_skipped.py` is the expected failure.
+
+**Closed** by the [merge in the log](debezium-merge.md), which replaced the mechanism above. A snapshot row that is later by both times is applied, whatever its offset.

@@ -1,4 +1,4 @@
-# WRONG-45: a Debezium update of the table's key kept the old row (open)
+# WRONG-45: a Debezium update of the table's key kept the old row
 
 An independent tester of the clients found it.
 
@@ -29,3 +29,5 @@ which `lsn` is not for concurrent transactions.
 **Tests.** In `reproductions/clients`: `debezium_random_shared_keys.py`, `debezium_restart_during_key_swap_loses_row.py`, `debezium_rewritten_row_ignores_deletion.py`,
 `debezium_separated_tombstone_deletes_other_row.py`, `debezium_migration_ignores_deletion.py`, `debezium_overlapping_keys_lose_row.py`,
 `debezium_key_schema_change_keeps_old_row.py`, `debezium_tombstone_of_other_key.py` and `debezium_update_of_key_keeps_old_row.py`.
+
+**Closed** by the [merge in the log](debezium-merge.md), which replaced the mechanism above. Every source row is stored with its record key, also while another has its key of the table, and repeats are skipped.

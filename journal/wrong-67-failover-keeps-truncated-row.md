@@ -1,4 +1,4 @@
-# WRONG-67: a MySQL failover kept a truncated row without a report (open)
+# WRONG-67: a MySQL failover kept a truncated row without a report
 
 An independent tester of Kafka input found it.
 
@@ -13,3 +13,5 @@ An independent tester of Kafka input found it.
 **Open.** If the truncate waited for the change, the clock contradicts the GTIDs, as it does after a reset ([LOSS-45](loss-45-gtid-reset.md)). The row then stays, and the event is `UNVERIFIED`.
 
 **Test.** `reproductions/clients/debezium_failover_keeps_truncated_row.py`. `ChangePositionTest` has the expected failure.
+
+**Closed** by the [merge in the log](debezium-merge.md), which replaced the mechanism above. GTIDs decide if the clock or the order of emission agrees with them. Otherwise an undecided order stops the table.

@@ -28,6 +28,7 @@
         <include>workloads/**</include>
         <include>packaging/*.service</include>
         <include>packaging/alert-rules.yml</include>
+        <include>packaging/debezium/**</include>
       </includes>
     </fileSet>
   </fileSets>

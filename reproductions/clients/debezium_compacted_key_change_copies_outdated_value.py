@@ -1,11 +1,11 @@
-"""Exits 1 if a Debezium key change on a compacted topic copies an outdated large value, and nothing is reported.
+"""Exits 1 if a Debezium key change on a compacted topic copies an outdated large value, instead of stopping the table.
 
 While the frontend is down, one UPDATE replaces a large value, and the next one changes the row's key, so its creation
 omits that value. The connector has tombstones.on.delete=false.
 Kafka compacts the first event away. --control uses a topic without compaction.
 """
 import glob, sys, time
-from clients_support import IS_CONTROL, KafkaBroker, exit_on_setup_failure, wait_for_offset
+from clients_support import IS_CONTROL, KafkaBroker, exit_on_setup_failure, wait_for_offset, wait_for_stop
 from harness import Cluster
 from key_change_support import *
 
@@ -43,9 +43,9 @@ with exit_on_setup_failure(), CompactingBroker(27470) as broker, Cluster("debezi
     if (1 in broker.list_batch_offsets("shipments")) != IS_CONTROL:
         raise RuntimeError("the broker did not compact offset 1 as configured")
     cluster.start_node("frontend-0")
-    wait_for_offset(cluster, "shipments", 12)
+    wait_for_offset(cluster, "shipments", 12 if IS_CONTROL else 3)
+    error = None if IS_CONTROL else wait_for_stop(cluster, "shipments")
     actual = [row for row in select_prefixes(cluster, "shipments") if row[0] < 10]
-    errors = cluster.run_sql("SELECT kind, message FROM termflow.kafka_errors")
-expected = [(2, "new")]
-print(f"expected={expected} or an error; actual={actual} errors={errors}")
-sys.exit(actual != expected and not errors)
+expected = [(2, "new")] if IS_CONTROL else []
+print(f"{expected=} {actual=} {error=}")
+sys.exit(actual != expected or not (IS_CONTROL or "REPLICA IDENTITY FULL" in error))

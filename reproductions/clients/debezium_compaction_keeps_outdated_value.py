@@ -1,11 +1,11 @@
-"""On a compacted Debezium topic, a short frontend outage leaves an outdated large value, and nothing is reported.
+"""Exits 1 if a short frontend outage leaves an outdated large value from a compacted Debezium topic, instead of stopping the table.
 
 While the frontend is down, one UPDATE replaces a large value, and the next one changes only the status, so its event
-omits that value. Kafka compacts the first event away. The reader combines the new status with the old value: a row
+omits that value. Kafka compacts the first event away. The new status with the old value would be a row
 that the source never had. --control uses a topic without compaction.
 """
 import glob, json, sys, time
-from clients_support import IS_CONTROL, KafkaBroker, exit_on_setup_failure, wait_for_offset
+from clients_support import IS_CONTROL, KafkaBroker, exit_on_setup_failure, wait_for_offset, wait_for_stop
 from harness import Cluster
 
 
@@ -47,9 +47,9 @@ with exit_on_setup_failure(), CompactingBroker(27470) as broker, Cluster("debezi
     if (1 in broker.list_batch_offsets("shipments")) != IS_CONTROL:
         raise RuntimeError("the broker did not compact offset 1 as configured")
     cluster.start_node("frontend-0")
-    wait_for_offset(cluster, "shipments", 11)
+    wait_for_offset(cluster, "shipments", 11 if IS_CONTROL else 2)
+    error = None if IS_CONTROL else wait_for_stop(cluster, "shipments")
     rows = cluster.run_sql("SELECT status, left(manifest, 12) FROM shipments WHERE id = 1")
-    errors = cluster.run_sql("SELECT kind, message FROM termflow.kafka_errors")
-expected = [("cleared", "new manifest")]
-print(f"rows {rows}, expected {expected}, errors {errors}")
-sys.exit(int(rows != expected and not errors))
+expected = [("cleared", "new manifest") if IS_CONTROL else ("booked", "old manifest")]
+print(f"{expected=} {rows=} {error=}")
+sys.exit(rows != expected or not (IS_CONTROL or "compaction" in error))

@@ -1,4 +1,3 @@
-# Expected failure: LOSS-41
 """Exits 1 if an insert after a TRUNCATE is skipped, because Debezium reads it from a replica's binlog with the same file number.
 
 With --control, its position in that file is above the truncate's.

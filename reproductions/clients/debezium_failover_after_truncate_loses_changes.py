@@ -37,4 +37,4 @@ with exit_on_setup_failure(), KafkaBroker(17648) as broker, Cluster("debezium_fa
     errors = cluster.run_sql("SELECT kind FROM termflow.kafka_errors")
 expected = [(1, "new"), (3, "old"), (4, "new")]
 print(f"{expected=} {actual=} {errors=}")
-sys.exit(actual != expected and not errors)
+sys.exit(actual != expected or bool(errors))

@@ -1,6 +1,6 @@
 """Exits 1 if a truncated row remains after a MySQL failover, or a new snapshot is skipped.
 
-Where the GTIDs contradict the clock, a report is enough. With --control all events are from one binlog.
+With --control all events are from one binlog.
 """
 import json, sys, time
 from harness import *
@@ -14,7 +14,7 @@ def create_binlog_source(file_number, transaction, second):
             "pos": 300 * transaction, "ts_ms": START_MILLIS + 1000 * second}
 
 
-def check_table(table, events, expected, is_ambiguous=False):
+def check_table(table, events, expected):
     """An event is (operation, key, source, second at which the connector read it). Each is stored before the next is sent."""
     broker.run_command("create", table, 3)
     cluster.run_sql(f"CREATE TABLE {table} (id int PRIMARY KEY) WITH ({broker.format_options(table)}, envelope = 'debezium')")
@@ -26,7 +26,7 @@ def check_table(table, events, expected, is_ambiguous=False):
     actual = cluster.run_sql(f"TABLE {table} ORDER BY id")
     errors = cluster.run_sql(f"SELECT kind FROM termflow.kafka_errors WHERE table_name = '{table}'")
     print(f"{table}: {expected=} {actual=} {errors=}")
-    return actual == expected or (is_ambiguous and bool(errors))
+    return actual == expected and not errors
 
 
 with exit_on_setup_failure(), KafkaBroker(17728) as broker, Cluster("debezium_truncated_row", 17720, workers=1) as cluster:
@@ -36,7 +36,7 @@ with exit_on_setup_failure(), KafkaBroker(17728) as broker, Cluster("debezium_tr
     change, truncate = create_binlog_source(7, 499, 0), create_binlog_source(7, 500, 1)
     results = [
         # The truncate starts first, waits for the change, and is read from the replica.
-        check_table("waiting", [("c", 1, create_binlog_source(7, 499, 2), 2), ("t", None, create_binlog_source(lower_file, 500, 1), 20)], [], True),
+        check_table("waiting", [("c", 1, create_binlog_source(7, 499, 2), 2), ("t", None, create_binlog_source(lower_file, 500, 1), 20)], []),
         # The connector repeats the change from a replica, and the truncate from the primary.
         check_table("repeated", [("c", 1, change, 0), ("t", None, truncate, 1), ("c", 1, create_binlog_source(higher_file, 499, 0), 15),
                                  ("t", None, truncate, 30)], []),

@@ -41,4 +41,4 @@ with exit_on_setup_failure(), KafkaBroker(17728) as broker, Cluster("debezium_gt
     actual = [cluster.run_sql(f"TABLE {topic}") for topic in GTID_PREFIXES]
     errors = cluster.run_sql("SELECT table_name, kind, kafka_partition, first_offset FROM termflow.kafka_errors")
 print(f"expected=[(2,)] in both tables; {actual=} {errors=}")
-sys.exit(actual != [[(2,)], [(2,)]] or (bool(errors) and not IS_CONTROL))
+sys.exit(actual != [[(2,)], [(2,)]] or bool(errors))

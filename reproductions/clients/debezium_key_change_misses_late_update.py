@@ -13,8 +13,9 @@ with exit_on_setup_failure(), KafkaBroker(17668) as broker, Cluster("key_change_
     assert wait_until(lambda: select_prefixes(cluster, "products"), 60)
     deletion, tombstone, creation = create_key_change(1, 2, lsn=30)
     broker.send_records("products", [creation], partition=1)
-    if not IS_CONTROL:  # The creation waits 5 s for its deletion.
-        wait_until(lambda: cluster.run_sql("SELECT id FROM products WHERE id = 2"), 30)
+    if not IS_CONTROL:
+        assert wait_until(lambda: cluster.run_sql("SELECT sum(next_offset) FROM termflow.kafka_partitions") == [(2,)], 60)
+        assert select_prefixes(cluster, "products") == [(1, "old")]
     broker.send_records("products", [create_event("u", 1, "new", lsn=20), deletion, tombstone])
     assert wait_until(lambda: cluster.run_sql("SELECT sum(next_offset) FROM termflow.kafka_partitions") == [(5,)], 60)
     actual = select_prefixes(cluster, "products")

@@ -1,4 +1,3 @@
-# Expected failure: LOSS-55
 """Exits 1 if a key change without headers, in a topic with one partition, loses its row when the frontend restarts between its events.
 
 With --control the frontend is not killed.

@@ -1,4 +1,3 @@
-# Expected failure: LOSS-22
 """Exits 1 if a key change that omits a value loses its row when its events are in two partitions and have no headers."""
 import sys
 from harness import *

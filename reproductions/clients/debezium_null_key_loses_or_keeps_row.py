@@ -28,7 +28,7 @@ with exit_on_setup_failure(), KafkaBroker(17708) as broker, Cluster("debezium_nu
     for table, (events, expected) in CASES.items():
         broker.run_command("create", table, 1)
         broker.send_records(table, [create_event(lsn, *event) for lsn, event in enumerate(events, 1)])
-        cluster.run_sql(f"CREATE TABLE {table} (code text PRIMARY KEY, id int) WITH ({broker.format_options(table)}, envelope = 'debezium')")
+        cluster.run_sql(f"CREATE TABLE {table} (code text PRIMARY KEY, id int) WITH ({broker.format_options(table)}, envelope = 'debezium', on_error = 'skip')")
         wait_for_offset(cluster, table, len(events))
         actual = cluster.run_sql(f"SELECT * FROM {table} ORDER BY code")
         errors = cluster.run_sql(f"SELECT kind, first_offset FROM termflow.kafka_errors WHERE table_name = '{table}'")

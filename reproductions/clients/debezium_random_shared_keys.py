@@ -2,7 +2,7 @@
 
 The source has PRIMARY KEY (id), UNIQUE (code) DEFERRABLE INITIALLY DEFERRED and REPLICA IDENTITY FULL; the table's key is code.
 The reader's frontend is killed within a transaction, and in the topics "repeated_*" Debezium then repeats its latest events.
-Only those tables may have reports. With --control no two rows share a key.
+With --control no two rows share a key.
 """
 import itertools, json, os, random, sys
 from harness import *
@@ -77,5 +77,5 @@ with exit_on_setup_failure(), KafkaBroker(17668) as broker, Cluster("debezium_ra
             events = [json.loads(value) for value, in cluster.run_sql(f"SELECT record_value FROM termflow.kafka_errors WHERE table_name = '{table}'")]
             reported_codes = {event[member]["code"] for event in events for member in ("before", "after") if event[member]}
             print(f"{table}: wrong keys {sorted(wrong_codes)[:20]}, reported keys {sorted(reported_codes)[:20]}")
-            has_bug |= bool(wrong_codes - reported_codes if table.startswith("repeated") else wrong_codes | reported_codes)
+            has_bug |= bool(wrong_codes | reported_codes)
 sys.exit(has_bug)

@@ -26,4 +26,4 @@ with exit_on_setup_failure(), KafkaBroker(17748) as broker, Cluster("debezium_ot
     actual = cluster.run_sql("SELECT * FROM orders ORDER BY id")
     errors = cluster.run_sql("SELECT kind FROM termflow.kafka_errors")
 print(f"expected=[(2,)] {actual=} {errors=}")
-sys.exit(actual != [(2,)] and not errors)
+sys.exit(actual != [(2,)] or bool(errors))

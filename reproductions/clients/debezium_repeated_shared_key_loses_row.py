@@ -1,4 +1,3 @@
-# Expected failure: WRONG-45
 """Exits 1 if a row is missing after Debezium has repeated transactions in which other rows shared its key. --control repeats nothing."""
 import json, sys
 from harness import *

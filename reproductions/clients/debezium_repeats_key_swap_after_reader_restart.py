@@ -1,6 +1,6 @@
 """Exits 1 if a swap of keys that Debezium repeats after a restart of the reader gives a row the large value of another row.
 
-In the table "evicted", the swap is older than the stored history, so its rows may be missing if that is reported.
+In the table "evicted", 300 other key changes follow the swap, and are repeated too.
 With --control the reader's frontend is not restarted.
 """
 import sys
@@ -23,9 +23,10 @@ with exit_on_setup_failure(), KafkaBroker(17678) as broker, Cluster("debezium_ke
         cluster.kill_nodes(frontend_id)
         cluster.start_node(frontend_id)
     for table, records in RECORDS.items():
-        broker.send_records(table, SWAP_EVENTS)
-        wait_for_offset(cluster, table, len(records + SWAP_EVENTS))
+        repeats = records[len(INITIAL_EVENTS):]
+        broker.send_records(table, repeats)
+        wait_for_offset(cluster, table, len(records + repeats))
     actual, evicted_rows = select_prefixes(cluster, "products"), select_prefixes(cluster, "evicted")[:-1]
     errors = cluster.run_sql("SELECT DISTINCT table_name FROM termflow.kafka_errors")
     print(f"expected={EXPECTED} actual={actual} evicted={evicted_rows} errors={errors}")
-sys.exit(actual != EXPECTED or not set(evicted_rows) <= set(EXPECTED) or errors != ([] if evicted_rows == EXPECTED else [("evicted",)]))
+sys.exit(actual != EXPECTED or evicted_rows != EXPECTED or bool(errors))

@@ -1,4 +1,4 @@
-"""Exits 1 if changes are skipped without a report, because Debezium reads them from a MySQL replica shortly after a TRUNCATE.
+"""Exits 1 if changes are skipped, because Debezium reads them from a MySQL replica shortly after a TRUNCATE.
 
 The connector is behind when it fails over, so it reads the primary's last changes from the replica's binlog. Those keep the
 primary's server_id, and have the replica's file and pos. With --control, the replica's file number is higher than the primary's.
@@ -37,4 +37,4 @@ with exit_on_setup_failure(), KafkaBroker(17728) as broker, Cluster("debezium_re
     errors = cluster.run_sql("SELECT kind FROM termflow.kafka_errors")
 expected = [(1, "new"), (3, "old"), (4, "new"), (5, "new")]
 print(f"{expected=} {actual=} {errors=}")
-sys.exit(actual != expected and not errors)
+sys.exit(actual != expected or bool(errors))

@@ -1,4 +1,3 @@
-# Expected failure: WRONG-45
 """Exits 1 if a reader loses rows because it restarts while over 128 KiB of rows share their keys. --control omits the restart."""
 import json, sys
 from harness import *

@@ -1,4 +1,4 @@
-"""Exits 1 if a change is skipped without its UNVERIFIED report when it is read again after a truncate, because a later offset has an error.
+"""Exits 1 if a change is deleted by an earlier truncate that arrives after it and after a malformed record.
 
 The change is from a replica's binlog of the same name (LOSS-41), and arrives before the truncate. With --control there is no malformed record.
 """
@@ -16,14 +16,13 @@ def encode_event(key, position, second):
 
 with exit_on_setup_failure(), KafkaBroker(17728) as broker, Cluster("debezium_rewind_report", 17720, workers=1) as cluster:
     broker.run_command("create", "orders", 2)
-    cluster.run_sql(f"CREATE TABLE orders (id int PRIMARY KEY) WITH ({broker.format_options('orders')}, envelope = 'debezium')")
+    cluster.run_sql(f"CREATE TABLE orders (id int PRIMARY KEY) WITH ({broker.format_options('orders')}, envelope = 'debezium', on_error = 'skip')")
     broker.send_records("orders", [encode_event(1, 300, 20)] + ([] if IS_CONTROL else ["malformed"]), 1)
     assert wait_until(lambda: cluster.run_sql("TABLE orders") == [(1,)], 30)
     time.sleep(1)
     broker.send_records("orders", [encode_event(None, 9000, 1)])
     broker.send_records("orders", [encode_event(2, 9300, 30)], 0)
     assert wait_until(lambda: (2,) in cluster.run_sql("TABLE orders"), 30)
-    is_reported = bool(wait_until(lambda: cluster.run_sql("SELECT 1 FROM termflow.kafka_errors WHERE kind = 'UNVERIFIED'"), 6))
     actual = cluster.run_sql("TABLE orders ORDER BY id")
-print(f"expected=[(1,), (2,)] {actual=} {is_reported=}")
-sys.exit(actual != [(1,), (2,)] and not is_reported)
+print(f"expected=[(1,), (2,)] {actual=}")
+sys.exit(actual != [(1,), (2,)])

@@ -1,4 +1,4 @@
-"""Exits 1 if a tombstone that does not directly follow its deletion removes another row, or keeps its own without a report.
+"""Exits 1 if a tombstone that does not directly follow its deletion removes another row, or keeps its own.
 
 The table's key is number, and the record keys are the source's id, as with ExtractField$Key. In "marker", a Kafka transaction
 commits between the two records. In "compacted", only the tombstone is left. With --control it directly follows its deletion.
@@ -31,7 +31,7 @@ with exit_on_setup_failure(), KafkaBroker(17668) as broker, Cluster("debezium_se
         wait_for_offset(cluster, table, len(first + second + transactions))
         actual = (cluster.run_sql(f"SELECT * FROM {table} ORDER BY 1"),
                   cluster.run_sql(f"SELECT kind FROM termflow.kafka_errors WHERE table_name = '{table}'"))
-        expected = ([(1, 2), (9, 3)], []) if has_deletion else ([(1, 2), (7, 1), (9, 3)], [("MALFORMED",)])
+        expected = ([(1, 2), (9, 3)], [])
         print(f"{table}: expected={expected} actual={actual}")
         has_bug |= actual != expected
 sys.exit(has_bug)

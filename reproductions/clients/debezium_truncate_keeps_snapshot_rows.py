@@ -20,4 +20,4 @@ with exit_on_setup_failure(), KafkaBroker(17648) as broker, Cluster("debezium_sn
     actual = [row[0] for row in cluster.run_sql("SELECT id FROM orders ORDER BY id")]
     errors = cluster.run_sql("SELECT kind FROM termflow.kafka_errors")
 print(f"expected=[9] actual={actual} errors={errors}")
-sys.exit(actual != [9] and not errors)
+sys.exit(actual != [9] or bool(errors))

@@ -33,9 +33,9 @@ with exit_on_setup_failure(), KafkaBroker(17728) as broker, Cluster("debezium_un
         # The connector emits row 2 after the truncate has started, but before it reads that event.
         check_table("no_position", [create_snapshot_event(1, 0), create_snapshot_event(2, 12), create_truncate_event(10, 15),
                                     create_snapshot_event(3, 20)], [(3,)]),
-        # The connector reads the truncate late, and emits row 2 in the same millisecond.
+        # The connector reads the truncate late, and emits row 2 in the same millisecond. Its source time breaks the tie.
         check_table("lagging", [create_truncate_event(0, 200), create_snapshot_event(1, 201, source_millis=START_MILLIS + 90_000),
-                                create_snapshot_event(2, 200)], [(1,), (2,)]),
+                                create_snapshot_event(2, 200, source_millis=START_MILLIS + 90_000)], [(1,), (2,)]),
         # Each snapshot is from another server than the truncate.
         check_table("failover", [create_snapshot_event(1, 0, "binlog.000009", 154), create_truncate_event(600, 600),
                                  create_snapshot_event(2, 1200, "binlog.000002", 154)], [(2,)])]

@@ -14,6 +14,7 @@ import pytest
 from _pytest.runner import runtestprotocol
 
 from clients_support import compile_kafka_tool, resolve_classpath, resolve_kafka_classpath
+from debezium.servers import resolve_connect_classpath
 from support import isolation
 from support.jobs import Job, create_jobs
 from support.resources import Allocation, ResourcePool
@@ -116,6 +117,7 @@ def prepare_programs() -> None:
     subprocess.run(["bin/termflow", "--version"], check=True, stdout=subprocess.DEVNULL)
     resolve_kafka_classpath()
     compile_kafka_tool()
+    resolve_connect_classpath()
     resolve_classpath("org.postgresql", "postgresql", re.findall(r"42\.7\.\d+", Path("pom.xml").read_text())[0])
 
 

@@ -3,34 +3,23 @@ package io.termflow.formats;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.TermflowException;
-import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.value.Json;
 import io.termflow.dataflow.value.JsonText;
 import io.termflow.dataflow.value.Utf8;
 import io.termflow.protocol.message.LogMessage.MergeRows;
-import io.termflow.protocol.message.LogMessage.Mutation;
-import io.termflow.protocol.message.LogMessage.TruncateRows;
-import io.termflow.protocol.model.KafkaPosition.ChangePosition;
 import io.termflow.protocol.model.Relation;
 import java.nio.ByteBuffer;
-import java.util.List;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** Interprets a topic's records as appended rows, upserts with tombstones, or Debezium events. */
+/** Interprets a topic's records as appended rows, or as upserts with tombstones. */
 public final class ChangeDecoder {
 
   private final Relation.Table table;
-  private final @Nullable DebeziumDecoder debezium;
   private final RecordDecoder rows;
   private final @Nullable JsonConverter jsonConverter;
   private boolean hasTextKeys;
-  private boolean hasAddedOldKey;
-  private boolean isDeletionEvent;
-  private @Nullable ChangePosition changePosition;
 
   /** {@code jsonConverter} is for the keys and values of a binary format. */
   public ChangeDecoder(
@@ -38,7 +27,6 @@ public final class ChangeDecoder {
     this.table = table;
     this.rows = rows;
     this.jsonConverter = jsonConverter;
-    debezium = requireNonNull(table.kafka()).isDebezium() ? new DebeziumDecoder(table, rows) : null;
   }
 
   /** Returns whether the latest key that could be JSON was the text of its row's key column. */
@@ -52,67 +40,23 @@ public final class ChangeDecoder {
   }
 
   /**
-   * Returns whether the latest record, even a malformed one, has added a key to delete before its
-   * own row. An update does so if the table's key is not Debezium's, and has changed.
+   * Returns what the added row does in a table with a primary key, or null if no row was added.
+   * Fails with a {@link TermflowException} if the record is malformed.
    */
-  public boolean hasAddedOldKey() {
-    return hasAddedOldKey;
-  }
-
-  /** Returns whether the latest record is a Debezium deletion, even one without an effect. */
-  public boolean isDeletionEvent() {
-    return isDeletionEvent;
-  }
-
-  /** Returns where the latest record is in its source database; null unless it is an event. */
-  public @Nullable ChangePosition getChangePosition() {
-    return changePosition;
-  }
-
-  /**
-   * Returns the {@link MergeRows} of the added row, a truncation, or null if the record has no
-   * effect, as with a row event that {@code isTruncated}. Fails with a {@link TermflowException} if
-   * the record is malformed. {@code previousRow} is called for a creation that omits values, and
-   * returns the row whose key it changes, if that is known.
-   */
-  public @Nullable Mutation appendRecord(
-      @Nullable ByteBuffer key,
-      @Nullable ByteBuffer value,
-      Predicate<ChangePosition> isTruncated,
-      Supplier<@Nullable List<Value>> previousRow) {
-    changePosition = null;
-    hasAddedOldKey = false;
-    isDeletionEvent = false;
+  public @Nullable MergeRows appendRecord(@Nullable ByteBuffer key, @Nullable ByteBuffer value) {
     if (value == null) {
       return table.primaryKey().isEmpty() ? null : appendTombstone(key);
     }
-    Mutation change = MergeRows.STORE;
-    if (debezium != null) {
-      DebeziumDecoder.Event event = DebeziumDecoder.parseEvent(readText(value, jsonConverter));
-      changePosition = event.getPosition();
-      isDeletionEvent = event.isDeletion();
-      if (event.isTruncate()) {
-        return new TruncateRows();
-      } else if (isTruncated.test(changePosition)) {
-        return null;
-      }
-      if (debezium.isKeyUpdate(event)) {
-        debezium.appendOldKey(event);
-        hasAddedOldKey = true;
-      }
-      change = debezium.appendEvent(event, previousRow);
-    } else {
-      ByteBuffer text =
-          jsonConverter == null && value.hasArray()
-              ? value
-              : ByteBuffer.wrap(readText(value, jsonConverter));
-      rows.appendRecord(
-          text.array(), text.arrayOffset() + text.position(), text.arrayOffset() + text.limit());
-    }
+    ByteBuffer text =
+        jsonConverter == null && value.hasArray()
+            ? value
+            : ByteBuffer.wrap(readText(value, jsonConverter));
+    rows.appendRecord(
+        text.array(), text.arrayOffset() + text.position(), text.arrayOffset() + text.limit());
     if (key != null && table.primaryKey().size() == 1) {
       recordKeyFormat(key, table.primaryKey().getFirst());
     }
-    return change;
+    return MergeRows.STORE;
   }
 
   /** Compares {@code key} with {@code column} of the latest row, if the key is ambiguous. */
@@ -142,14 +86,12 @@ public final class ChangeDecoder {
 
   /** Returns whether the text of {@code column} is the JSON of its member, with any quotes. */
   private boolean isDocument(int column) {
-    return debezium == null
-        && JsonRecordSplitter.isDocumentType(table.columns().get(column).type());
+    return JsonRecordSplitter.isDocumentType(table.columns().get(column).type());
   }
 
   /**
    * A key such as "a" is both JSON and text, with different meanings. A row that it can delete came
    * from a record with the same key, and that record has shown which one the producer uses.
-   * Compaction can leave only the tombstone of a Debezium delete event, so that counts too.
    */
   private MergeRows appendTombstone(@Nullable ByteBuffer key) {
     if (key == null) {
@@ -162,7 +104,7 @@ public final class ChangeDecoder {
     String text = Utf8.decode(bytes, 0, bytes.length);
     boolean isJson = isAvro || (!hasTextKeys && canBeJson(key) && isValidJson(text));
     if (isJson && JsonText.getTypeName(text).equals("object")) {
-      rows.appendKey(debezium == null ? bytes : debezium.convertKey(bytes));
+      rows.appendKey(bytes);
     } else {
       int column = table.primaryKey().getFirst();
       String name = table.columns().get(column).name();
@@ -183,7 +125,7 @@ public final class ChangeDecoder {
   }
 
   /** Returns false if {@code key} is no JSON object or string. Other JSON equals its text. */
-  private static boolean canBeJson(ByteBuffer key) {
+  static boolean canBeJson(ByteBuffer key) {
     for (int index = key.position(); index < key.limit(); index++) {
       if (!Character.isWhitespace(key.get(index))) {
         return key.get(index) == '{' || key.get(index) == '"';

@@ -12,10 +12,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import io.termflow.core.TermflowException;
-import io.termflow.core.batch.Value;
 import io.termflow.dataflow.value.Utf8;
-import io.termflow.protocol.message.LogMessage.MergeRows;
-import io.termflow.protocol.model.KafkaPosition.ChangePosition;
 import io.termflow.protocol.model.Relation;
 import java.io.IOException;
 import java.time.DateTimeException;
@@ -27,9 +24,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
-import java.util.function.Supplier;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reads Debezium's change events, and converts their encodings of values to SQL's text formats. */
@@ -55,11 +49,6 @@ final class DebeziumDecoder {
           JSON.valueToTree(UNAVAILABLE.chars().toArray()),
           JSON.valueToTree(UNAVAILABLE.chars().mapToObj(TemporalNumbers::formatDate).toList()));
 
-  private static final Pattern BINLOG_NUMBER = Pattern.compile("\\.(\\d{1,8})$");
-
-  /** MySQL's is UUID:SEQUENCE or UUID:TAG:SEQUENCE, and MariaDB's is DOMAIN-SERVER-SEQUENCE. */
-  private static final Pattern GTID = Pattern.compile("(.+)[:-](\\d{1,18})");
-
   private final Relation.Table table;
   private final RecordDecoder rows;
   private final DebeziumValues values;
@@ -76,52 +65,8 @@ final class DebeziumDecoder {
 
   /** A change event; {@code schema} is missing unless the record is JSON with its schema. */
   record Event(String operation, JsonNode payload, JsonNode schema) {
-    boolean isTruncate() {
-      return operation.equals("t");
-    }
-
     boolean isDeletion() {
       return operation.equals("d");
-    }
-
-    /** Returns the name of the member that has the event's key. */
-    String getRowMember() {
-      return isDeletion() ? "before" : "after";
-    }
-
-    JsonNode getRowSchema() {
-      return mapFields(schema).getOrDefault(getRowMember(), MissingNode.getInstance());
-    }
-
-    /** Reads the log positions of the connectors for PostgreSQL, Oracle, MySQL and MariaDB. */
-    ChangePosition getPosition() {
-      JsonNode source = payload.path("source");
-      long logOffset = source.path(source.hasNonNull("lsn") ? "lsn" : "scn").asLong(-1);
-      long timeMillis = source.path("ts_ms").asLong();
-      Matcher binlog = BINLOG_NUMBER.matcher(source.path("file").asText());
-      boolean hasBinlogPosition = binlog.find() && source.hasNonNull("pos");
-      if (operation.equals("r")
-          && (timeMillis == 0 || (source.has("file") && !hasBinlogPosition))) {
-        // Only the time at which the connector read the row orders such a MySQL snapshot.
-        timeMillis = Math.max(timeMillis, payload.path("ts_ms").asLong());
-      }
-      long latestTimeMillis = timeMillis;
-      if (hasBinlogPosition) {
-        logOffset =
-            (Long.parseLong(binlog.group(1)) << ChangePosition.BINLOG_OFFSET_BITS)
-                + source.path("pos").asLong();
-        // A binlog has the start of a statement, which committed before the connector read it.
-        latestTimeMillis = Math.max(timeMillis, payload.path("ts_ms").asLong());
-      }
-      Matcher gtid = GTID.matcher(source.path("gtid").asText());
-      boolean hasGtid = gtid.matches();
-      return new ChangePosition(
-          logOffset < 0 ? ChangePosition.NO_OFFSET : logOffset,
-          timeMillis,
-          latestTimeMillis,
-          source.path("server_id").asLong(),
-          hasGtid ? gtid.group(1).hashCode() : 0,
-          hasGtid ? Long.parseLong(gtid.group(2)) : 0);
     }
   }
 
@@ -133,30 +78,6 @@ final class DebeziumDecoder {
       throw TermflowException.createUnsupported("a Debezium operation other than c, r, u, d and t");
     }
     return new Event(operation, payload, record.path("schema"));
-  }
-
-  /** Adds the row of an event that is no truncate. See {@link ChangeDecoder#appendRecord}. */
-  MergeRows appendEvent(Event event, Supplier<@Nullable List<Value>> previousRow) {
-    List<Integer> unavailable = new ArrayList<>();
-    byte[] row = convertEvent(event, unavailable);
-    if (event.isDeletion()) {
-      rows.appendKey(row);
-      return MergeRows.DELETE;
-    }
-    if (!unavailable.isEmpty() && event.operation().equals("c")) {
-      List<Value> omittedValues = previousRow.get();
-      if (omittedValues != null) {
-        rows.appendFields(row, 0, row.length, unavailable, omittedValues);
-        return MergeRows.STORE;
-      }
-    }
-    rows.appendFields(
-        row,
-        0,
-        row.length,
-        unavailable.stream().filter(column -> !table.primaryKey().contains(column)).toList(),
-        null);
-    return new MergeRows(false, unavailable);
   }
 
   /** Returns the JSON of the key columns in {@code member}, or null unless it has all of them. */
@@ -194,17 +115,7 @@ final class DebeziumDecoder {
         && findKey(event, member) == null;
   }
 
-  /** Adds a row that has only the key before {@code event}. */
-  void appendOldKey(Event event) {
-    rows.appendKey(
-        convertEvent(new Event("d", event.payload(), event.schema()), new ArrayList<>()));
-  }
-
-  /** Returns the key of a deletion, or the new row. See {@link #convertRow}. */
-  byte[] convertEvent(Event event, List<Integer> unavailable) {
-    return convertMember(event, event.getRowMember(), event.isDeletion(), unavailable);
-  }
-
+  /** See {@link #convertRow}. */
   byte[] convertMember(Event event, String member, boolean isKeyOnly, List<Integer> unavailable) {
     JsonNode row = getMember(event.payload(), member);
     JsonNode source = event.payload().path("source");
@@ -220,37 +131,11 @@ final class DebeziumDecoder {
   }
 
   byte[] convertKey(byte[] text) {
-    return convertKey(text, MissingNode.getInstance(), Map.of());
-  }
-
-  /**
-   * Converts a header like the row of its event: with {@code rowSchema} unless it has its own, and
-   * after the formatting that a {@link JsonConverter} applies to {@code fieldTypes}.
-   */
-  byte[] convertKey(
-      byte[] text, JsonNode rowSchema, Map<String, JsonConverter.FieldType> fieldTypes) {
     JsonNode record = parseRecord(text);
-    JsonNode key = getPayload(record);
-    for (Map.Entry<String, JsonNode> field : key.properties()) {
-      JsonConverter.FieldType type = fieldTypes.get(field.getKey());
-      if (type == null) {
-        continue;
-      }
-      if (field.getValue().isTextual() && type.scale() instanceof Integer scale) {
-        field.setValue(
-            DebeziumValues.convertDecimal(
-                field.getValue(), JSON.createObjectNode().put("scale", scale)));
-      } else if (field.getValue().isIntegralNumber()
-          && TemporalNumbers.formatNumber(type.name(), field.getValue().asLong())
-              instanceof String formatted) {
-        field.setValue(TextNode.valueOf(formatted));
-      }
-    }
+    boolean hasSchema = record.path("payload").isObject() && record.has("schema");
     return convertRow(
-        key,
-        record.path("payload").isObject() && record.has("schema")
-            ? record.path("schema")
-            : rowSchema,
+        hasSchema ? record.path("payload") : record,
+        hasSchema ? record.path("schema") : MissingNode.getInstance(),
         MissingNode.getInstance(),
         true,
         new ArrayList<>());

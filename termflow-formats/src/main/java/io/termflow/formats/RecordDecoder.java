@@ -4,7 +4,6 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.BytesVectorBuilder;
-import io.termflow.core.batch.Value;
 import io.termflow.core.batch.VectorBuilder;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.value.ArrayText;
@@ -96,7 +95,7 @@ public final class RecordDecoder {
    * Adds a row, or fails with a {@link TermflowException} that says what is wrong with the record.
    */
   public void appendRecord(byte[] data, int start, int end) {
-    appendFields(data, start, end, List.of(), null);
+    appendFields(data, start, end, List.of(), false);
   }
 
   /**
@@ -135,11 +134,9 @@ public final class RecordDecoder {
     return splitter.isNumber[column];
   }
 
-  /** Returns the primary key of {@code record}, and discards the current batch. */
-  List<Value> decodeKey(byte[] record) {
-    beginBatch(1);
-    appendKey(record);
-    return finishBatch().selectColumns(table.primaryKey()).getRow(0);
+  /** Adds a row in which only the columns of the primary key must have a value. */
+  void appendPartialRow(byte[] record) {
+    appendFields(record, 0, record.length, List.of(), true);
   }
 
   /** Adds a row that has only the primary key of {@code record}. */
@@ -152,18 +149,12 @@ public final class RecordDecoder {
             .boxed()
             .filter(column -> !table.primaryKey().contains(column))
             .toList(),
-        null);
+        false);
   }
 
-  /**
-   * Adds a row in which {@code omittedColumns} are those of the row {@code omittedValues}, or NULL.
-   */
+  /** Adds a row in which {@code omittedColumns} are NULL. See {@link #appendPartialRow}. */
   void appendFields(
-      byte[] data,
-      int start,
-      int end,
-      List<Integer> omittedColumns,
-      @Nullable List<Value> omittedValues) {
+      byte[] data, int start, int end, List<Integer> omittedColumns, boolean allowsNulls) {
     boolean isPartial = !omittedColumns.isEmpty();
     splitter.splitRecord(data, start, end);
     if (end - start > Limits.MAX_VALUE_LENGTH) {
@@ -180,11 +171,10 @@ public final class RecordDecoder {
       for (; column < builders.length; column++) {
         int fieldStart = splitter.fieldStarts[column];
         if (isPartial && omittedColumns.contains(column)) {
-          builders[column].appendValue(
-              omittedValues == null ? Value.NULL : omittedValues.get(column));
+          builders[column].appendNull();
         } else if (fieldStart != RowSplitter.NULL_FIELD) {
           appendField(column, fieldStart, splitter.fieldEnds[column]);
-        } else if (isNotNull[column]) {
+        } else if (isNotNull[column] && !(allowsNulls && !table.primaryKey().contains(column))) {
           throw new TermflowException(
               SqlState.NOT_NULL_VIOLATION,
               "a missing or null value violates the not-null constraint");

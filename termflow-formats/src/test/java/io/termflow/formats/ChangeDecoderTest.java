@@ -125,11 +125,13 @@ final class ChangeDecoderTest {
     var decoder = new ChangeDecoder(table, rows, null);
     rows.beginBatch(values.length);
     for (String value : values) {
-      decoder.appendRecord(
-          ByteBuffer.wrap(Utf8.encode(key)),
-          value == null ? null : ByteBuffer.wrap(Utf8.encode(value)),
-          _ -> false,
-          () -> null);
+      ByteBuffer keyBytes = ByteBuffer.wrap(Utf8.encode(key));
+      ByteBuffer valueBytes = value == null ? null : ByteBuffer.wrap(Utf8.encode(value));
+      if (isDebezium) {
+        new DebeziumChangeDecoder(table, rows, null).appendRecord(0, keyBytes, valueBytes);
+      } else {
+        decoder.appendRecord(keyBytes, valueBytes);
+      }
     }
     Batch batch = rows.finishBatch();
     Value last = batch.getRow(values.length - 1).getFirst();

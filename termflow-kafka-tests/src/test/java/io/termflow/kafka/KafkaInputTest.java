@@ -244,22 +244,24 @@ final class KafkaInputTest {
   }
 
   @Test
-  void debeziumTruncateIsAppliedWithOnePartitionAndOtherwiseReported() throws Exception {
+  void debeziumTruncateWithoutAPositionOrdersOnlyItsOwnPartition() throws Exception {
     for (int partitionCount = 1; partitionCount <= 2; partitionCount++) {
       String name = "truncated_" + partitionCount;
       broker.createTopic(name, partitionCount);
-      produceValues(
-          name,
-          "{\"op\":\"t\"}",
-          "{\"after\":{\"id\":1},\"op\":\"c\"}",
-          "{\"op\":\"t\"}",
-          "{\"after\":{\"id\":2},\"op\":\"c\"}");
       createTable(name, "id integer PRIMARY KEY", "json", ", envelope = 'debezium'");
+      String truncate = "{\"op\":\"t\"}";
+      String insert = "{\"after\":{\"id\":%d},\"op\":\"c\"}";
+      try (var producer = broker.createProducer(Map.of())) {
+        for (String value : List.of(truncate, insert.formatted(1), truncate, insert.formatted(2))) {
+          producer.send(new ProducerRecord<>(name, 0, null, value)).get();
+        }
+        sql.waitForResult("SELECT id FROM " + name, "2");
+        producer.send(new ProducerRecord<>(name, partitionCount - 1, null, truncate)).get();
+      }
       sql.waitForResult(
-          "SELECT id FROM " + name + " ORDER BY 1", partitionCount == 1 ? "2" : "1\n2");
-      sql.waitForResult(
-          "SELECT count(*) FROM termflow.kafka_errors WHERE table_name = '" + name + "'",
-          partitionCount == 1 ? "0" : "2");
+          "SELECT kind FROM termflow.kafka_errors WHERE table_name = '" + name + "'",
+          partitionCount == 1 ? "" : "UNKNOWN_ORDER");
+      sql.waitForResult("SELECT id FROM " + name, partitionCount == 1 ? "" : "2");
       sql.execute("DROP TABLE " + name);
     }
   }

@@ -157,7 +157,7 @@ final class MissingRecordsTest {
   }
 
   @Test
-  void truncateReportsOnlyLaterChangesThatKafkaHasDeleted() throws Exception {
+  void truncateKeepsLaterChangesThatKafkaHasDeleted() throws Exception {
     broker.createTopic("expired", 3);
     createTable("expired", "id integer PRIMARY KEY", ", envelope = 'debezium'");
     String insert = "{\"op\":\"c\",\"after\":{\"id\":%1$d},\"source\":{\"lsn\":%1$d}}";
@@ -175,8 +175,8 @@ final class MissingRecordsTest {
           .get();
     }
     sendRecord("expired", 0, null, "{\"op\":\"t\",\"source\":{\"lsn\":10}}");
-    sql.waitForResult("TABLE expired", "11");
-    assertEquals("GAP|0|1", sql.execute(selectErrors("expired")));
+    sql.waitForResult("TABLE expired ORDER BY id", "11\n12");
+    assertEquals("", sql.execute(selectErrors("expired")));
     sql.execute("DROP TABLE expired");
   }
 
@@ -250,14 +250,17 @@ final class MissingRecordsTest {
         producer.send(record).get();
       }
       sql.waitForResult(
-          "SELECT * FROM " + name + " ORDER BY id",
-          isDeletionLate ? "1|moved\n2|moved" : "1|reused");
+          "SELECT sum(next_offset) FROM termflow.kafka_partitions WHERE table_name = '"
+              + name
+              + "'",
+          isDeletionLate ? "2" : "4");
+      assertEquals(isDeletionLate ? "1|moved" : "1|reused", sql.execute("TABLE " + name));
       for (var record : isDeletionLate ? oldPartition : newPartition) {
         producer.send(record).get();
       }
     }
     sql.waitForResult("SELECT * FROM " + name + " ORDER BY id", "1|reused\n2|moved");
-    assertEquals(isDeletionLate ? "UNVERIFIED|0|1" : "", sql.execute(selectErrors(name)));
+    assertEquals("", sql.execute(selectErrors(name)));
     sql.execute("DROP TABLE " + name);
   }
 

@@ -10,6 +10,7 @@ import io.termflow.core.codec.RecordCodec;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.protocol.message.LogMessage.EncodedBatch;
 import io.termflow.protocol.message.LogMessage.EncodedRows;
+import io.termflow.protocol.message.LogMessage.StateRows;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -121,6 +122,9 @@ public final class EncodedBatches {
   public static int countBytes(EncodedBatch batch) {
     byte[] weights = batch.weights();
     int byteCount = weights == null ? 0 : weights.length;
+    if (batch.state() instanceof StateRows(byte[] indexes, EncodedBatch rows)) {
+      byteCount += indexes.length + countBytes(rows);
+    }
     for (byte[] column : batch.columns()) {
       byteCount += column.length;
     }

@@ -18,6 +18,7 @@ import io.termflow.protocol.message.LogMessage.InsertEncodedRows;
 import io.termflow.protocol.message.LogMessage.InsertRows;
 import io.termflow.protocol.message.LogMessage.LogOffsets;
 import io.termflow.protocol.message.LogMessage.LogPositions;
+import io.termflow.protocol.message.LogMessage.MergeChanges;
 import io.termflow.protocol.message.LogMessage.Mutation;
 import io.termflow.protocol.message.LogMessage.MutationSequence;
 import io.termflow.protocol.message.LogMessage.MutationStep;
@@ -102,6 +103,7 @@ public final class RemoteLogClient implements LogClient {
         switch (statement) {
           case InsertEncodedRows insert -> insert.rows();
           case InsertRows insert -> EncodedBatches.encodeRows(insert.rows());
+          case MergeChanges merge -> EncodedBatches.encodeRows(merge.rows());
           case MutationSequence sequence -> EncodedBatches.encodeRows(sequence.rows());
           default -> List.of();
         };
@@ -160,6 +162,13 @@ public final class RemoteLogClient implements LogClient {
               abbreviateUpserts(sequence.steps()),
               sequence.outcomes(),
               sequence.report());
+      case MergeChanges merge ->
+          new MergeChanges(
+              List.of(),
+              merge.partition(),
+              merge.changes(),
+              merge.context(),
+              merge.skipsProblems());
       case CheckedMutation checked ->
           new CheckedMutation(removeRows(checked.mutation()), checked.expectedRowCount());
       default -> mutation;

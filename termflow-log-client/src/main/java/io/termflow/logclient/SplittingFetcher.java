@@ -123,7 +123,14 @@ final class SplittingFetcher {
       PartitionRead read, List<ScanSpec> scans, long fromOffset, long toOffset) {
     return fetchPartition(
         new PartitionRead(
-            read.tableId(), read.partition(), fromOffset, toOffset, scans, read.missingValues()));
+            read.tableId(),
+            read.partition(),
+            fromOffset,
+            toOffset,
+            scans,
+            read.missingValues(),
+            Long.MAX_VALUE,
+            read.readsState()));
   }
 
   private static List<ScanSpec> sliceColumns(ScanSpec scan, int fromIndex, int toIndex) {

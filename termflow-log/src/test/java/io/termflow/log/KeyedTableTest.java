@@ -13,6 +13,7 @@ import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
+import io.termflow.log.merge.SourceEvent;
 import io.termflow.protocol.message.LogMessage.CheckedMutation;
 import io.termflow.protocol.message.LogMessage.ConflictAction;
 import io.termflow.protocol.message.LogMessage.Continuation;
@@ -23,12 +24,16 @@ import io.termflow.protocol.message.LogMessage.MutationSequence;
 import io.termflow.protocol.message.LogMessage.MutationStep;
 import io.termflow.protocol.message.LogMessage.ReturnRows;
 import io.termflow.protocol.message.LogMessage.ReturnedRows;
-import io.termflow.protocol.message.LogMessage.TruncateRows;
+import io.termflow.protocol.message.LogMessage.SweepRows;
 import io.termflow.protocol.message.LogMessage.UpdateRows;
 import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.message.LogMessage.WriteResult;
+import io.termflow.protocol.model.MergeContext;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.SourceChange.Operation;
+import io.termflow.protocol.model.SourceChange.SnapshotPart;
+import io.termflow.protocol.model.SourcePosition;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +57,14 @@ class KeyedTableTest {
   private static final Expression AMOUNT = new Expression.Column(2, DataType.BIGINT);
   private static final ConflictAction REPLACE_AMOUNT =
       new ConflictAction(List.of(ID, LABEL, new Expression.Column(5, DataType.BIGINT)), null);
+
+  private static final SweepRows TRUNCATE =
+      new SweepRows(
+          0,
+          new SourceEvent(
+                  Operation.TRUNCATE, SourcePosition.UNKNOWN, null, null, null, SnapshotPart.NONE)
+              .toChange(TABLE, 0),
+          new MergeContext(1, 0, null, null));
 
   /** {@code content} is null if the statement must fail. */
   private record Step(Mutation mutation, @Nullable Map<Long, Long> content, long rowCount) {}
@@ -161,8 +174,7 @@ class KeyedTableTest {
     log.servers.forEach(server -> server.setMemoryBytes(4 << 20));
     log.restartAfterPowerLoss();
     var writeId = new WriteId("reader", 1, new Continuation(0, 0));
-    CompletableFuture<WriteResult> truncation =
-        log.client.write(TABLE, new TruncateRows(), writeId);
+    CompletableFuture<WriteResult> truncation = log.client.write(TABLE, TRUNCATE, writeId);
     log.cluster.runUntil(
         () ->
             log.servers.stream().anyMatch(server -> server.getDisk().listFiles("rows").size() > 20),
@@ -170,7 +182,6 @@ class KeyedTableTest {
     assertEquals(endOffset, log.getRange(TABLE, 0).endOffset());
     log.restartAfterPowerLoss();
     WriteResult result = log.await(truncation);
-    assertEquals(40_000, result.rowCount());
     assertEquals(Map.of("reader", 1L), log.await(log.client.getSequences(TABLE)));
     assertEquals(
         Map.of(),
@@ -179,7 +190,7 @@ class KeyedTableTest {
             log.fetchAll(SimulatedLog.createRead(TABLE, 0, 0, result.endOffset()))));
 
     log.insertRows(TABLE, 1, 1);
-    assertEquals(result, log.await(log.client.write(TABLE, new TruncateRows(), writeId)));
+    assertEquals(result, log.await(log.client.write(TABLE, TRUNCATE, writeId)));
     assertEquals(
         Map.of(SimulatedLog.createRows(1, 1).getFirst(), 1L),
         SimulatedLog.sumWeights(new HashMap<>(), log.fetchPartition(TABLE, 0)));

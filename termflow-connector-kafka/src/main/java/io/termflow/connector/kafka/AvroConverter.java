@@ -6,12 +6,9 @@ import io.termflow.formats.MemberHistory;
 import io.termflow.protocol.model.Relation;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
-import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
@@ -60,17 +57,6 @@ final class AvroConverter implements JsonConverter {
     return SchemaId.parsePrefix(key, true) != null;
   }
 
-  @Override
-  public Map<String, FieldType> mapFieldTypes(byte[] record, String member) {
-    Map<String, FieldType> fieldTypes = new HashMap<>();
-    listFields(schemas.apply(parseSchemaId(record, false))).stream()
-        .filter(row -> row.name().equals(member))
-        .flatMap(row -> listFields(row.schema()).stream())
-        .forEach(
-            field -> fieldTypes.put(field.name(), getFieldType(unwrapOptional(field.schema()))));
-    return fieldTypes;
-  }
-
   private void recordColumns(SchemaId id, Schema row) {
     BitSet columns = new BitSet();
     listFields(row).stream()
@@ -90,14 +76,6 @@ final class AvroConverter implements JsonConverter {
   private @Nullable DataType findColumnType(String member) {
     int column = memberHistory.findColumn(member);
     return column < 0 ? null : table.columns().get(column).type();
-  }
-
-  private static FieldType getFieldType(Schema schema) {
-    return new FieldType(
-        AvroTranscoder.getTypeName(schema),
-        schema.getLogicalType() instanceof LogicalTypes.Decimal decimal
-            ? decimal.getScale()
-            : null);
   }
 
   private static List<Schema.Field> listFields(Schema schema) {

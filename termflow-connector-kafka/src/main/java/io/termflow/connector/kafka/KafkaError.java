@@ -51,8 +51,14 @@ public record KafkaError(
     UNKNOWN_POSITION,
     /** The table has a column whose values it ignored in earlier records. */
     MISSING_VALUES,
-    /** The reader continued on an assumption that it cannot check. */
-    UNVERIFIED;
+    /** A Debezium event omits values, and the table has no current copy of them. */
+    OMITTED_VALUES,
+    /** The positions and times of two Debezium events do not order them. */
+    UNKNOWN_ORDER,
+    /** Several rows of a source database have one key of the table. */
+    KEY_CONFLICT,
+    /** A new snapshot of a source database omits rows of the table. */
+    MISSING_ROWS;
 
     /** Returns whether the stored offset may not separate the read records from the unread ones. */
     boolean invalidatesPosition() {

@@ -4,15 +4,18 @@ import static java.util.Objects.requireNonNull;
 
 import io.termflow.connector.ConnectorContext;
 import io.termflow.core.TermflowException;
+import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Value;
 import io.termflow.formats.ChangeDecoder;
+import io.termflow.formats.DebeziumChangeDecoder;
+import io.termflow.formats.JsonConverter;
 import io.termflow.formats.MemberHistory;
 import io.termflow.formats.RecordDecoder;
 import io.termflow.protocol.message.LogMessage.MergeRows;
-import io.termflow.protocol.message.LogMessage.Mutation;
 import io.termflow.protocol.model.KafkaSource;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.SourceChange;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -179,23 +182,35 @@ final class LegacyPositionCheck {
     }
     var rows = new RecordDecoder(table, source);
     rows.beginBatch(1);
-    Mutation change;
+    JsonConverter jsonConverter = connection.createJsonConverter(table, new MemberHistory(table));
+    boolean isDeletion;
+    List<Integer> omittedColumns;
     try {
-      change =
-          new ChangeDecoder(
-                  table, rows, connection.createJsonConverter(table, new MemberHistory(table)))
-              .appendRecord(record.key(), record.value(), _ -> false, () -> null);
+      if (source.isDebezium()) {
+        SourceChange change =
+            new DebeziumChangeDecoder(table, rows, jsonConverter)
+                .appendRecord(record.offset(), record.key(), record.value());
+        isDeletion = !change.operation().hasNewRow();
+        omittedColumns = change.omittedColumns();
+      } else {
+        isDeletion =
+            MergeRows.DELETE.equals(
+                new ChangeDecoder(table, rows, jsonConverter)
+                    .appendRecord(record.key(), record.value()));
+        omittedColumns = List.of();
+      }
     } catch (TermflowException _) {
       return writer.getErrorEndOffset() > record.offset();
     }
-    if (!(change instanceof MergeRows merge)) {
+    Batch decoded = rows.finishBatch();
+    if (decoded.rowCount() == 0) {
       return false;
     }
-    List<Value> row = rows.finishBatch().getRow(0);
+    List<Value> row = decoded.getRow(decoded.rowCount() - 1);
     List<Integer> columns =
         table.listVisiblePositions().stream()
             .filter(column -> table.columns().get(column).missingValue() == null)
-            .filter(column -> !merge.keptColumns().contains(column))
+            .filter(column -> !omittedColumns.contains(column))
             .toList();
     if (table.primaryKey().isEmpty()) {
       return storedRows.hasRecentRow(record.partition() % table.partitionCount(), row, columns)
@@ -203,7 +218,7 @@ final class LegacyPositionCheck {
     }
     List<Value> stored =
         storedRows.findCurrentRow(table.primaryKey().stream().map(row::get).toList());
-    return merge.equals(MergeRows.DELETE)
+    return isDeletion
         ? stored == null
         : stored != null
             && columns.stream().allMatch(column -> stored.get(column).equals(row.get(column)));

@@ -8,8 +8,6 @@ import io.termflow.protocol.message.LogMessage.ProducerPosition;
 import io.termflow.protocol.model.ConnectorPosition;
 import io.termflow.protocol.model.KafkaPosition;
 import io.termflow.protocol.model.KafkaPosition.ChangePosition;
-import io.termflow.protocol.model.KafkaPosition.StoredHistory;
-import io.termflow.protocol.model.SharedKeys;
 import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
@@ -25,16 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param acceptedGapEndOffset RESUME has accepted that compaction removed unread records below it
  * @param members of the rows in all partitions of the reader
  * @param hasTextKeys whether record keys that are valid JSON are the text of the key column
- * @param latestChange no Debezium event that was read is after it; null before the first
- * @param truncate the latest Debezium truncate of a topic with several partitions
- * @param isTruncatePending whether {@code truncate} can still delete later rows of this partition
- * @param rewindOffset no change below it is after the pending {@code truncate}
- * @param creations the latest Debezium creations that omitted values, by the hash of their key
- * @param deletions the latest deletions of key changes that were stored before their creation
- * @param deletionKeyHash of the latest record's key if that is a Debezium deletion, or else 0
  * @param compactedEndOffset a record below it can have superseded one that was never read
- * @param hasOtherScalarKeys whether a Debezium record key was one value other than its row's key
- * @param sharedKeys null unless this partition's events have recently changed them
+ * @param untracked null unless an earlier release has read the partition
  */
 public record PartitionPosition(
     long offset,
@@ -45,16 +35,21 @@ public record PartitionPosition(
     long acceptedGapEndOffset,
     MemberHistory.Snapshot members,
     boolean hasTextKeys,
-    @Nullable ChangePosition latestChange,
-    @Nullable ChangePosition truncate,
-    boolean isTruncatePending,
-    long rewindOffset,
-    @Nullable StoredHistory creations,
-    @Nullable StoredHistory deletions,
-    long deletionKeyHash,
     long compactedEndOffset,
-    boolean hasOtherScalarKeys,
-    @Nullable SharedKeys sharedKeys) {
+    @Nullable Untracked untracked) {
+  /**
+   * What an earlier release knew about the Debezium events that it had read. See {@link
+   * KafkaPosition} for the other components.
+   *
+   * @param deletionEndOffset the offset after the latest record if that is a deletion, or else -1
+   */
+  public record Untracked(
+      @Nullable ChangePosition latestChange,
+      @Nullable ChangePosition truncate,
+      boolean isTruncatePending,
+      long rewindOffset,
+      long deletionEndOffset) {}
+
   private static final int FORMAT_VERSION = 2;
 
   /** Returns null before the first write, and for the releases that stored only a sequence. */
@@ -98,15 +93,12 @@ public record PartitionPosition(
         0,
         MemberHistory.Snapshot.EMPTY,
         legacy.hasTextKeys(),
-        legacy.latestChange(),
-        legacy.truncate(),
-        legacy.isTruncatePending(),
-        legacy.rewindOffset(),
-        legacy.creations(),
-        legacy.deletions(),
-        legacy.deletionKeyHash(),
         legacy.compactedEndOffset(),
-        legacy.hasOtherScalarKeys(),
-        legacy.sharedKeys());
+        new Untracked(
+            legacy.latestChange(),
+            legacy.truncate(),
+            legacy.isTruncatePending(),
+            legacy.rewindOffset(),
+            legacy.deletionKeyHash() == 0 ? -1 : legacy.offset()));
   }
 }

@@ -4,8 +4,6 @@ import io.termflow.connector.ConnectorContext;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
-import io.termflow.core.batch.Value;
-import io.termflow.protocol.message.LogMessage.CheckedMutation;
 import io.termflow.protocol.message.LogMessage.Continuation;
 import io.termflow.protocol.message.LogMessage.InsertRows;
 import io.termflow.protocol.message.LogMessage.MergeRows;
@@ -13,17 +11,14 @@ import io.termflow.protocol.message.LogMessage.Mutation;
 import io.termflow.protocol.message.LogMessage.MutationSequence;
 import io.termflow.protocol.message.LogMessage.MutationStep;
 import io.termflow.protocol.message.LogMessage.ProducerPosition;
-import io.termflow.protocol.message.LogMessage.TruncateRows;
 import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.message.LogMessage.WriteResult;
 import io.termflow.protocol.message.Message;
-import io.termflow.protocol.model.KafkaPosition.ChangePosition;
 import io.termflow.protocol.model.KafkaSource;
 import io.termflow.protocol.model.Relation;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -69,7 +64,7 @@ final class PartitionWriter {
   /** The id under which the topic's positions are stored. */
   final String topicId;
 
-  /** The consumer's position, which is ahead of {@link #position} while records are queued. */
+  /** The consumer's position, which is ahead of {@link #position} while a poll is converted. */
   long polledOffset;
 
   private final ConnectorContext cluster;
@@ -82,11 +77,7 @@ final class PartitionWriter {
   /** For a table with a primary key: the runs of upserts and deletions in {@code batches}. */
   private final List<MutationStep> steps = new ArrayList<>();
 
-  /** By the index of the row in {@code batches}. */
-  private final Map<Long, KafkaError> missingRowErrors = new HashMap<>();
-
   private @Nullable StopException stop;
-  private long changeCount;
   private List<Batch> batches = new ArrayList<>();
   private List<KafkaError> errors = new ArrayList<>();
   private CompletableFuture<?> write = CompletableFuture.completedFuture(Message.DONE);
@@ -95,12 +86,13 @@ final class PartitionWriter {
   private long writtenBytes;
 
   private volatile long storedOffset;
-  private CompletableFuture<Long> tableOffset;
   private long submittedSequence;
   private @Nullable PartitionPosition submittedPosition;
   private long submittedErrorOffset;
   private long reportedGapOffset;
-  private @Nullable ChangePosition reportedTruncate;
+
+  /** Restores the state before {@link #startMerge}. */
+  private Runnable mergeUndo = () -> {};
 
   /**
    * {@code producers} are those of {@link #listProducers}. A topic that is created again has a new
@@ -112,7 +104,6 @@ final class PartitionWriter {
       String topicId,
       int partition,
       Map<String, ProducerPosition> producers,
-      long initialTableOffset,
       AtomicLong errorCount) {
     this.cluster = cluster;
     this.table = table;
@@ -131,7 +122,6 @@ final class PartitionWriter {
     ProducerPosition stored = producers.get(ROW_PRODUCER_PREFIX + streamName);
     position = new ReadPosition(stored, startOffset);
     storedOffset = position.offset;
-    tableOffset = CompletableFuture.completedFuture(initialTableOffset);
     submittedSequence = getSequence(stored);
     submittedPosition = PartitionPosition.decodePosition(stored);
     submittedErrorOffset = getSequence(producers.get(formatProducer(ERROR_PRODUCER_PREFIX)));
@@ -259,11 +249,6 @@ final class PartitionWriter {
     return storedOffset;
   }
 
-  /** Returns the table's end offset after the submitted writes of this partition. */
-  CompletableFuture<Long> getTableOffset() {
-    return tableOffset;
-  }
-
   long getReadOffset() {
     return position.offset;
   }
@@ -281,40 +266,15 @@ final class PartitionWriter {
     bufferedBytes += estimateBytes(error);
   }
 
-  /**
-   * Reports a record's order with {@code truncate}. A record that is read again can be below {@code
-   * submittedErrorOffset}, so the first of those is stored by a producer for that truncate.
-   */
-  void reportOrderError(ChangePosition truncate, KafkaError error) {
-    if (Objects.requireNonNull(error.endOffset()) > submittedErrorOffset) {
-      addError(error);
-    } else if (!truncate.equals(reportedTruncate)) {
-      String producer =
-          formatProducer("kafka-order/") + "/" + truncate.logOffset() + "/" + truncate.timeMillis();
-      try {
-        writeErrors(List.of(error), producer, 0, 1).join();
-      } catch (TermflowException failure) {
-        // A failure of the log must end the session, and not mark the record as malformed.
-        throw new CompletionException(failure);
-      }
-      errorCount.incrementAndGet();
-      reportedTruncate = truncate;
-    }
+  boolean hasErrors() {
+    return !errors.isEmpty();
   }
 
-  /**
-   * Sets what the next row of a table with a primary key does. {@code missingRowError} is reported
-   * if that needs a stored row, and there is none.
-   */
-  void addChange(MergeRows change, @Nullable KafkaError missingRowError) {
+  /** Sets what the next row of a table with a primary key does. */
+  void addChange(MergeRows change) {
     boolean continuesStep = !steps.isEmpty() && steps.getLast().mutation().equals(change);
     long rowCount = continuesStep ? steps.removeLast().inputRowCount() + 1 : 1;
     steps.add(new MutationStep(change, rowCount, -1));
-    if (missingRowError != null) {
-      missingRowErrors.put(changeCount, missingRowError);
-      bufferedBytes += estimateBytes(missingRowError);
-    }
-    changeCount++;
   }
 
   /**
@@ -330,12 +290,6 @@ final class PartitionWriter {
     position.offset = nextOffset;
   }
 
-  /** Adds an upsert of {@code row}, which is stored with the next record. */
-  void addUpsert(List<Value> row) {
-    addChange(MergeRows.STORE, null);
-    addRows(Batch.fromRows(table.getColumnTypes(), List.of(row)), position.offset);
-  }
-
   KafkaError createError(
       KafkaError.Kind kind, ConsumerRecord<ByteBuffer, ByteBuffer> record, String message) {
     return new KafkaError(
@@ -348,28 +302,51 @@ final class PartitionWriter {
         cluster.getWallMicros());
   }
 
-  long getChangeCount() {
-    return changeCount;
+  /** Starts to write {@code mutation}, with the position that {@code positionUpdate} sets. */
+  void startMerge(Mutation mutation, Runnable positionUpdate) {
+    write.join();
+    PartitionPosition start = position.createSnapshot();
+    PartitionPosition submitted = submittedPosition;
+    long sequence = submittedSequence;
+    mergeUndo =
+        () -> {
+          position.offset = start.offset();
+          position.leaderEpoch = start.leaderEpoch();
+          position.epochStartOffset = start.epochStartOffset();
+          submittedPosition = submitted;
+          submittedSequence = sequence;
+        };
+    positionUpdate.run();
+    submitMutation(mutation);
   }
 
   /**
-   * Waits for the submitted changes, and returns the others without their last run of deletions.
+   * Waits for {@link #startMerge}. If the log has refused an event, this returns the reason, and
+   * the position is the previous one. Otherwise it returns null.
    */
-  MutationSequence getChangesBeforeDeletions() {
-    write.join();
-    boolean endsWithDeletions =
-        !steps.isEmpty() && steps.getLast().mutation().equals(MergeRows.DELETE);
-    return new MutationSequence(
-        batches, steps.subList(0, steps.size() - (endsWithDeletions ? 1 : 0)));
+  @Nullable String finishMerge() {
+    try {
+      write.join();
+      return null;
+    } catch (CompletionException thrown) {
+      TermflowException failure = TermflowException.from(thrown);
+      if (failure.getSqlState() != SqlState.INTEGRITY_CONSTRAINT_VIOLATION) {
+        throw thrown;
+      }
+      mergeUndo.run();
+      write = CompletableFuture.completedFuture(Message.DONE);
+      return String.valueOf(failure.getMessage());
+    }
   }
 
-  /** Deletes all rows for the next record. The earlier records must be stored. */
-  void truncateTable() {
-    position.offset++;
-    position.clearKeyChanges();
-    cluster.startWrite(table, new TruncateRows(), createRowWriteId()).join();
-
-    storedOffset = position.offset;
+  /** Fails if another reader has advanced the position, so that a dry run has seen later rows. */
+  void checkNotSuperseded() {
+    if (cluster.getSequences(table).getOrDefault(ROW_PRODUCER_PREFIX + streamName, 0L)
+        != submittedSequence) {
+      throw new TermflowException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "another reader has continued partition " + partition + " from offset " + storedOffset);
+    }
   }
 
   /**
@@ -391,23 +368,13 @@ final class PartitionWriter {
     write.join();
   }
 
-  /**
-   * Reports, once, that the records to read again after a truncate event are deleted up to {@code
-   * endOffset}.
-   */
-  void storeRewindGap(long endOffset) {
-    var gap =
-        new KafkaError(
-            KafkaError.Kind.GAP,
-            partition,
-            position.rewindOffset,
-            endOffset,
-            "Kafka deleted these offsets before the table read them again after a truncate event, so it can lack the changes that followed that event",
-            null,
-            cluster.getWallMicros());
-    writeErrors(List.of(gap), formatProducer("kafka-rewind/") + "/" + submittedSequence, 0, 1)
+  /** Stores reports about the whole topic as the next write of {@code producer}. */
+  static void appendTopicErrors(
+      ConnectorContext cluster, Relation.Table table, List<KafkaError> errors, String producer) {
+    long sequence = getSequence(listProducers(cluster, table).get(producer));
+    var continuation = new Continuation(sequence, table.partitionCount());
+    writeErrors(cluster, table, 1, errors, new WriteId(producer, sequence + 1, continuation))
         .join();
-    errorCount.incrementAndGet();
   }
 
   /** Stores reports about the whole topic as the only write of {@code producer}. */
@@ -470,43 +437,21 @@ final class PartitionWriter {
     return new WriteId(ROW_PRODUCER_PREFIX + streamName, ++submittedSequence, continuation);
   }
 
-  /** Only this partition changes its keys, so a dry run finds the rows that the write will skip. */
-  private void addMissingRowErrors(Mutation mutation) {
-    WriteResult dryRun =
-        cluster
-            .startWrite(table, new CheckedMutation(mutation, CheckedMutation.DRY_RUN), null)
-            .join();
-    List<List<Value>> skipped = Objects.requireNonNull(dryRun.returned()).rows();
-    // If another reader has advanced the position, the dry run saw later rows, and this one must
-    // stop.
-    if (!skipped.isEmpty()
-        && cluster.getSequences(table).getOrDefault(ROW_PRODUCER_PREFIX + streamName, 0L)
-            != submittedSequence) {
-      throw new TermflowException(
-          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "another reader has continued partition " + partition + " from offset " + storedOffset);
+  private void submitRecords() {
+    if (hasUnsubmittedRecords()) {
+      submitMutation(
+          table.primaryKey().isEmpty()
+              ? new InsertRows(batches, null, "UTC")
+              : new MutationSequence(batches, List.copyOf(steps)));
     }
-    skipped.forEach(
-        index ->
-            errors.add(Objects.requireNonNull(missingRowErrors.get(index.getFirst().getLong()))));
   }
 
-  private void submitRecords() {
-    if (!hasUnsubmittedRecords()) {
-      return;
-    }
-    Mutation mutation =
-        table.primaryKey().isEmpty()
-            ? new InsertRows(batches, null, "UTC")
-            : new MutationSequence(batches, List.copyOf(steps));
-    if (!missingRowErrors.isEmpty()) {
-      addMissingRowErrors(mutation);
-    }
+  private void submitMutation(Mutation mutation) {
     errors.sort(Comparator.comparing(error -> Objects.requireNonNull(error.endOffset())));
     errors.removeIf(error -> Objects.requireNonNull(error.endOffset()) <= submittedErrorOffset);
     CompletableFuture<?> errorsStored = CompletableFuture.completedFuture(Message.DONE);
     if (!errors.isEmpty() && position.offset > submittedErrorOffset) {
-      // The report of a gap can end after a truncate event, beyond the records that were decoded.
+      // The report of a gap can end beyond the records of this write.
       long errorOffset =
           Math.min(position.offset, Objects.requireNonNull(errors.getLast().endOffset()));
       errorsStored =
@@ -518,32 +463,14 @@ final class PartitionWriter {
     }
     WriteId writeId = createRowWriteId();
     long offset = position.offset;
-    tableOffset =
+    write =
         errorsStored
             .thenCompose(_ -> cluster.startWrite(table, mutation, writeId))
-            .thenApply(
-                result -> {
-                  storedOffset = offset;
-                  return result.endOffset();
-                });
-    write = tableOffset;
+            .thenRun(() -> storedOffset = offset);
     writeNanos = System.nanoTime();
     writtenBytes = bufferedBytes;
     bufferedBytes = 0;
     steps.clear();
-    missingRowErrors.clear();
-    changeCount = 0;
     batches = new ArrayList<>();
-  }
-
-  /** Reports {@code record}, whose row's stored values are reused, if they can be outdated. */
-  void reportCompactedValues(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
-    if (record.offset() < position.compactedEndOffset) {
-      addError(
-          createError(
-              KafkaError.Kind.UNVERIFIED,
-              record,
-              "the update omits unchanged large values, and compaction may have removed the event that changed them, so the row can have outdated ones; set REPLICA IDENTITY FULL on the source table"));
-    }
   }
 }

@@ -104,31 +104,30 @@ final class ReaderSession implements AutoCloseable {
     stops = new StopTracker(cluster, table);
     filter = new PollFilter(cluster, table, compactionCheck, stops, connection.getSchemaRegistry());
     converter =
-        new RecordConverter(
-            cluster,
-            table,
-            connection,
-            compactionCheck,
-            memberHistory,
-            writers,
-            this::getConsumer,
-            () -> applyMetadata(connection.describeTopic(admin).join()));
+        source.isDebezium()
+            ? new DebeziumConverter(
+                cluster,
+                table,
+                connection,
+                compactionCheck,
+                memberHistory,
+                stops,
+                writers,
+                this::getLag,
+                () -> applyMetadata(connection.describeTopic(admin).join()))
+            : new RowConverter(table, connection, memberHistory, writers);
     consumer = connection.createConsumer(maxPollRecordCount, maxFetchBytes);
-  }
-
-  private Consumer<ByteBuffer, ByteBuffer> getConsumer() {
-    return consumer;
   }
 
   @Override
   public void close() {
-    converter.close();
     consumer.close(CloseOptions.timeout(Duration.ZERO));
   }
 
   /**
-   * Runs until {@code reader} stops or the table is altered or truncated, or throws. With {@code
-   * storesEachPoll}, it also ends after a while, so that the reader can try larger writes.
+   * Runs until {@code reader} stops or the table is altered or a position moves back, or throws.
+   * With {@code storesEachPoll}, it also ends after a while, so that the reader can try larger
+   * writes.
    */
   void copyRecords(KafkaReader reader, boolean storesEachPoll) {
     refreshTable();
@@ -173,7 +172,6 @@ final class ReaderSession implements AutoCloseable {
     return table.withKafka(Objects.requireNonNull(table.kafka()).withoutStops());
   }
 
-  /** Replaces only the consumer, because a new session would lack the unstored Debezium history. */
   private void applyFetchSize(int fetchBytes) {
     if (fetchBytes == maxFetchBytes) {
       return;
@@ -182,7 +180,6 @@ final class ReaderSession implements AutoCloseable {
     consumer = connection.createConsumer(maxPollRecordCount, fetchBytes);
     maxFetchBytes = fetchBytes;
     if (!writers.isEmpty()) {
-      writers.keySet().forEach(converter::discardRecords);
       consumer.assign(writers.keySet());
       seekPartitions(writers.keySet());
     }
@@ -225,19 +222,12 @@ final class ReaderSession implements AutoCloseable {
       PartitionWriter.storeTopicErrors(
           cluster, table, List.of(), TopicIdentity.ALIAS_PRODUCER_PREFIX + topicId, 1);
     }
-    long tableOffset = converter.findTableOffset();
     added.forEach(
         partition ->
             writers.put(
                 partition,
                 new PartitionWriter(
-                    cluster,
-                    table,
-                    storedId,
-                    partition.partition(),
-                    producers,
-                    tableOffset,
-                    errorCount)));
+                    cluster, table, storedId, partition.partition(), producers, errorCount)));
     PartitionPosition.addMembers(producers.values(), memberHistory);
     added.forEach(partition -> getWriter(partition).position.members = memberHistory::getSnapshot);
     new StartCheck(cluster, table, connection, admin, errorCount)
@@ -264,7 +254,7 @@ final class ReaderSession implements AutoCloseable {
     seekPartitions(added);
   }
 
-  /** See {@link DebeziumTruncate} for why one reader has all partitions of such a table. */
+  /** See {@link DebeziumConverter} for why one reader has all partitions of such a table. */
   private int getReaderIndex(int partition) {
     return source.isDebezium() ? 0 : partition % source.readerCount();
   }
@@ -311,7 +301,6 @@ final class ReaderSession implements AutoCloseable {
     writers.forEach(
         (partition, writer) -> {
           if (stops.updateStop(writer)) {
-            converter.discardRecords(partition);
             // Paused partitions are validated too, which would report a truncation in each poll.
             boolean isInvalid = Objects.requireNonNull(writer.getStop()).kind.invalidatesPosition();
             seekPartition(
@@ -320,10 +309,7 @@ final class ReaderSession implements AutoCloseable {
                 isInvalid ? ReadPosition.NO_EPOCH : writer.position.leaderEpoch);
           }
         });
-    // While the converter has queued records, it decides which other partitions are paused.
-    if (converter.getQueuedBytes() == 0) {
-      consumer.resume(consumer.paused());
-    }
+    consumer.resume(consumer.paused());
     consumer.pause(listStoppedPartitions());
   }
 
@@ -334,7 +320,7 @@ final class ReaderSession implements AutoCloseable {
       return;
     }
     pauseStoppedPartitions();
-    connection.beginPoll(countUnstoredBytes() + converter.getQueuedBytes());
+    connection.beginPoll(countUnstoredBytes());
     ConsumerRecords<ByteBuffer, ByteBuffer> records;
     try {
       records =
@@ -375,7 +361,6 @@ final class ReaderSession implements AutoCloseable {
                   Objects.requireNonNull(records.nextOffsets().get(partition))
                       .leaderEpoch()
                       .orElse(ReadPosition.NO_EPOCH));
-              // Behind queued records, the next poll finds the same cause.
               if (writer.getStop() == null && writer.getReadOffset() == stop.firstOffset) {
                 writer.stopBefore(stop);
               }
@@ -418,10 +403,6 @@ final class ReaderSession implements AutoCloseable {
     // The offsets could be those of a new topic with the same name.
     applyMetadata(connection.describeTopic(admin).join());
     for (TopicPartition partition : failure.partitions()) {
-      if (converter.discardRecords(partition)) {
-        // The consumer was ahead of the position, which may still exist.
-        continue;
-      }
       PartitionWriter writer = getWriter(partition);
       long offset = writer.getReadOffset();
       long startOffset = Objects.requireNonNull(startOffsets.get(partition));

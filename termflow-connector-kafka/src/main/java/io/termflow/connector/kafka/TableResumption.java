@@ -123,7 +123,7 @@ public final class TableResumption {
       }
       var writer =
           new PartitionWriter(
-              cluster, table, stop.stream(), stop.partition(), producers, 0, new AtomicLong());
+              cluster, table, stop.stream(), stop.partition(), producers, new AtomicLong());
       if (writer.getStoredOffset() == stop.offset()) {
         if (isGap) {
           writer.position.acceptedGapEndOffset = endOffset;

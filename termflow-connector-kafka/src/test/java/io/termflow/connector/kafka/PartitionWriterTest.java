@@ -55,7 +55,7 @@ final class PartitionWriterTest {
     var log = new SeparateGroupsLog();
     var gap = new StopException(KafkaError.Kind.GAP, 1, 5, "deleted");
     Batch row = Batch.fromRows(TABLE.getColumnTypes(), List.of(List.of(Value.of(1))));
-    var first = new PartitionWriter(log, TABLE, "topic", 0, Map.of(), 0, new AtomicLong());
+    var first = new PartitionWriter(log, TABLE, "topic", 0, Map.of(), new AtomicLong());
     first.addRows(row, 1);
     first.storeRecords();
     log.isRowGroupAvailable = false;
@@ -64,7 +64,7 @@ final class PartitionWriterTest {
     log.isRowGroupAvailable = true;
     var second =
         new PartitionWriter(
-            log, TABLE, "topic", 0, PartitionWriter.listProducers(log, TABLE), 0, new AtomicLong());
+            log, TABLE, "topic", 0, PartitionWriter.listProducers(log, TABLE), new AtomicLong());
     assertEquals(1, second.getReadOffset());
     second.storeSkip(gap, 5);
     second.addRows(row, 6);
@@ -76,7 +76,7 @@ final class PartitionWriterTest {
   @Test
   void producersAreRestoredInThePartitionsThatTheWriterUses() {
     var log = new SeparateGroupsLog();
-    var writer = new PartitionWriter(log, TABLE, "topic", 3, Map.of(), 0, new AtomicLong());
+    var writer = new PartitionWriter(log, TABLE, "topic", 3, Map.of(), new AtomicLong());
     writer.addError(new KafkaError(KafkaError.Kind.MALFORMED, 3, 0L, 1L, "invalid", "x", 0));
     writer.addRows(Batch.fromRows(TABLE.getColumnTypes(), List.of()), 1);
     writer.storeSkip(new StopException(KafkaError.Kind.GAP, 1, 5, "deleted"), 5);

@@ -23,6 +23,7 @@ import io.termflow.protocol.message.LogMessage.LogPositions;
 import io.termflow.protocol.message.LogMessage.ProducerPosition;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.StateTable;
 import io.termflow.protocol.model.ViewState;
 import io.termflow.sql.binder.ViewDefinition;
 import java.nio.charset.StandardCharsets;
@@ -369,8 +370,27 @@ final class BackupExecutor {
       rowCount += IntStream.range(0, batch.rowCount()).mapToLong(batch::getWeight).sum();
     }
     window.flushChanges();
+    if (table.kafka() != null && table.kafka().isDebezium()) {
+      sendState(table, range, windowBytes);
+    }
     execution.memory.releaseAll();
     return rowCount;
+  }
+
+  private void sendState(Relation.Table table, PartitionRange range, long windowBytes) {
+    Relation.Table state = StateTable.createDefinition(table);
+    var window =
+        new ChangeWindow(
+            state,
+            windowBytes,
+            (batch, isDeletion) ->
+                sendRecord(new BackupRecord.SavedState(table.id(), batch, isDeletion)));
+    BatchSource source =
+        TableSource.openState(cluster, execution.cancellation, execution.memory, state, range);
+    for (Batch batch = source.readBatch(); batch != null; batch = source.readBatch()) {
+      window.addChanges(batch);
+    }
+    window.flushChanges();
   }
 
   private void sendRecord(BackupRecord record) {

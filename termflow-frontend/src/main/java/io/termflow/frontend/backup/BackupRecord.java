@@ -26,6 +26,10 @@ public sealed interface BackupRecord {
   @StoredName("SavedDeletions")
   record SavedDeletions(long tableId, Batch batch) implements BackupRecord {}
 
+  /** Adds rows to the table's {@code StateTable}, or deletes them. They are not counted. */
+  @StoredName("SavedState")
+  record SavedState(long tableId, Batch batch, boolean isDeletion) implements BackupRecord {}
+
   /** Rows of {@code termflow.kafka_errors}, which {@link EndOfBackup} does not count. */
   @StoredName("SavedKafkaErrors")
   record SavedKafkaErrors(long tableId, Batch batch) implements BackupRecord {}

@@ -7,8 +7,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Function;
 
 /**
  * Turns the log of a table with a primary key into records, in bounded memory. An insertion and a
@@ -21,11 +21,23 @@ public final class ChangeWindow {
 
   private final Relation.Table table;
   private final long capacityBytes;
-  private final Consumer<BackupRecord> output;
+  private final BiConsumer<Batch, Boolean> output;
   private final Map<List<Value>, Long> weights = new LinkedHashMap<>();
   private long byteCount;
 
   public ChangeWindow(Relation.Table table, long capacityBytes, Consumer<BackupRecord> output) {
+    this(
+        table,
+        capacityBytes,
+        (batch, isDeletion) ->
+            output.accept(
+                isDeletion
+                    ? new BackupRecord.SavedDeletions(table.id(), batch)
+                    : new BackupRecord.SavedRows(table.id(), batch)));
+  }
+
+  /** {@code output} receives each batch, and whether its rows are deleted. */
+  ChangeWindow(Relation.Table table, long capacityBytes, BiConsumer<Batch, Boolean> output) {
     this.table = table;
     this.capacityBytes = capacityBytes;
     this.output = output;
@@ -49,13 +61,13 @@ public final class ChangeWindow {
 
   /** Every prefix of the log has unique keys, so the deletions free those of the insertions. */
   public void flushChanges() {
-    sendRows(-1, batch -> new BackupRecord.SavedDeletions(table.id(), batch));
-    sendRows(1, batch -> new BackupRecord.SavedRows(table.id(), batch));
+    sendRows(-1);
+    sendRows(1);
     weights.clear();
     byteCount = 0;
   }
 
-  private void sendRows(int sign, Function<Batch, BackupRecord> recordFactory) {
+  private void sendRows(int sign) {
     List<List<Value>> rows = new ArrayList<>();
     long recordBytes = 0;
     for (Map.Entry<List<Value>, Long> change : weights.entrySet()) {
@@ -64,13 +76,13 @@ public final class ChangeWindow {
         recordBytes += estimateBytes(change.getKey());
       }
       if (recordBytes >= MAX_RECORD_BYTES) {
-        output.accept(recordFactory.apply(Batch.fromRows(table.getColumnTypes(), rows)));
+        output.accept(Batch.fromRows(table.getColumnTypes(), rows), sign < 0);
         rows.clear();
         recordBytes = 0;
       }
     }
     if (!rows.isEmpty()) {
-      output.accept(recordFactory.apply(Batch.fromRows(table.getColumnTypes(), rows)));
+      output.accept(Batch.fromRows(table.getColumnTypes(), rows), sign < 0);
     }
   }
 

@@ -28,12 +28,14 @@ import io.termflow.protocol.message.LogMessage.Continuation;
 import io.termflow.protocol.message.LogMessage.InsertRows;
 import io.termflow.protocol.message.LogMessage.ProducerPosition;
 import io.termflow.protocol.message.LogMessage.RecordWriteId;
+import io.termflow.protocol.message.LogMessage.StoreState;
 import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.message.LogMessage.WriteResult;
 import io.termflow.protocol.model.InputBinding;
 import io.termflow.protocol.model.Predecessor;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.SqlRole;
+import io.termflow.protocol.model.StateTable;
 import io.termflow.protocol.model.ViewState;
 import io.termflow.sql.binder.ViewDefinition;
 import java.io.IOException;
@@ -144,6 +146,10 @@ final class RestoreExecutor {
         case BackupRecord.SavedRows(long tableId, Batch batch) -> addRows(tableId, batch, false);
         case BackupRecord.SavedDeletions(long tableId, Batch batch) ->
             addRows(tableId, batch, true);
+        case BackupRecord.SavedState(long tableId, Batch batch, boolean isDeletion) -> {
+          checkRows(StateTable.createDefinition(getTable(tableId)), batch);
+          cluster.write(getTable(tableId), new StoreState(batch, isDeletion), null);
+        }
         case BackupRecord.SavedKafkaErrors(long tableId, Batch batch) ->
             writeKafkaErrors(tableId, batch);
         case BackupRecord.SavedProducers(List<ProducerPosition> producers) ->

@@ -36,6 +36,7 @@ public final class TableSource implements BatchSource {
   private final MemoryPool.Reservation memory;
   private Iterator<Batch> fetchedBatches = Collections.emptyIterator();
   private final AtomicLong reservedBytes = new AtomicLong();
+  private boolean readsState;
 
   private TableSource(
       ClusterGateway cluster,
@@ -90,6 +91,15 @@ public final class TableSource implements BatchSource {
       MemoryPool.Reservation memory,
       Relation.Table table,
       PartitionRange range) {
+    return createLogSource(cluster, cancellation, memory, table, range);
+  }
+
+  private static TableSource createLogSource(
+      ClusterGateway cluster,
+      Cancellation cancellation,
+      MemoryPool.Reservation memory,
+      Relation.Table table,
+      PartitionRange range) {
     List<Integer> columns = IntStream.range(0, table.columns().size()).boxed().toList();
     return new TableSource(
         cluster,
@@ -98,6 +108,18 @@ public final class TableSource implements BatchSource {
         table,
         new ScanSpec(columns, null, List.of(), -1, "Z"),
         List.of(range));
+  }
+
+  /** Like {@link #openLog}, for the rows of {@code stateTable}, which is a {@code StateTable}. */
+  public static BatchSource openState(
+      ClusterGateway cluster,
+      Cancellation cancellation,
+      MemoryPool.Reservation memory,
+      Relation.Table stateTable,
+      PartitionRange range) {
+    TableSource source = createLogSource(cluster, cancellation, memory, stateTable, range);
+    source.readsState = true;
+    return source;
   }
 
   @Override
@@ -140,7 +162,9 @@ public final class TableSource implements BatchSource {
               range.startOffset(),
               range.endOffset(),
               List.of(scan),
-              table.listMissingValues()),
+              table.listMissingValues(),
+              Long.MAX_VALUE,
+              readsState),
           this::reserveResponse,
           cancellation);
     } catch (TermflowException failure) {

@@ -3,6 +3,7 @@ package io.termflow.logclient.block;
 import io.termflow.core.codec.EncodedVector;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.logclient.EncodedBatches;
+import io.termflow.logclient.MixedBatches;
 import io.termflow.protocol.message.LogMessage.StoredBlock;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,9 @@ public final class Block implements ColumnSource {
   private final AtomicInteger selectionCapacity;
   private final AtomicInteger subsetRowCapacity = new AtomicInteger();
 
+  /** Null unless the block has state rows. */
+  private final @Nullable Block tablePart;
+
   public Block(StoredBlock stored) {
     this(stored, EncodedBatches.countBytes(stored.rows()));
   }
@@ -54,6 +58,24 @@ public final class Block implements ColumnSource {
     this.logBytes = logBytes;
     columns = new AtomicReferenceArray<>(stored.rows().columns().size());
     selectionCapacity = new AtomicInteger(SELECTION_INDEXES_PER_ROW * getRowCount());
+    tablePart = stored.rows().state() == null ? null : createPart(stored, false);
+  }
+
+  /**
+   * Returns only the state rows, or only the table's. {@link MixedBatches#countPartRows} gives
+   * their indexes.
+   */
+  Block selectPart(boolean isState) {
+    return isState ? createPart(stored, true) : tablePart == null ? this : tablePart;
+  }
+
+  private static Block createPart(StoredBlock stored, boolean isState) {
+    return new Block(
+        new StoredBlock(
+            stored.startOffset(),
+            MixedBatches.selectPart(stored.rows(), isState),
+            stored.isStatementEnd(),
+            stored.timeMicros()));
   }
 
   public StoredBlock getStored() {

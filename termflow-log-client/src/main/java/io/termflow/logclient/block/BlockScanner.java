@@ -3,6 +3,7 @@ package io.termflow.logclient.block;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.logclient.EncodedBatches;
+import io.termflow.logclient.MixedBatches;
 import io.termflow.protocol.message.LogMessage.EncodedBatch;
 import io.termflow.protocol.message.LogMessage.EncodedPartitionData;
 import io.termflow.protocol.message.LogMessage.PartitionRead;
@@ -63,22 +64,28 @@ public final class BlockScanner {
     long selectedRowCount = 0;
     SharedRows sharedRows = null;
     for (Block stored : blocks) {
-      Block block = stored.addMissingColumns(read.missingValues());
-      repeatedBytes += countRepeatedBytes(block, scans);
+      Block block = stored.selectPart(read.readsState());
+      if (block.getRowCount() > 0) {
+        block = block.addMissingColumns(read.missingValues());
+        repeatedBytes += countRepeatedBytes(block, scans);
+      }
       if (repeatedBytes > MAX_REPEATED_BYTES && offset > range.startOffset()) {
         break;
       }
-      int startRow = (int) (offset - block.getStartOffset());
-      offset = Math.min(block.getEndOffset(), range.stopOffset());
-      int endRow = (int) (offset - block.getStartOffset());
-      isStatementEnd = block.getStored().isStatementEnd();
-      scannedBytes += block.getLogBytes() * (endRow - startRow) / block.getRowCount();
+      int startIndex = (int) (offset - stored.getStartOffset());
+      offset = Math.min(stored.getEndOffset(), range.stopOffset());
+      int endIndex = (int) (offset - stored.getStartOffset());
+      isStatementEnd = stored.getStored().isStatementEnd();
+      scannedBytes += stored.getLogBytes() * (endIndex - startIndex) / stored.getRowCount();
+      EncodedBatch rows = stored.getStored().rows();
+      int startRow = MixedBatches.countPartRows(rows, read.readsState(), startIndex);
+      int endRow = MixedBatches.countPartRows(rows, read.readsState(), endIndex);
       if (repeatedBytes > MAX_REPEATED_BYTES) {
         sharedRows = shareRows(block, startRow, endRow, scans, scanFilters);
         break;
       }
       long byteCount = 0;
-      for (int scan = 0; scan < scans.size(); scan++) {
+      for (int scan = 0; scan < scans.size() && startRow < endRow; scan++) {
         Selection selection = scanFilters.get(scan).selectRows(block, startRow, endRow, buffers);
         selectedRowCount += selection.getRowCount();
         outputs.get(scan).addRows(block, selection);

@@ -7,8 +7,8 @@ import io.termflow.log.state.LogCommand;
 import io.termflow.log.state.LogCommand.ProducerKey;
 import io.termflow.log.storage.PartitionId;
 import io.termflow.log.storage.SegmentStore;
-import io.termflow.log.table.BaseCopy;
 import io.termflow.log.table.KeyedTable;
+import io.termflow.log.table.PieceSource;
 import io.termflow.logclient.EncodedBatches;
 import io.termflow.protocol.message.LogMessage.BlockAddress;
 import io.termflow.protocol.message.LogMessage.EncodedBatch;
@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -108,24 +109,22 @@ final class Compactor {
   }
 
   /**
-   * Logs the retraction of every row and an empty base as one statement, and returns the
-   * application of its entry. The caller must then discard the index. After a failure nothing has
-   * changed.
+   * Logs all pieces of {@code changes} as one statement without a base, and returns the application
+   * of its entry. After a failure nothing is logged.
    */
-  CompletableFuture<CompletableFuture<Done>> truncateTable(
-      TableQueue queue, KeyedTable table, Committer committer) {
+  CompletableFuture<CompletableFuture<Done>> logPieces(
+      TableQueue queue, KeyedTable table, LongFunction<PieceSource> changes, Committer committer) {
     abortCompaction(queue);
-    var truncation =
-        new Compaction(queue, table, table.startTruncation(limits.getCompactionStepBytes()));
-    compactions.put(queue, truncation);
-    return truncation
+    var statement = new Compaction(queue, table, changes.apply(limits.getCompactionStepBytes()));
+    compactions.put(queue, statement);
+    return statement
         .runSteps(Integer.MAX_VALUE)
-        .thenCompose(_ -> truncation.acknowledged)
-        .thenApply(_ -> truncation.submitCommit(committer, 0))
+        .thenCompose(_ -> statement.acknowledged)
+        .thenApply(_ -> statement.submitCommit(committer, -1))
         .whenComplete(
             (_, failure) -> {
               if (failure != null) {
-                truncation.abortCompaction(TermflowException.from(failure));
+                statement.abortCompaction(TermflowException.from(failure));
               }
             });
   }
@@ -214,14 +213,14 @@ final class Compactor {
     private final TableQueue queue;
     private final KeyedTable table;
     private final Relation.Table definition;
-    private final BaseCopy copy;
+    private final PieceSource copy;
     private final BlockReplicator.Transfer transfer = replicator.createDiskTransfer();
     private final List<BlockAddress> addresses = new ArrayList<>();
     private CompletableFuture<?> acknowledged = CompletableFuture.completedFuture(Message.DONE);
     private int idleRoundCount;
     private boolean hasEnded;
 
-    Compaction(TableQueue queue, KeyedTable table, BaseCopy copy) {
+    Compaction(TableQueue queue, KeyedTable table, PieceSource copy) {
       this.queue = queue;
       this.table = table;
       definition = table.getDefinition();
@@ -266,7 +265,9 @@ final class Compactor {
       CompletableFuture<Done> applied = committer.submitCommit(addresses, baseRowCount);
       hasEnded = true;
       compactions.remove(queue);
-      table.finishBase();
+      if (baseRowCount >= 0) {
+        table.finishBase();
+      }
       BlockAllocator files = allocator.join();
       files.closeFiles(definition.id());
       lastCommit = applied.thenRun(() -> addresses.forEach(files::markCommitted));

@@ -21,7 +21,7 @@ import io.termflow.protocol.message.LogMessage.RecordWriteId;
 import io.termflow.protocol.message.LogMessage.ReturnedRows;
 import io.termflow.protocol.message.LogMessage.StatementOutcome;
 import io.termflow.protocol.message.LogMessage.StoreBlock;
-import io.termflow.protocol.message.LogMessage.TruncateRows;
+import io.termflow.protocol.message.LogMessage.SweepRows;
 import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.message.LogMessage.WriteResult;
 import io.termflow.protocol.message.LogMessage.WriteStatement;
@@ -188,8 +188,8 @@ final class StatementWriter {
               : statement.rowCount();
       diskReservation.accept(EncodedBatches.countBytes(statement.input()));
       submitted = submitRows(statement, new KeyedTable.Outcome(statement.input(), rowCount));
-    } else if (statement.request().mutation() instanceof TruncateRows) {
-      submitted = enqueueTruncation(statement);
+    } else if (statement.request().mutation() instanceof SweepRows sweep) {
+      submitted = enqueueSweep(statement, sweep);
     } else {
       submitted = enqueueKeyedStatement(statement, diskReservation);
     }
@@ -378,24 +378,32 @@ final class StatementWriter {
                 .thenCompose(submission -> submission));
   }
 
-  private CompletableFuture<Submission> enqueueTruncation(Statement statement) {
+  private CompletableFuture<Submission> enqueueSweep(Statement statement, SweepRows sweep) {
     TableQueue queue = obtainQueue(statement.getTable().id());
+    var outcome = new KeyedTable.Outcome(List.of(), 0);
     return queue.enqueueOperation(
         () ->
             queue
                 .loadTable(statement.getTable())
                 .thenCompose(
-                    table -> {
-                      var outcome = new KeyedTable.Outcome(List.of(), table.getRowCount());
-                      return compactor.truncateTable(
-                          queue,
-                          table,
-                          (blocks, baseRowCount) ->
-                              submitCommit(statement, outcome, new byte[0], blocks, baseRowCount)
-                                  .applied());
-                    })
-                .thenCompose(
-                    applied -> queue.discardTable().thenApply(_ -> new Submission(applied))));
+                    table ->
+                        compactor.logPieces(
+                            queue,
+                            table,
+                            stepBytes -> table.startSweep(sweep, stepBytes, statement.memory()),
+                            (blocks, _) ->
+                                submitCommit(
+                                        statement,
+                                        outcome,
+                                        blocks.isEmpty()
+                                            ? EncodedBatches.encodePayload(List.of())
+                                            : new byte[0],
+                                        blocks,
+                                        -1)
+                                    .applied()))
+                .thenApply(Submission::new)
+                .exceptionallyCompose(
+                    failure -> queue.discardTable().thenCompose(_ -> submitFailure(failure))));
   }
 
   /** A damaged page closes the table, so the statement can succeed after another load. */

@@ -42,6 +42,11 @@ public final class StatementMemory implements AutoCloseable {
     }
   }
 
+  /** Releases everything, between the pieces of a statement. */
+  public void releaseBytes() {
+    reservation.setReservedBytes(0);
+  }
+
   @Override
   public void close() {
     reservation.close();

@@ -8,6 +8,7 @@ import io.termflow.core.batch.Batch;
 import io.termflow.log.storage.PartitionId;
 import io.termflow.log.storage.SegmentStore;
 import io.termflow.logclient.EncodedBatches;
+import io.termflow.logclient.MixedBatches;
 import io.termflow.logclient.block.Block;
 import io.termflow.protocol.message.LogMessage.BlockAddress;
 import io.termflow.protocol.message.LogMessage.EncodedBatch;
@@ -193,20 +194,26 @@ public final class Partition {
     }
   }
 
+  /** A block with only state rows has no columns, and joins any other. */
   private boolean hasColumnsOfTail(Block block) {
-    return openBlocks.isEmpty()
-        || openBlocks.getFirst().getStored().rows().columns().size()
-            == block.getStored().rows().columns().size();
+    int columnCount = block.getStored().rows().columns().size();
+    for (Block open : openBlocks) {
+      List<byte[]> columns = open.getStored().rows().columns();
+      if (!columns.isEmpty()) {
+        return columnCount == 0 || columnCount == columns.size();
+      }
+    }
+    return true;
   }
 
   private void mergeTail() {
     if (openBlocks.size() == 1) {
       return;
     }
-    List<Batch> batches = new ArrayList<>();
+    List<EncodedBatch> batches = new ArrayList<>();
     long timeMicros = Long.MIN_VALUE;
     for (Block block : openBlocks) {
-      batches.add(EncodedBatches.decodeBatch(block.getStored().rows()));
+      batches.add(block.getStored().rows());
       timeMicros = Math.max(timeMicros, block.getStored().timeMicros());
       blocks.remove(block.getStartOffset());
     }
@@ -214,7 +221,7 @@ public final class Partition {
         new Block(
             new StoredBlock(
                 openBlocks.getFirst().getStartOffset(),
-                EncodedBatches.encodeBatch(Batch.concatenate(batches)),
+                MixedBatches.concatenateBatches(batches),
                 openBlocks.getLast().getStored().isStatementEnd(),
                 timeMicros));
     merged.enableSubsets();

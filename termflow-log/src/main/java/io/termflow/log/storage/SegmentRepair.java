@@ -2,7 +2,7 @@ package io.termflow.log.storage;
 
 import io.termflow.core.codec.ByteWriter;
 import io.termflow.core.codec.RecordCodec;
-import io.termflow.logclient.EncodedBatches;
+import io.termflow.logclient.MixedBatches;
 import io.termflow.protocol.message.LogMessage.BlockAddress;
 import io.termflow.protocol.message.LogMessage.EncodedBatch;
 import io.termflow.protocol.message.LogMessage.StoreBlock;
@@ -121,11 +121,10 @@ public final class SegmentRepair {
     EncodedBatch rows =
         toOffset - fromOffset == block.rows().rowCount()
             ? block.rows()
-            : EncodedBatches.encodeBatch(
-                EncodedBatches.decodeBatch(block.rows())
-                    .slice(
-                        (int) (fromOffset - block.startOffset()),
-                        (int) (toOffset - block.startOffset())));
+            : MixedBatches.sliceBatch(
+                block.rows(),
+                (int) (fromOffset - block.startOffset()),
+                (int) (toOffset - block.startOffset()));
     return Frame.writeFrame(
             frames,
             fromOffset,

@@ -8,6 +8,7 @@ import io.termflow.core.codec.ByteReader;
 import io.termflow.core.codec.ByteWriter;
 import io.termflow.core.codec.RecordCodec;
 import io.termflow.logclient.EncodedBatches;
+import io.termflow.logclient.MixedBatches;
 import io.termflow.protocol.message.LogMessage.BlockAddress;
 import io.termflow.protocol.message.LogMessage.EncodedBatch;
 import io.termflow.protocol.message.LogMessage.StoredBlock;
@@ -175,9 +176,8 @@ public final class SegmentStore {
     EncodedBatch rows =
         block.startOffset() >= endOffset
             ? block.rows()
-            : EncodedBatches.encodeBatch(
-                EncodedBatches.decodeBatch(block.rows())
-                    .slice((int) (endOffset - block.startOffset()), block.rows().rowCount()));
+            : MixedBatches.sliceBatch(
+                block.rows(), (int) (endOffset - block.startOffset()), block.rows().rowCount());
     ByteWriter output = new ByteWriter(RowFiles.getFrameBytes(rows));
     appendFrame(
         Frame.writeFrame(

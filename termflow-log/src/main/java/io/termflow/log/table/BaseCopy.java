@@ -5,6 +5,7 @@ import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Value;
 import io.termflow.logclient.EncodedBatches;
+import io.termflow.logclient.MixedBatches;
 import io.termflow.protocol.message.LogMessage.EncodedBatch;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,71 +14,70 @@ import java.util.NavigableSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Produces a base in pieces, between the table's statements. It copies the rows in key order, and
- * adds the changes of the keys that it has passed. The sum of all pieces is therefore the table at
- * the time of the last one.
+ * Produces a base in pieces, between the table's statements. It copies the rows and then the state
+ * in key order, and adds the changes of the keys that it has passed. The sum of all pieces is
+ * therefore the table at the time of the last one. The first piece starts with the row before the
+ * base.
  */
-public final class BaseCopy {
+final class BaseCopy implements PieceSource {
+  /** The progress in the rows or in the state. */
+  private static final class Cursor {
+    final List<Batch> pending = new ArrayList<>();
+    Value @Nullable [] lastRow;
+    boolean isComplete;
+  }
+
   private final KeyedRows rows;
+  private final @Nullable KeyedRows state;
   private final long stepBytes;
-
-  /** Whether the rows are retracted before an empty base, instead of forming the base. */
-  private final boolean isTruncation;
-
-  private final List<Batch> pending = new ArrayList<>();
+  private final Cursor rowCursor = new Cursor();
+  private final Cursor stateCursor = new Cursor();
   private long pendingBytes;
 
   /** Copied rows less added changes, in bytes. */
   private long leadBytes;
 
-  private Value @Nullable [] lastRow;
-  private boolean isComplete;
   private volatile boolean isAborted;
 
-  BaseCopy(KeyedRows rows, long stepBytes, boolean isTruncation) {
+  /** {@code state} is null if the table has none yet. */
+  BaseCopy(KeyedRows rows, @Nullable KeyedRows state, long stepBytes) {
     this.rows = rows;
+    this.state = state;
     this.stepBytes = stepBytes;
-    this.isTruncation = isTruncation;
-    if (!isTruncation) {
-      addFillerRow();
-    }
+    stateCursor.isComplete = state == null;
+    // Any row can fill the offset before the base, because no reader receives it.
+    var filler = new Value[rows.getTable().columns().size()];
+    Arrays.fill(filler, Value.NULL);
+    rowCursor.pending.add(RowBatcher.createBatch(rows.getTable(), List.<Value[]>of(filler)));
   }
 
   /** Returns whether every row has been copied. Later pieces have only changes. */
+  @Override
   public boolean isComplete() {
-    return isComplete;
+    return rowCursor.isComplete && stateCursor.isComplete;
   }
 
-  /**
-   * Returns whether a piece must precede the next statement. That bounds the memory of the changes,
-   * and keeps them smaller than the table.
-   */
+  /** Bounds the memory of the changes, and keeps them smaller than the table. */
+  @Override
   public boolean isBehind() {
-    return !isComplete && (pendingBytes >= stepBytes || leadBytes < 0);
+    return !isComplete() && (pendingBytes >= stepBytes || leadBytes < 0);
   }
 
-  /** Returns the next piece, which blocks. One piece has the row before the base. */
+  @Override
   public List<EncodedBatch> readPiece() {
     rows.lock.lock();
     try {
       if (isAborted) {
         throw new TermflowException(SqlState.CANNOT_CONNECT_NOW, "the table's index was discarded");
       }
-      List<Value[]> copied = isComplete ? List.of() : rows.listRowsAfter(lastRow, stepBytes);
-      isComplete = copied.stream().mapToLong(KeyedRows::estimateBytes).sum() < stepBytes;
-      lastRow = copied.isEmpty() ? lastRow : copied.getLast();
-      RowBatcher.forEachBatch(
-          rows.getTable(),
-          copied::forEach,
-          (batch, _) -> {
-            pending.add(isTruncation ? batch.negateWeights() : batch);
-            leadBytes += batch.estimateBytes();
-          });
-      if (isTruncation && isComplete) {
-        addFillerRow();
+      copyRows(rows, rowCursor);
+      if (state != null && rowCursor.isComplete) {
+        copyRows(state, stateCursor);
       }
-      List<EncodedBatch> piece = EncodedBatches.encodeRows(pending);
-      pending.clear();
+      List<EncodedBatch> piece = new ArrayList<>(EncodedBatches.encodeRows(rowCursor.pending));
+      piece.addAll(MixedBatches.encodeState(stateCursor.pending));
+      rowCursor.pending.clear();
+      stateCursor.pending.clear();
       pendingBytes = 0;
       return piece;
     } finally {
@@ -85,27 +85,37 @@ public final class BaseCopy {
     }
   }
 
+  private void copyRows(KeyedRows source, Cursor cursor) {
+    if (cursor.isComplete) {
+      return;
+    }
+    List<Value[]> copied = source.listRowsAfter(cursor.lastRow, stepBytes);
+    cursor.isComplete = copied.stream().mapToLong(KeyedRows::estimateBytes).sum() < stepBytes;
+    cursor.lastRow = copied.isEmpty() ? cursor.lastRow : copied.getLast();
+    RowBatcher.forEachBatch(
+        source.getTable(),
+        copied::forEach,
+        (batch, _) -> {
+          cursor.pending.add(batch);
+          leadBytes += batch.estimateBytes();
+        });
+  }
+
   /** {@code batches} have the rows of {@code changedRows}, in that order. */
-  void recordChanges(NavigableSet<Value[]> changedRows, List<Batch> batches) {
+  void recordChanges(boolean isState, NavigableSet<Value[]> changedRows, List<Batch> batches) {
+    Cursor cursor = isState ? stateCursor : rowCursor;
     int remainingCount =
-        isComplete
+        cursor.isComplete
             ? changedRows.size()
-            : lastRow == null ? 0 : changedRows.headSet(lastRow, true).size();
+            : cursor.lastRow == null ? 0 : changedRows.headSet(cursor.lastRow, true).size();
     for (int index = 0; remainingCount > 0; index++) {
       Batch batch = batches.get(index);
       Batch changes = batch.slice(0, Math.min(remainingCount, batch.rowCount()));
       remainingCount -= changes.rowCount();
-      pending.add(changes);
+      cursor.pending.add(changes);
       pendingBytes += changes.estimateBytes();
       leadBytes -= changes.estimateBytes();
     }
-  }
-
-  /** Any row can fill the offset before the base, because no reader receives it. */
-  private void addFillerRow() {
-    var filler = new Value[rows.getTable().columns().size()];
-    Arrays.fill(filler, Value.NULL);
-    pending.add(RowBatcher.createBatch(rows.getTable(), List.<Value[]>of(filler)));
   }
 
   void abortCopy() {

@@ -64,7 +64,6 @@ final class ChangeSet {
   /** The inserted, updated or deleted rows, in an order that does not depend on their storage. */
   private final List<Value[]> affectedRows = new ArrayList<>();
 
-  private final List<Long> skippedRowIndexes = new ArrayList<>();
   private @Nullable ReturnedRows returnedRows;
 
   ChangeSet(KeyedRows rows, String timeZone, StatementMemory memory) {
@@ -76,12 +75,8 @@ final class ChangeSet {
     added = rows.createKeySet();
   }
 
-  NavigableSet<Value[]> getRemoved() {
-    return removed;
-  }
-
-  NavigableSet<Value[]> getAdded() {
-    return added;
+  RowChanges getChanges() {
+    return new RowChanges(rows, removed, added);
   }
 
   long getAffectedRowCount() {
@@ -139,15 +134,7 @@ final class ChangeSet {
           boolean isRemoved = existing != null && !removed.add(reserveRow(existing));
           Value[] current = added.contains(row) ? added.floor(row) : isRemoved ? null : existing;
           added.remove(row);
-          if (current != null) {
-            merge.keptColumns().forEach(column -> row[column] = current[column]);
-            if (!merge.keptColumns().isEmpty()) {
-              checkGrowth(current, row);
-            }
-          }
-          if (current == null && !merge.keptColumns().isEmpty()) {
-            skippedRowIndexes.add(affectedRowCount);
-          } else if (!merge.isDeletion()) {
+          if (!merge.isDeletion()) {
             addRow(reserveRow(row));
           } else if (current != null) {
             affectedRows.add(current);
@@ -198,12 +185,9 @@ final class ChangeSet {
     affectedRows.addAll(newValues.isEmpty() ? removed : added);
   }
 
-  /** Returns the values of a final {@link ReturnRows}, or else what {@link MergeRows} skipped. */
+  /** Returns the values of a final {@link ReturnRows}. */
   ReturnedRows getReturnedRows() {
-    return returnedRows != null
-        ? returnedRows
-        : new ReturnedRows(
-            skippedRowIndexes.stream().map(index -> List.of(Value.of(index))).toList());
+    return returnedRows != null ? returnedRows : new ReturnedRows(List.of());
   }
 
   void setReturnedRows(ReturnedRows report) {
@@ -337,7 +321,6 @@ final class ChangeSet {
       }
     }
     added.addAll(later.added);
-    later.skippedRowIndexes.forEach(index -> skippedRowIndexes.add(affectedRowCount + index));
     affectedRowCount += later.affectedRowCount;
     returnedRows = later.returnedRows;
   }

@@ -1,5 +1,6 @@
 package io.termflow.log.table;
 
+import io.termflow.core.Checks;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Value;
 import io.termflow.protocol.message.LogMessage.EncodedBatch;
@@ -22,15 +23,21 @@ final class InputRows {
 
   /** Passes the next {@code maxRowCount} rows, or all that are left, to {@code consumer}. */
   void takeRows(long maxRowCount, Consumer<Value[]> consumer) {
-    for (long count = 0; count < maxRowCount; count++) {
-      if (nextRow == batch.rowCount()) {
-        if (!encodedBatches.hasNext()) {
-          return;
-        }
-        batch = AddedColumns.decodeRows(encodedBatches.next(), table);
-        nextRow = 0;
-      }
-      consumer.accept(KeyedRows.copyRow(batch.columns(), nextRow++));
+    for (long count = 0; count < maxRowCount && hasRow(); count++) {
+      consumer.accept(takeRow());
     }
+  }
+
+  Value[] takeRow() {
+    Checks.checkState(hasRow(), "the write has fewer rows than its changes need");
+    return KeyedRows.copyRow(batch.columns(), nextRow++);
+  }
+
+  private boolean hasRow() {
+    if (nextRow == batch.rowCount() && encodedBatches.hasNext()) {
+      batch = AddedColumns.decodeRows(encodedBatches.next(), table);
+      nextRow = 0;
+    }
+    return nextRow < batch.rowCount();
   }
 }

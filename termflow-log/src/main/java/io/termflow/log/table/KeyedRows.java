@@ -51,7 +51,7 @@ final class KeyedRows {
   }
 
   /** Excludes the threads of other tables, which evict this table's pages. */
-  final ReentrantLock lock = new ReentrantLock();
+  final ReentrantLock lock;
 
   private Relation.Table table;
   private final int[] keyColumns;
@@ -72,7 +72,8 @@ final class KeyedRows {
   /** Other threads read it without the lock, only to choose a table to evict from. */
   private long residentBytes;
 
-  KeyedRows(Relation.Table table, PageCache cache) {
+  KeyedRows(Relation.Table table, PageCache cache, ReentrantLock lock) {
+    this.lock = lock;
     this.table = table;
     this.cache = cache;
     keyColumns = table.primaryKey().stream().mapToInt(Integer::intValue).toArray();
@@ -140,6 +141,21 @@ final class KeyedRows {
     List<Value[]> rows = loadRows(findPage(probe));
     int index = Collections.binarySearch(rows, probe, this::compareKeys);
     return index < 0 ? null : rows.get(index);
+  }
+
+  /** Returns the first row above the key of {@code probe}, or the first of all if that is null. */
+  Value @Nullable [] findRowAfter(Value @Nullable [] probe) {
+    List<Value[]> rows = loadRows(probe == null ? firstPage : findPage(probe));
+    int index =
+        probe == null ? 0 : Math.abs(Collections.binarySearch(rows, probe, this::compareKeys) + 1);
+    if (index < rows.size()) {
+      return rows.get(index);
+    }
+    Map.Entry<Value[], Page> next =
+        probe == null
+            ? pagesByLowestKey.firstEntry()
+            : pagesByLowestKey.higherEntry(extractKey(probe));
+    return next == null ? null : loadRows(next.getValue()).getFirst();
   }
 
   /** Returns an empty set in which rows with equal keys are equal. */
@@ -285,10 +301,10 @@ final class KeyedRows {
     Value[] lowerKey = extractKey(lowerRow);
     Value[] upperKey = extractKey(upperRow);
     int index = 0;
-    while (keyOrders[index].compareValues(lowerKey[index], upperKey[index]) == 0) {
+    while (compareValues(index, lowerKey[index], upperKey[index]) == 0) {
       index++;
     }
-    if (keyOrders[index] == ValueOrder.BYTES) {
+    if (keyOrders[index] == ValueOrder.BYTES && !lowerKey[index].isNull()) {
       byte[] bytes = upperKey[index].getBytes();
       upperKey[index] =
           Value.of(Arrays.copyOf(bytes, Arrays.mismatch(lowerKey[index].getBytes(), bytes) + 1));
@@ -307,7 +323,7 @@ final class KeyedRows {
   /** A prefix precedes the keys that start with it. */
   private int compareSeparators(Value[] left, Value[] right) {
     for (int index = 0; index < Math.min(left.length, right.length); index++) {
-      int order = keyOrders[index].compareValues(left[index], right[index]);
+      int order = compareValues(index, left[index], right[index]);
       if (order != 0) {
         return order;
       }
@@ -320,9 +336,16 @@ final class KeyedRows {
     cache.addResidentBytes(byteCount);
   }
 
-  private int compareKeys(Value[] left, Value[] right) {
+  /** Only state rows have NULL in their keys, where it precedes every value. */
+  private int compareValues(int keyIndex, Value left, Value right) {
+    return left instanceof Value.NullValue || right instanceof Value.NullValue
+        ? Boolean.compare(right.isNull(), left.isNull())
+        : keyOrders[keyIndex].compareValues(left, right);
+  }
+
+  int compareKeys(Value[] left, Value[] right) {
     for (int index = 0; index < keyColumns.length; index++) {
-      int order = keyOrders[index].compareValues(left[keyColumns[index]], right[keyColumns[index]]);
+      int order = compareValues(index, left[keyColumns[index]], right[keyColumns[index]]);
       if (order != 0) {
         return order;
       }

@@ -8,12 +8,14 @@ import io.termflow.dataflow.expression.ExpressionCosts;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.log.limits.LogLimits;
 import io.termflow.log.limits.StatementMemory;
+import io.termflow.log.merge.RowSweep;
 import io.termflow.log.state.LogState;
 import io.termflow.log.state.PartitionBounds;
 import io.termflow.log.state.ReadPlan;
 import io.termflow.log.storage.PartitionId;
 import io.termflow.log.storage.SegmentStore;
 import io.termflow.logclient.EncodedBatches;
+import io.termflow.logclient.MixedBatches;
 import io.termflow.logclient.block.Block;
 import io.termflow.protocol.message.LogMessage.CheckedMutation;
 import io.termflow.protocol.message.LogMessage.DeleteRows;
@@ -28,16 +30,20 @@ import io.termflow.protocol.message.LogMessage.PreviousMutation;
 import io.termflow.protocol.message.LogMessage.RecordWriteId;
 import io.termflow.protocol.message.LogMessage.ReturnRows;
 import io.termflow.protocol.message.LogMessage.ReturnedRows;
+import io.termflow.protocol.message.LogMessage.SourceMutation;
 import io.termflow.protocol.message.LogMessage.StepReport;
 import io.termflow.protocol.message.LogMessage.StoredBlock;
-import io.termflow.protocol.message.LogMessage.TruncateRows;
+import io.termflow.protocol.message.LogMessage.SweepRows;
 import io.termflow.protocol.message.LogMessage.UpdateRows;
 import io.termflow.protocol.model.KeyLookup;
 import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.StateTable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
@@ -80,6 +86,10 @@ public final class KeyedTable {
   private final KeyedRows rows;
   private volatile Relation.Table table;
 
+  /** The rows of the {@link StateTable}; null until a statement or the log has one. */
+  private @Nullable KeyedRows stateRows;
+
+  private final PageCache cache;
   private final LogUsage usage;
   private volatile @Nullable BaseCopy base;
   private long loadedOffset = -1;
@@ -90,7 +100,15 @@ public final class KeyedTable {
   public KeyedTable(Relation.Table table, PageCache cache, LogLimits limits) {
     this.table = table;
     usage = new LogUsage(limits);
-    rows = new KeyedRows(table, cache);
+    this.cache = cache;
+    rows = new KeyedRows(table, cache, new ReentrantLock());
+  }
+
+  private KeyedRows obtainStateRows() {
+    if (stateRows == null) {
+      stateRows = new KeyedRows(StateTable.createDefinition(table), cache, rows.lock);
+    }
+    return stateRows;
   }
 
   public boolean isLoaded() {
@@ -178,6 +196,9 @@ public final class KeyedTable {
       isClosed = true;
       abortBase();
       rows.discardRows();
+      if (stateRows != null) {
+        stateRows.discardRows();
+      }
     } finally {
       rows.lock.unlock();
     }
@@ -230,23 +251,34 @@ public final class KeyedTable {
   }
 
   private void loadBlock(Block block, long endOffset) {
-    Batch batch = AddedColumns.decodeRows(block.getStored().rows(), table);
-    long firstOffset = loadedOffset;
-    for (; loadedOffset < endOffset; loadedOffset++) {
-      int index = (int) (loadedOffset - block.getStartOffset());
-      Value[] row = KeyedRows.copyRow(batch.columns(), index);
-      if (batch.getWeight(index) < 0) {
-        rows.removeRow(row);
-        usage.recordRemoval(row);
-      } else {
-        rows.addRow(row);
-        usage.recordAddition(row);
+    EncodedBatch stored = block.getStored().rows();
+    int startIndex = (int) (loadedOffset - block.getStartOffset());
+    int endIndex = (int) (endOffset - block.getStartOffset());
+    for (boolean isState : new boolean[] {false, true}) {
+      int startRow = MixedBatches.countPartRows(stored, isState, startIndex);
+      int endRow = MixedBatches.countPartRows(stored, isState, endIndex);
+      if (startRow < endRow) {
+        KeyedRows target = isState ? obtainStateRows() : rows;
+        Batch batch =
+            AddedColumns.decodeRows(MixedBatches.selectPart(stored, isState), target.getTable());
+        for (int index = startRow; index < endRow; index++) {
+          changeRow(target, KeyedRows.copyRow(batch.columns(), index), batch.getWeight(index));
+        }
       }
     }
     usage.recordEncodedBytes(
-        EncodedBatches.countBytes(block.getStored().rows())
-            * (endOffset - firstOffset)
-            / batch.rowCount());
+        (long) EncodedBatches.countBytes(stored) * (endIndex - startIndex) / stored.rowCount());
+    loadedOffset = Math.max(loadedOffset, endOffset);
+  }
+
+  private void changeRow(KeyedRows target, Value[] row, long weight) {
+    if (weight < 0) {
+      target.removeRow(row);
+      usage.recordRemoval(row);
+    } else {
+      target.addRow(row);
+      usage.recordAddition(row);
+    }
   }
 
   /**
@@ -283,7 +315,7 @@ public final class KeyedTable {
       case DeleteRows delete ->
           areFast(delete.filter(), List.of()) && KeyLookup.findKeys(table, delete.filter()) != null;
       case RecordWriteId _ -> true;
-      case TruncateRows _, PreviousMutation _ -> false;
+      case SourceMutation _, PreviousMutation _ -> false;
       case ReturnRows returning -> canRunOnEventLoop(returning.mutation(), inputRowCount);
       case MutationSequence sequence ->
           sequence.steps().size() == 1
@@ -303,6 +335,13 @@ public final class KeyedTable {
       LongConsumer diskReservation) {
     rows.lock.lock();
     try {
+      if ((mutation instanceof CheckedMutation checked ? checked.mutation() : mutation)
+          instanceof SourceMutation sourceMutation) {
+        var execution = new MergeExecution(rows, obtainStateRows(), memory);
+        ReturnedRows problems = execution.runMutation(sourceMutation, new InputRows(input, table));
+        List<RowChanges> changes = mutation.isDryRun() ? List.of() : execution.listChanges();
+        return new Outcome(logChanges(changes, memory, diskReservation), 0, problems);
+      }
       return applyChanges(
           mutation,
           computeChanges(mutation, new InputRows(input, table), Long.MAX_VALUE, memory),
@@ -320,7 +359,7 @@ public final class KeyedTable {
 
   /** Must not be called during a statement. */
   public boolean isCompactionDue(boolean isDiskNearlyFull) {
-    return isLoaded && !isClosed && usage.isCompactionDue(rows.getRowCount(), isDiskNearlyFull);
+    return isLoaded && !isClosed && usage.isCompactionDue(isDiskNearlyFull);
   }
 
   public boolean hasOversizedDeadRow() {
@@ -336,15 +375,42 @@ public final class KeyedTable {
   }
 
   /** Starts a copy that follows the later statements until it is complete or aborted. */
-  public BaseCopy startBase(long stepBytes) {
-    BaseCopy copy = new BaseCopy(rows, stepBytes, false);
+  public PieceSource startBase(long stepBytes) {
+    BaseCopy copy = new BaseCopy(rows, stateRows, stepBytes);
     base = copy;
     return copy;
   }
 
-  /** Returns the retractions of all rows and an empty base. No statement may run meanwhile. */
-  public BaseCopy startTruncation(long stepBytes) {
-    return new BaseCopy(rows, stepBytes, true);
+  /**
+   * Returns the changes of {@code request}. Each piece changes the index, so no statement may run
+   * meanwhile, and the table must be discarded unless all pieces reach the log.
+   */
+  public PieceSource startSweep(SweepRows request, long stepBytes, StatementMemory memory) {
+    var sweep = new RowSweep(request);
+    return new PieceSource() {
+      @Override
+      public boolean isComplete() {
+        return sweep.isComplete();
+      }
+
+      @Override
+      public boolean isBehind() {
+        return !isComplete();
+      }
+
+      @Override
+      public List<EncodedBatch> readPiece() {
+        rows.lock.lock();
+        try {
+          var execution = new MergeExecution(rows, obtainStateRows(), memory);
+          execution.runSweep(sweep, stepBytes);
+          return logChanges(execution.listChanges(), memory, _ -> {});
+        } finally {
+          memory.releaseBytes();
+          rows.lock.unlock();
+        }
+      }
+    };
   }
 
   /** Records that the complete base is in the log. */
@@ -371,29 +437,43 @@ public final class KeyedTable {
       }
       changes.checkRowCount(expectedRowCount);
     }
-    List<Batch> removed = createBatches(changes.getRemoved(), -1, memory);
-    List<Batch> added = createBatches(changes.getAdded(), 1, memory);
-    List<EncodedBatch> encoded =
-        EncodedBatches.encodeRows(Stream.concat(removed.stream(), added.stream()).toList());
-    diskReservation.accept(EncodedBatches.countBytes(encoded));
-    changeRows(
-        () -> {
-          changes.applyChanges();
-          changes.getRemoved().forEach(usage::recordRemoval);
-          changes.getAdded().forEach(usage::recordAddition);
-          usage.recordEncodedBytes(EncodedBatches.countBytes(encoded));
-          BaseCopy copy = base;
-          if (copy != null) {
-            copy.recordChanges(changes.getRemoved(), removed);
-            copy.recordChanges(changes.getAdded(), added);
-          }
-        });
     return new Outcome(
-        encoded,
+        logChanges(List.of(changes.getChanges()), memory, diskReservation),
         mutation instanceof RecordWriteId(long rowCount, _)
             ? rowCount
             : changes.getAffectedRowCount(),
         mutation.storesRowCounts() || mutation.returnsRows() ? changes.getReturnedRows() : null);
+  }
+
+  /** Applies {@code changes} to the index, and returns the rows to log for them. */
+  private List<EncodedBatch> logChanges(
+      List<RowChanges> changes, StatementMemory memory, LongConsumer diskReservation) {
+    record Run(KeyedRows target, NavigableSet<Value[]> rows, long weight, List<Batch> batches) {}
+    List<Run> runs = new ArrayList<>();
+    List<EncodedBatch> encoded = new ArrayList<>();
+    for (RowChanges change : changes) {
+      KeyedRows target = change.rows();
+      List<Batch> removed = createBatches(target.getTable(), change.removed(), -1, memory);
+      List<Batch> added = createBatches(target.getTable(), change.added(), 1, memory);
+      runs.add(new Run(target, change.removed(), -1, removed));
+      runs.add(new Run(target, change.added(), 1, added));
+      List<Batch> batches = Stream.concat(removed.stream(), added.stream()).toList();
+      encoded.addAll(
+          target == rows ? EncodedBatches.encodeRows(batches) : MixedBatches.encodeState(batches));
+    }
+    diskReservation.accept(EncodedBatches.countBytes(encoded));
+    changeRows(
+        () -> {
+          BaseCopy copy = base;
+          for (Run run : runs) {
+            run.rows.forEach(row -> changeRow(run.target, row, run.weight));
+            if (copy != null) {
+              copy.recordChanges(run.target != rows, run.rows, run.batches);
+            }
+          }
+          usage.recordEncodedBytes(EncodedBatches.countBytes(encoded));
+        });
+    return encoded;
   }
 
   private ChangeSet computeChanges(
@@ -419,9 +499,9 @@ public final class KeyedTable {
         changes = new ChangeSet(rows, "Z", memory);
         changes.mergeRows(input, inputRowCount, merge);
       }
-      case TruncateRows _ ->
+      case SourceMutation _ ->
           throw new TermflowException(
-              SqlState.PROTOCOL_VIOLATION, "TruncateRows must be a statement of its own");
+              SqlState.PROTOCOL_VIOLATION, "a SourceMutation must be a statement of its own");
 
       case InsertEncodedRows _ ->
           throw new TermflowException(
@@ -482,8 +562,8 @@ public final class KeyedTable {
     return total;
   }
 
-  private List<Batch> createBatches(
-      Collection<Value[]> source, long weight, StatementMemory memory) {
+  private static List<Batch> createBatches(
+      Relation.Table table, Collection<Value[]> source, long weight, StatementMemory memory) {
     List<Batch> batches = new ArrayList<>();
     RowBatcher.forEachBatch(
         table,

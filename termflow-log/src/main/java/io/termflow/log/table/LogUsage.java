@@ -12,6 +12,9 @@ final class LogUsage {
   private long changeCount;
   private long liveBytes;
 
+  /** Includes the state rows. */
+  private long rowCount;
+
   /** Each removed row is in the log twice. */
   private long deadBytes;
 
@@ -27,11 +30,13 @@ final class LogUsage {
 
   void recordAddition(Value[] row) {
     liveBytes += recordChange(row);
+    rowCount++;
   }
 
   void recordRemoval(Value[] row) {
     long rowBytes = recordChange(row);
     liveBytes -= rowBytes;
+    rowCount--;
     deadBytes += 2 * rowBytes;
     hasOversizedDeadRow |= rowBytes > LogLimits.MAX_ROW_BYTES;
   }
@@ -60,7 +65,7 @@ final class LogUsage {
     hasOversizedDeadRow = false;
   }
 
-  boolean isCompactionDue(long rowCount, boolean isDiskNearlyFull) {
+  boolean isCompactionDue(boolean isDiskNearlyFull) {
     return hasOversizedDeadRow
         || changeCount >= Math.max(limits.minCompactionRowCount(), 2 * rowCount)
         || deadBytes

@@ -13,8 +13,11 @@ import io.termflow.protocol.message.Message.Done;
 import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.ConnectorPosition;
 import io.termflow.protocol.model.KafkaPosition;
+import io.termflow.protocol.model.MergeContext;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.SourceChange;
+import io.termflow.protocol.model.StateTable;
 import io.termflow.protocol.model.WriteDigest;
 import java.util.List;
 import java.util.Map;
@@ -293,17 +296,88 @@ public sealed interface LogMessage extends Message {
   }
 
   /**
-   * A step whose rows each replace the row with their key, or with {@code isDeletion} only remove
-   * it. With {@code keptColumns}, those keep their stored values, and no row is inserted; a dry run
-   * returns the index in the sequence of each row that is skipped for that reason.
+   * A step whose rows each replace the row with their key, or with {@code isDeletion} remove it.
    */
-  record MergeRows(boolean isDeletion, List<Integer> keptColumns) implements Mutation {
-    public static final MergeRows STORE = new MergeRows(false, List.of());
-    public static final MergeRows DELETE = new MergeRows(true, List.of());
+  record MergeRows(boolean isDeletion) implements Mutation {
+    public static final MergeRows STORE = new MergeRows(false);
+    public static final MergeRows DELETE = new MergeRows(true);
   }
 
-  /** Deletes all rows of a table with a primary key, whatever its size. */
-  record TruncateRows() implements Mutation {}
+  /**
+   * Changes a table that follows a source database, and its {@link StateTable}. The result has a
+   * row for each {@link MergeProblem}, unless the write is a repeat.
+   */
+  sealed interface SourceMutation extends Mutation {}
+
+  /**
+   * Applies consecutive events of one partition. A truncate among them is only examined; {@link
+   * SweepRows} applies it.
+   *
+   * @param rows those of {@code changes}, in order; further ones are ignored
+   * @param skipsProblems otherwise an event that cannot be applied fails the statement with 23000
+   */
+  record MergeChanges(
+      List<Batch> rows,
+      int partition,
+      List<SourceChange> changes,
+      MergeContext context,
+      boolean skipsProblems)
+      implements SourceMutation {}
+
+  /**
+   * Deletes any number of rows atomically: those before {@code truncate}, or if that is null, those
+   * that the latest snapshot omits. Fails with 23000 if the order of a row is unknown.
+   */
+  record SweepRows(int partition, @Nullable SourceChange truncate, MergeContext context)
+      implements SourceMutation {}
+
+  /**
+   * Follows the last event of every partition. It deletes expired state, and finds what later
+   * events should have resolved. With {@code acceptsProblems}, the table keeps its rows and forgets
+   * those problems; with {@code keepsMissingRows}, it does so for the rows that a snapshot omits.
+   */
+  record CheckChanges(MergeContext context, boolean acceptsProblems, boolean keepsMissingRows)
+      implements SourceMutation {}
+
+  /** Stores or deletes state rows, as a restore does. */
+  record StoreState(Batch rows, boolean isDeletion) implements SourceMutation {}
+
+  /**
+   * Why the event at {@code offset} of {@code partition} cannot be applied, or left as it is.
+   *
+   * @param rewindOffset the first skipped event of a false repeat, and otherwise -1
+   */
+  record MergeProblem(Kind kind, int partition, long offset, long rewindOffset, String message) {
+    public enum Kind {
+      /** The event omits values that the table does not have. */
+      OMITTED_VALUES,
+      UNKNOWN_ORDER,
+      /** Several source rows have one key of the table. */
+      KEY_CONFLICT,
+      /** A snapshot omits rows that the table has. */
+      MISSING_ROWS,
+      /** The events before this one were skipped as repeats, but are none. Read them again. */
+      FALSE_REPEAT
+    }
+
+    public static MergeProblem fromRow(List<Value> row) {
+      return new MergeProblem(
+          Kind.valueOf(row.get(0).getString()),
+          (int) row.get(1).getLong(),
+          row.get(2).getLong(),
+          row.get(3).getLong(),
+          row.get(4).getString());
+    }
+
+    public List<Value> toRow() {
+      return List.of(
+          Value.of(kind.name()),
+          Value.of(partition),
+          Value.of(offset),
+          Value.of(rewindOffset),
+          Value.of(message));
+    }
+  }
 
   /**
    * Changes no row, and records the statement's write id as that of a write of {@code rowCount}
@@ -374,6 +448,7 @@ public sealed interface LogMessage extends Message {
    * @param missingValues see {@link Relation.Table#listMissingValues}
    * @param targetRowCount the read stops at the first end of a statement at which its scans
    *     together have selected this many rows
+   * @param readsState whether the scans read the {@link StateTable} instead of the table
    */
   record PartitionRead(
       long tableId,
@@ -382,9 +457,21 @@ public sealed interface LogMessage extends Message {
       long toOffset,
       List<ScanSpec> scans,
       List<Expression.Literal> missingValues,
-      long targetRowCount) {
+      long targetRowCount,
+      boolean readsState) {
     /** As {@code fromOffset}: reads no rows, and only reports the committed end. */
     public static final long END = -2;
+
+    public PartitionRead(
+        long tableId,
+        int partition,
+        long fromOffset,
+        long toOffset,
+        List<ScanSpec> scans,
+        List<Expression.Literal> missingValues,
+        long targetRowCount) {
+      this(tableId, partition, fromOffset, toOffset, scans, missingValues, targetRowCount, false);
+    }
 
     public PartitionRead(
         long tableId,
@@ -422,7 +509,23 @@ public sealed interface LogMessage extends Message {
   /**
    * A batch whose columns and weights are encoded separately, so they are copied without decoding.
    */
-  record EncodedBatch(int rowCount, List<byte[]> columns, byte @Nullable [] weights) {}
+  record EncodedBatch(
+      int rowCount,
+      List<byte[]> columns,
+      byte @Nullable [] weights,
+      @Added @Nullable StateRows state) {
+    public EncodedBatch(int rowCount, List<byte[]> columns, byte @Nullable [] weights) {
+      this(rowCount, columns, weights, null);
+    }
+  }
+
+  /**
+   * The rows of a stored batch that belong to the {@link StateTable}. They count in the batch's
+   * {@code rowCount}, but are not in its columns.
+   *
+   * @param indexes a bit set of their indexes in the batch
+   */
+  record StateRows(byte[] indexes, EncodedBatch rows) {}
 
   /** The rows of one statement. Its encoding is the statement's payload. */
   record EncodedRows(List<EncodedBatch> batches) {}

@@ -48,6 +48,9 @@ public record KafkaSource(
   public static final String DECIMAL_MODE = "decimal_mode";
   public static final String TIMESTAMP_UNIT = "timestamp_unit";
 
+  /** What a Debezium table does with the rows that a new snapshot omits. */
+  public static final String MISSING_SNAPSHOT_ROWS = "missing_snapshot_rows";
+
   /** A source without settings and stops. */
   public KafkaSource(
       String topic,
@@ -84,7 +87,7 @@ public record KafkaSource(
 
   /** Returns whether the readers report and pass what they cannot apply, instead of stopping. */
   public boolean skipsErrors() {
-    return settings.getOrDefault(ON_ERROR, isDebezium ? "skip" : "stop").equals("skip");
+    return settings.getOrDefault(ON_ERROR, "stop").equals("skip");
   }
 
   /** Returns the value of the Boolean setting {@code name}, which is false by default. */

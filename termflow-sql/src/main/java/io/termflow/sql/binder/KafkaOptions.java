@@ -40,6 +40,8 @@ final class KafkaOptions {
               BOOLEAN_VALUES,
               KafkaSource.ALLOW_ROUNDING,
               BOOLEAN_VALUES,
+              KafkaSource.MISSING_SNAPSHOT_ROWS,
+              List.of("stop", "delete", "keep"),
               KafkaSource.ALLOW_COMPACTION,
               BOOLEAN_VALUES));
 

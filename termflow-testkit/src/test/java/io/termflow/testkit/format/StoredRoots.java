@@ -4,6 +4,7 @@ import io.termflow.connector.kafka.PartitionPosition;
 import io.termflow.coordinator.state.Change;
 import io.termflow.coordinator.state.ClusterState;
 import io.termflow.frontend.backup.BackupRecord;
+import io.termflow.log.merge.StateEntry;
 import io.termflow.log.state.LogCommand;
 import io.termflow.log.state.LogState;
 import io.termflow.protocol.message.LogMessage;
@@ -35,6 +36,8 @@ final class StoredRoots {
         PartitionPosition.class,
         "log-entry",
         LogCommand.LogEntry.class,
+        "log-merge-state",
+        StateEntry.class,
         "log-rows",
         LogMessage.EncodedRows.class,
         "log-snapshot",

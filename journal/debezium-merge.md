@@ -1,0 +1,54 @@
+# Debezium events are merged by their source positions, in the log
+
+## Problem
+
+The reader reconstructed the source's order in its own memory, with histories of 30,000 and 256 entries, a wait of 5 s and a clock
+tolerance of 60 s. Beyond each limit it guessed, and each guess became a bug: LOSS-22, -41, -48 and -55, and WRONG-45, -67 and -72.
+With a real connector that was killed under concurrent transactions, 10 of 20 tables differed from their source. The main cause was that
+PostgreSQL's `lsn` is not in commit order, so a repeat could not be told from a concurrent transaction.
+
+## Design
+
+The reader only decodes. The table's log leader merges (`io.termflow.log.merge`), and stores what it needs in the same entry as the rows.
+
+| Question | Answer |
+|---|---|
+| Is this event a repeat? | It is if its `sequence`, or binlog position, is below the partition's latest change, and its source time is not later. A true repeat always reaches that change. One that does not was the history of another server, and is read again |
+| Which row does it change? | The one with its record key. Among several, the one that equals `before` |
+| Two rows have one key | Both are kept, and the latest is shown. A conflict that outlasts its transaction stops the table |
+| A key change omits values | Its deletion has the same LSN, and keeps the row |
+| What does a truncate delete? | The rows that `SourceOrder` puts before it. It compares offsets, GTIDs, source times and emission times, without a tolerance, and can answer "unknown" |
+
+## Options
+
+**Where the state is.**
+
+| Option | Verdict |
+|---|---|
+| Hidden columns of the table | Not enough. Deleted and displaced rows need hidden rows too, and a lookup by record key needs a second index. Every stored table would need a change of its catalog entry, and a repeated position would send each view a retraction |
+| Another partition of the table | Not atomic with the rows: partitions commit separately, and can be in different log groups |
+| State rows in blocks of their own | Rejected on reading `Partition`: it merges small blocks only if they have the same columns, so each write would leave two blocks |
+| **State rows beside the table's rows in one block** | Chosen. `MixedBatches` divides and joins such blocks, and `BlockScanner` drops the state. Compaction, replication, repair and moves need nothing else |
+
+The price is that a host cache sees gaps in the offsets, and passes the reads of a Debezium table to the log.
+
+**A creation that arrives before its deletion.** Letting its partition wait needs queues in the reader, and a write for each
+alternation between partitions. It is stored as a hidden, incomplete row instead, and the deletion completes it. The result is then
+independent of the order of arrival, and no timeout takes part.
+
+**Finding the refused event.** A dry run before each write would double the log's work. A write fails as a whole instead, and only then
+does a dry run list the problems.
+
+**A repeated snapshot.** Deleting the rows that it omits is right after a crash, and wrong for a snapshot with a filter. Their events are the same, so the table stops until
+`missing_snapshot_rows` says which it is.
+
+## Wrong guesses
+
+- "Within a partition, offsets order a truncate." Not in a topic with several: a crash can lose the truncate and keep later events, and
+  its repeat can go to their partition.
+- "A conflict is final once every partition has passed the event that caused it." That event can be the older of the two, arriving late.
+  `SeededHistoryTest` found this at its fifth seed. All partitions must have passed every row of the key.
+- "MySQL checks constraints for each row, so a conflict there is final at once." A source table need not have the constraint. The test with the real
+  connector stopped at its first swap of two codes. Only a later GTID ends a transaction now.
+- "Completing a waiting row is a removal and an insertion." That made it the latest row of its key, and the real latest one was then dropped
+  as replaced. One history in about 500 showed it.

@@ -1,0 +1,105 @@
+package io.termflow.connector.kafka;
+
+import static java.util.Objects.requireNonNull;
+
+import io.termflow.core.TermflowException;
+import io.termflow.formats.ChangeDecoder;
+import io.termflow.formats.MemberHistory;
+import io.termflow.formats.RecordDecoder;
+import io.termflow.protocol.message.LogMessage.MergeRows;
+import io.termflow.protocol.model.KafkaSource;
+import io.termflow.protocol.model.Relation;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+
+/** Converts records that are each one row: appended ones, or upserts and their tombstones. */
+final class RowConverter implements RecordConverter {
+  private final Relation.Table table;
+  private final KafkaSource source;
+  private final KafkaConnection connection;
+  private final Map<TopicPartition, PartitionWriter> writers;
+  private final RecordDecoder decoder;
+  private final ChangeDecoder changeDecoder;
+
+  /** {@code writers} is the session's own map. */
+  RowConverter(
+      Relation.Table table,
+      KafkaConnection connection,
+      MemberHistory memberHistory,
+      Map<TopicPartition, PartitionWriter> writers) {
+    this.table = table;
+    this.connection = connection;
+    this.writers = writers;
+    source = requireNonNull(table.kafka());
+    decoder = new RecordDecoder(table, source, memberHistory);
+    changeDecoder =
+        new ChangeDecoder(table, decoder, connection.createJsonConverter(table, memberHistory));
+  }
+
+  @Override
+  public void addRecords(ConsumerRecords<ByteBuffer, ByteBuffer> records) {
+    decoder.resetDecodedBytes();
+    records
+        .nextOffsets()
+        .forEach(
+            (partition, next) ->
+                decodeRecords(
+                    requireNonNull(writers.get(partition)), records.records(partition), next));
+  }
+
+  private void decodeRecords(
+      PartitionWriter writer,
+      List<ConsumerRecord<ByteBuffer, ByteBuffer>> records,
+      OffsetAndMetadata next) {
+    if (writer.getStop() != null) {
+      return;
+    }
+    ReadPosition position = writer.position;
+    decoder.beginBatch(records.size());
+    changeDecoder.setTextKeys(position.hasTextKeys);
+    long expectedOffset = position.offset;
+    for (int index = 0; index < records.size(); index++) {
+      ConsumerRecord<ByteBuffer, ByteBuffer> record = records.get(index);
+      if (!connection.tryReserveRows(decoder.estimateDecodedBytes())) {
+        splitBatch(writer, expectedOffset, records.size() - index);
+        writers.values().forEach(PartitionWriter::storeRecords);
+        decoder.resetDecodedBytes();
+      }
+      position.recordEpoch(record.leaderEpoch().orElse(ReadPosition.NO_EPOCH), record.offset());
+      expectedOffset = record.offset() + 1;
+      MergeRows change;
+      try {
+        change = changeDecoder.appendRecord(record.key(), record.value());
+      } catch (TermflowException failure) {
+        String message = String.valueOf(failure.getMessage());
+        if (!source.skipsErrors()) {
+          splitBatch(writer, record.offset(), 0);
+          writer.stopBefore(new StopException(KafkaError.Kind.MALFORMED, record, message));
+          return;
+        }
+        writer.rejectRecord(KafkaError.Kind.MALFORMED, record, message);
+        continue;
+      }
+      position.hasTextKeys = changeDecoder.hasTextKeys();
+      if (change != null && !table.primaryKey().isEmpty()) {
+        writer.addChange(change);
+      }
+    }
+    // The empty batch replaces the builders, which would retain the rows while the reader is idle.
+    splitBatch(writer, next.offset(), 0);
+    position.recordEpoch(
+        next.leaderEpoch().orElse(ReadPosition.NO_EPOCH),
+        records.isEmpty() ? next.offset() : records.getLast().offset() + 1);
+  }
+
+  /** Adds the rows below {@code nextOffset} to {@code writer}, and begins the next batch. */
+  private void splitBatch(PartitionWriter writer, long nextOffset, int expectedRowCount) {
+    writer.addRows(decoder.finishBatch(), nextOffset);
+    decoder.beginBatch(expectedRowCount);
+  }
+}

@@ -1,0 +1,452 @@
+package io.termflow.log.merge;
+
+import static io.termflow.log.merge.VersionStore.getValues;
+import static java.util.Objects.requireNonNull;
+
+import io.termflow.core.batch.Value;
+import io.termflow.core.type.TypeKind;
+import io.termflow.log.merge.MergeState.Kind;
+import io.termflow.log.merge.StateEntry.Deletion;
+import io.termflow.log.merge.StateEntry.Origin;
+import io.termflow.log.merge.StateEntry.RowVersion;
+import io.termflow.log.merge.StateEntry.Unresolved;
+import io.termflow.protocol.message.LogMessage.MergeChanges;
+import io.termflow.protocol.message.LogMessage.MergeProblem;
+import io.termflow.protocol.model.MergeContext;
+import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.SourceChange;
+import io.termflow.protocol.model.SourceChange.Operation;
+import io.termflow.protocol.model.SourcePosition;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Applies the events of one partition to a table. An event that it refuses changes no row. */
+public final class ChangeMerger {
+  static final String FULL_IDENTITY_HINT = "; set REPLICA IDENTITY FULL on the source table";
+
+  /** PostgreSQL omits a value only if its row has about twice this size. */
+  private static final int MIN_OMITTED_ARRAY_BYTES = 1000;
+
+  private static final Set<TypeKind> ELEMENTS_WITHOUT_PLACEHOLDER =
+      EnumSet.of(
+          TypeKind.SMALLINT,
+          TypeKind.REAL,
+          TypeKind.DOUBLE,
+          TypeKind.NUMERIC,
+          TypeKind.TIME,
+          TypeKind.TIMESTAMP,
+          TypeKind.TIMESTAMPTZ);
+
+  private final Relation.Table table;
+  private final MergeContext context;
+  private final int partition;
+  private final MergeState state;
+  private final VersionStore versions;
+  private final RowMatcher matcher;
+  private final DeletedRows deletedRows;
+  private final TableBounds bounds;
+  private final PartitionProgress progress;
+
+  /** Whether a column outside the key can have a value that an event omits. */
+  private final boolean hasLargeColumns;
+
+  /** The columns that {@link #checkNullArrays} examines. */
+  private final List<Integer> arrayColumns;
+
+  private ChangeMerger(
+      Relation.Table table, SortedRows rows, SortedRows stateRows, MergeChanges request) {
+    this.table = table;
+    context = request.context();
+    partition = request.partition();
+    state = new MergeState(stateRows, table.primaryKey().size());
+    versions = new VersionStore(table, rows, state, context);
+    matcher = new RowMatcher(versions);
+    deletedRows = new DeletedRows(state, versions, context);
+    bounds = new TableBounds(state, context);
+    progress = new PartitionProgress(state, partition);
+    arrayColumns =
+        table.listVisiblePositions().stream()
+            .filter(
+                column -> {
+                  TypeKind kind = table.columns().get(column).type().kind();
+                  return kind.isArray()
+                      && ELEMENTS_WITHOUT_PLACEHOLDER.contains(kind.getElementKind());
+                })
+            .toList();
+    hasLargeColumns =
+        table.listVisiblePositions().stream()
+            .anyMatch(
+                column ->
+                    !table.primaryKey().contains(column)
+                        && !table.columns().get(column).type().isLong());
+  }
+
+  /**
+   * Returns the problems of the skipped events. After a false repeat, no later event is applied.
+   * {@code input} supplies the rows of the events.
+   */
+  public static List<MergeProblem> mergeChanges(
+      Relation.Table table,
+      SortedRows rows,
+      SortedRows stateRows,
+      MergeChanges request,
+      Supplier<Value[]> input) {
+    var merger = new ChangeMerger(table, rows, stateRows, request);
+    List<MergeProblem> problems = new ArrayList<>();
+    for (SourceChange change : request.changes()) {
+      List<Value> oldRow = change.hasOldRow() ? Arrays.asList(input.get()) : null;
+      List<Value> newRow = change.operation().hasNewRow() ? Arrays.asList(input.get()) : null;
+      try {
+        merger.applyChange(change, oldRow, newRow);
+      } catch (ProblemException refusal) {
+        if (!request.skipsProblems()) {
+          throw refusal.toStatementError();
+        }
+        problems.add(refusal.problem);
+        if (refusal.problem.kind() == MergeProblem.Kind.FALSE_REPEAT) {
+          break;
+        }
+      }
+    }
+    merger.progress.storeProgress();
+    return problems;
+  }
+
+  private void applyChange(
+      SourceChange change, @Nullable List<Value> oldRow, @Nullable List<Value> newRow) {
+    var origin = new Origin(change.position(), partition, change.offset());
+    boolean followsDeletion = progress.beginEvent(change);
+    Operation operation = change.operation();
+    if (operation == Operation.TOMBSTONE) {
+      if (!followsDeletion) {
+        applyTombstone(change, origin, oldRow);
+      }
+      return;
+    }
+    if (operation == Operation.READ) {
+      progress.recordSnapshotRow(change);
+      bounds.recordSnapshotRow(origin, change.snapshotPart());
+    } else if (hasFixedPartition(change, context)
+        && progress.checkRepeat(change, context.nowMillis())) {
+      return;
+    }
+    if (operation == Operation.TRUNCATE
+        || (context.partitionCount() > 1 && bounds.isTruncated(origin))) {
+      return;
+    }
+    List<RowVersion> candidates = matcher.listCandidates(change, oldRow, newRow);
+    if (context.partitionCount() > 1
+        && isSuperseded(change, origin, candidates, oldRow != null ? oldRow : newRow)) {
+      if (operation == Operation.DELETE) {
+        recordDeletion(change, origin, null);
+      }
+      return;
+    }
+    if (operation == Operation.DELETE) {
+      applyDeletion(change, origin, candidates, oldRow);
+    } else if (operation == Operation.UPDATE) {
+      applyUpdate(change, origin, candidates, oldRow, requireNonNull(newRow));
+    } else {
+      applyCreation(change, origin, candidates, requireNonNull(newRow), followsDeletion);
+    }
+  }
+
+  /** Kafka sends a record without a key to any partition, and its repeat to another. */
+  static boolean hasFixedPartition(SourceChange change, MergeContext context) {
+    return context.partitionCount() == 1
+        || (change.recordKey() != null && change.operation() != Operation.TRUNCATE);
+  }
+
+  /** Returns whether a later event of the same row has come from another partition. */
+  private boolean isSuperseded(
+      SourceChange change, Origin origin, List<RowVersion> candidates, @Nullable List<Value> row) {
+    RowVersion latest = candidates.isEmpty() ? null : candidates.getLast();
+    byte[] recordKey = change.recordKey();
+    Origin other = latest == null ? null : latest.origin();
+    if (recordKey == null
+        && (change.operation() == Operation.UPDATE || change.operation() == Operation.DELETE)
+        && (latest == null || (other != null && other.partition() != partition))) {
+      throw new ProblemException(
+          MergeProblem.Kind.UNKNOWN_ORDER,
+          origin,
+          "the event has no record key, so the changes of its row can be in several partitions; set message.key.columns in the connector, or use a topic with one partition");
+    }
+    if (latest == null && recordKey != null && (recordKey.length > 0 || row != null)) {
+      other =
+          deletedRows.findDeletedKey(
+              recordKey,
+              recordKey.length > 0 ? List.of() : versions.extractKey(requireNonNull(row)));
+    }
+    if (other == null || other.partition() == partition) {
+      return false;
+    }
+    if (change.operation() != Operation.READ
+        && SourceOrder.hasSequence(origin.position())
+        && SourceOrder.isSameRecord(origin.position(), other.position())) {
+      return true;
+    }
+    SourceOrder order = SourceOrder.compareEvents(origin, other);
+    if (order == SourceOrder.UNKNOWN) {
+      throw new ProblemException(
+          MergeProblem.Kind.UNKNOWN_ORDER,
+          origin,
+          "the row also has an event at offset "
+              + other.offset()
+              + " of partition "
+              + other.partition()
+              + ", and their positions and times do not show which came first");
+    }
+    if (order != SourceOrder.AFTER && latest != null && latest.hasCopiedValues()) {
+      throw new ProblemException(
+          MergeProblem.Kind.OMITTED_VALUES,
+          origin,
+          "a later event of the row came first, from partition "
+              + other.partition()
+              + ", and omitted large values that this one can have changed"
+              + FULL_IDENTITY_HINT);
+    }
+    return order != SourceOrder.AFTER;
+  }
+
+  private void applyCreation(
+      SourceChange change,
+      Origin origin,
+      List<RowVersion> candidates,
+      List<Value> newRow,
+      boolean followsDeletion) {
+    RowVersion version = createVersion(change, origin, newRow, false);
+    if (!version.isComplete()) {
+      version = completeKeyChange(change, version, origin, candidates, followsDeletion);
+    }
+    boolean sharesRecordKey = false;
+    for (RowVersion candidate : candidates) {
+      if (canCoexist(change, candidate, newRow)) {
+        sharesRecordKey = true;
+      } else {
+        deletedRows.removeVersion(candidate);
+      }
+    }
+    addVersion(version, origin, sharesRecordKey);
+  }
+
+  /**
+   * Returns whether the source can have both the created row and {@code existing}, which its events
+   * do not distinguish. It can within a transaction, if its key is deferrable or it has none.
+   */
+  private boolean canCoexist(SourceChange change, RowVersion existing, List<Value> newRow) {
+    SourcePosition position = change.position();
+    if (change.operation() == Operation.READ
+        || change.canFollowCompaction()
+        || change.canRepeatUntracked()
+        || !hasFixedPartition(change, context)) {
+      return false;
+    }
+    if (existing.origin() instanceof Origin earlier
+        && SourceOrder.hasSequence(position)
+        && SourceOrder.isSameRecord(position, earlier.position())
+        && getValues(existing).equals(newRow)) {
+      // The partition is read again.
+      return false;
+    }
+    return position.transactionId() != 0
+        || (change.recordKey() == null && SourceOrder.hasSequence(position));
+  }
+
+  private RowVersion completeKeyChange(
+      SourceChange change,
+      RowVersion version,
+      Origin origin,
+      List<RowVersion> candidates,
+      boolean followsDeletion) {
+    Deletion deletion = deletedRows.findDeletion(origin, followsDeletion);
+    if (deletion != null && deletion.row() instanceof RowVersion source) {
+      return deletedRows.fillValues(deletedRows.copyValues(version, source));
+    }
+    if (deletion == null
+        && deletedRows.isKeptByOffset(origin.position())
+        && !change.canRepeatUntracked()) {
+      return version;
+    }
+    // The table can already have the result of the key change, from a snapshot or this event.
+    for (RowVersion candidate : candidates) {
+      if (candidate.origin() instanceof Origin other
+          ? SourceOrder.hasSameLog(origin.position(), other.position())
+              && origin.position().offset() <= other.position().offset()
+          : change.canRepeatUntracked()) {
+        return deletedRows.copyValues(version, candidate);
+      }
+    }
+    throw new ProblemException(
+        MergeProblem.Kind.OMITTED_VALUES,
+        origin,
+        "the event changes the key of a row and omits its unchanged large values, and the table lacks a current copy of that row"
+            + FULL_IDENTITY_HINT);
+  }
+
+  private void applyUpdate(
+      SourceChange change,
+      Origin origin,
+      List<RowVersion> candidates,
+      @Nullable List<Value> oldRow,
+      List<Value> newRow) {
+    RowVersion old = matcher.selectRow(change, origin, candidates, oldRow);
+    if (old != null && oldRow == null) {
+      checkNullArrays(origin, old, newRow);
+    }
+    RowVersion version = createVersion(change, origin, newRow, false);
+    if (!version.isComplete()) {
+      if (old == null || canBeOutdated(change, old)) {
+        throw new ProblemException(
+            MergeProblem.Kind.OMITTED_VALUES,
+            origin,
+            "the event omits unchanged large values, and "
+                + (old == null
+                    ? "the table lacks its row"
+                    : "compaction may have removed the event that changed them")
+                + FULL_IDENTITY_HINT);
+      }
+      boolean hasCopiedValues =
+          old.hasCopiedValues() || (old.origin() != null && old.origin().partition() != partition);
+      version = deletedRows.copyValues(createVersion(change, origin, newRow, hasCopiedValues), old);
+    }
+    boolean sharesRecordKey = removeSelected(change, candidates, old, oldRow);
+    addVersion(version, origin, sharesRecordKey);
+  }
+
+  /** For arrays of these types, Debezium sends NULL instead of its placeholder. */
+  private void checkNullArrays(Origin origin, RowVersion old, List<Value> newRow) {
+    for (int column : arrayColumns) {
+      if (origin.position().log() == SourcePosition.Log.WAL
+          && newRow.get(column).isNull()
+          && getValues(old).get(column) instanceof Value.BytesValue(byte[] array)
+          && array.length >= MIN_OMITTED_ARRAY_BYTES) {
+        throw new ProblemException(
+            MergeProblem.Kind.OMITTED_VALUES,
+            origin,
+            "NULL in column \""
+                + table.columns().get(column).name()
+                + "\" can also stand for its unchanged large array"
+                + FULL_IDENTITY_HINT);
+      }
+    }
+  }
+
+  private void applyDeletion(
+      SourceChange change,
+      Origin origin,
+      List<RowVersion> candidates,
+      @Nullable List<Value> oldRow) {
+    RowVersion old = matcher.selectRow(change, origin, candidates, oldRow);
+    if (old == null && oldRow == null) {
+      checkNoUntrackedRows(origin);
+    }
+    removeSelected(change, candidates, old, oldRow);
+    // A deletion that is applied again can find a later row with its key.
+    boolean isCurrent = old != null && !canBeOutdated(change, old) && !change.canRepeatUntracked();
+    recordDeletion(change, origin, isCurrent ? old : null);
+    byte[] recordKey = change.recordKey();
+    if (context.partitionCount() > 1
+        && recordKey != null
+        && (recordKey.length > 0 || oldRow != null)) {
+      deletedRows.addKey(
+          recordKey,
+          recordKey.length > 0 ? List.of() : versions.extractKey(requireNonNull(oldRow)),
+          origin);
+    }
+  }
+
+  private void recordDeletion(SourceChange change, Origin origin, @Nullable RowVersion row) {
+    // A binlog has every value.
+    if (hasLargeColumns && change.position().log() != SourcePosition.Log.BINLOG) {
+      deletedRows.addRow(origin, row);
+    }
+  }
+
+  /** Compaction has removed the deletion, and with it the position. */
+  private void applyTombstone(SourceChange change, Origin origin, @Nullable List<Value> keyRow) {
+    if (keyRow == null && !VersionStore.isOtherKey(change.recordKey())) {
+      throw new ProblemException(
+          MergeProblem.Kind.OMITTED_VALUES,
+          origin,
+          "the tombstone does not follow its deletion, and its key is not valid for the table's columns; enable the schemas of the connector's key.converter");
+    }
+    List<RowVersion> candidates = matcher.listCandidates(change, keyRow, null);
+    if (candidates.isEmpty() && keyRow == null) {
+      checkNoUntrackedRows(origin);
+    }
+    for (RowVersion candidate : candidates) {
+      if (candidate.origin() instanceof Origin other && other.partition() != partition) {
+        throw new ProblemException(
+            MergeProblem.Kind.UNKNOWN_ORDER,
+            origin,
+            "the tombstone has no position, and its row came from partition " + other.partition());
+      }
+    }
+    if (!candidates.isEmpty()) {
+      candidates.forEach(deletedRows::removeVersion);
+      // If it is part of a repeat, the rest of that must restore the row.
+      progress.forgetPosition();
+    }
+  }
+
+  private void checkNoUntrackedRows(Origin origin) {
+    if (versions.getUntracked().rowCount() > 0) {
+      throw new ProblemException(
+          MergeProblem.Kind.OMITTED_VALUES,
+          origin,
+          "the deletion lacks the primary key of table \""
+              + table.name()
+              + "\", and an earlier release stored "
+              + versions.getUntracked().rowCount()
+              + " rows without their record keys; take a new snapshot, or create the table again");
+    }
+  }
+
+  /** Removes {@code selected}, and returns whether other candidates remain. */
+  private boolean removeSelected(
+      SourceChange change,
+      List<RowVersion> candidates,
+      @Nullable RowVersion selected,
+      @Nullable List<Value> oldRow) {
+    boolean hasRemaining = false;
+    for (RowVersion candidate : candidates) {
+      if (candidate.equals(selected) || matcher.isReplaced(change, candidates, oldRow)) {
+        deletedRows.removeVersion(candidate);
+      } else {
+        hasRemaining = true;
+      }
+    }
+    return hasRemaining;
+  }
+
+  private boolean canBeOutdated(SourceChange change, RowVersion version) {
+    return change.canFollowCompaction()
+        && (version.origin() == null || progress.hasGapAfter(version.origin()));
+  }
+
+  private static RowVersion createVersion(
+      SourceChange change, Origin origin, List<Value> values, boolean hasCopiedValues) {
+    boolean isComplete = change.omittedColumns().isEmpty();
+    return new RowVersion(
+        change.recordKey(),
+        origin,
+        values,
+        change.omittedColumns(),
+        isComplete ? 0 : origin.position().offset(),
+        isComplete ? 0 : origin.position().timeMicros(),
+        hasCopiedValues);
+  }
+
+  private void addVersion(RowVersion version, Origin origin, boolean sharesRecordKey) {
+    if (deletedRows.addVersion(version) || sharesRecordKey || !version.isComplete()) {
+      MergeState.Address address =
+          Kind.UNRESOLVED_KEY.createAddress(versions.extractKey(getValues(version)));
+      state.putEntry(address, Unresolved.class, new Unresolved(origin, context.nowMillis()));
+    }
+  }
+}

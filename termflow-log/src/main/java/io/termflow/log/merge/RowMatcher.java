@@ -1,0 +1,124 @@
+package io.termflow.log.merge;
+
+import static io.termflow.log.merge.VersionStore.getValues;
+import static java.util.Objects.requireNonNull;
+
+import io.termflow.core.batch.Value;
+import io.termflow.log.merge.StateEntry.Origin;
+import io.termflow.log.merge.StateEntry.RowVersion;
+import io.termflow.protocol.message.LogMessage.MergeProblem;
+import io.termflow.protocol.model.SourceChange;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the stored row that an event refers to. */
+final class RowMatcher {
+  private final VersionStore versions;
+
+  RowMatcher(VersionStore versions) {
+    this.versions = versions;
+  }
+
+  /** Returns the rows that have the identity of the event's row in the source, oldest first. */
+  List<RowVersion> listCandidates(
+      SourceChange change, @Nullable List<Value> oldRow, @Nullable List<Value> newRow) {
+    byte[] recordKey = change.recordKey();
+    boolean isOtherKey = VersionStore.isOtherKey(recordKey);
+    if (isOtherKey) {
+      List<RowVersion> rows = listByRecordKey(requireNonNull(recordKey));
+      if (!rows.isEmpty()
+          || (change.operation() == SourceChange.Operation.CREATE
+              && !change.canRepeatUntracked())) {
+        return rows;
+      }
+    }
+    List<Value> row = oldRow != null ? oldRow : newRow;
+    List<Value> key = row == null ? null : versions.extractKey(row);
+    if (key == null || key.contains(Value.NULL)) {
+      return new ArrayList<>();
+    }
+    List<RowVersion> rows = versions.listVersions(key);
+    if (isOtherKey) {
+      // The row can be of an earlier release, or older than the source's current key columns.
+      rows.removeIf(version -> hasSameShape(requireNonNull(recordKey), version.recordKey()));
+    }
+    return rows;
+  }
+
+  List<RowVersion> listByRecordKey(byte[] recordKey) {
+    List<RowVersion> rows = versions.listVersions(recordKey);
+    rows.sort(Comparator.comparingLong(version -> requireNonNull(version.origin()).offset()));
+    return rows;
+  }
+
+  /** Returns the row that an update or a deletion changes, or null if there is no candidate. */
+  @Nullable RowVersion selectRow(
+      SourceChange change,
+      Origin origin,
+      List<RowVersion> candidates,
+      @Nullable List<Value> oldRow) {
+    if (candidates.size() <= 1 || isReplaced(change, candidates, oldRow)) {
+      return candidates.isEmpty() ? null : candidates.getLast();
+    }
+    RowVersion match = findEqualRow(candidates, oldRow);
+    if (match == null) {
+      throw new ProblemException(
+          MergeProblem.Kind.KEY_CONFLICT,
+          origin,
+          candidates.size()
+              + " source rows have the key "
+              + versions.formatKey(versions.extractKey(getValues(candidates.getLast())))
+              + ", and the event's old values are those of none"
+              + ChangeMerger.FULL_IDENTITY_HINT);
+    }
+    return match;
+  }
+
+  /**
+   * Returns whether the last candidate has replaced the others, whose deletions are not in the
+   * topic. Rows share a record key only within a transaction, and their events then have old rows.
+   */
+  boolean isReplaced(
+      SourceChange change, List<RowVersion> candidates, @Nullable List<Value> oldRow) {
+    Origin latest = candidates.getLast().origin();
+    return change.recordKey() != null
+        && (latest == null
+            || latest.position().transactionId() != change.position().transactionId()
+            || findEqualRow(candidates, oldRow) == null);
+  }
+
+  private static @Nullable RowVersion findEqualRow(
+      List<RowVersion> candidates, @Nullable List<Value> oldRow) {
+    if (oldRow == null) {
+      return null;
+    }
+    RowVersion match = null;
+    for (RowVersion candidate : candidates.reversed()) {
+      List<Value> values = getValues(candidate);
+      if (values.equals(oldRow)) {
+        return candidate;
+      }
+      // A row lacks the values of a column that was added after it was stored.
+      if (match == null
+          && IntStream.range(0, values.size())
+              .allMatch(
+                  column ->
+                      values.get(column).isNull()
+                          || values.get(column).equals(oldRow.get(column)))) {
+        match = candidate;
+      }
+    }
+    return match;
+  }
+
+  private static boolean hasSameShape(byte[] recordKey, byte @Nullable [] other) {
+    int length = SourceChange.KEY_SHAPE_BYTES;
+    return other != null
+        && other.length >= length
+        && Arrays.equals(recordKey, 0, length, other, 0, length);
+  }
+}

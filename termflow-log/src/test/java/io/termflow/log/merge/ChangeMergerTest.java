@@ -1,0 +1,322 @@
+package io.termflow.log.merge;
+
+import static io.termflow.log.merge.SourceEvent.OMITTED;
+import static io.termflow.log.merge.SourceEvent.createRow;
+import static io.termflow.protocol.model.SourceChange.Operation.CREATE;
+import static io.termflow.protocol.model.SourceChange.Operation.DELETE;
+import static io.termflow.protocol.model.SourceChange.Operation.READ;
+import static io.termflow.protocol.model.SourceChange.Operation.TOMBSTONE;
+import static io.termflow.protocol.model.SourceChange.Operation.TRUNCATE;
+import static io.termflow.protocol.model.SourceChange.Operation.UPDATE;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.core.batch.Value;
+import io.termflow.core.type.DataType;
+import io.termflow.core.type.TypeKind;
+import io.termflow.dataflow.plan.Expression;
+import io.termflow.protocol.message.LogMessage.MergeProblem;
+import io.termflow.protocol.message.LogMessage.MergeProblem.Kind;
+import io.termflow.protocol.message.LogMessage.SweepRows;
+import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.SourceChange.Operation;
+import io.termflow.protocol.model.SourceChange.SnapshotPart;
+import io.termflow.protocol.model.SourcePosition;
+import io.termflow.protocol.model.SourcePosition.Log;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** The histories that the seeded ones lack: failovers, snapshots, upgrades, and what must stop. */
+class ChangeMergerTest {
+  /** Each event is a transaction of its own, and is emitted at its commit time. */
+  private static SourcePosition createPosition(long offset, long time) {
+    return new SourcePosition(Log.WAL, offset, offset - 1, time, time, time * 1000, 0, 0);
+  }
+
+  private static SourceEvent createEvent(Operation operation, long offset, List<Value> row) {
+    return createEvent(operation, createPosition(offset, offset), row);
+  }
+
+  private static SourceEvent createEvent(
+      Operation operation, SourcePosition position, List<Value> row) {
+    return new SourceEvent(
+        operation,
+        position,
+        row.getFirst().getLong(),
+        operation.hasNewRow() ? null : row,
+        operation.hasNewRow() ? row : null,
+        SnapshotPart.NONE);
+  }
+
+  private static SourceEvent createTruncate(SourcePosition position) {
+    return new SourceEvent(TRUNCATE, position, null, null, null, SnapshotPart.NONE);
+  }
+
+  private static SourceEvent createSnapshotRow(long offset, SnapshotPart part, List<Value> row) {
+    return new SourceEvent(
+        READ, createPosition(offset, offset), row.getFirst().getLong(), null, row, part);
+  }
+
+  private static void applyEvents(MergedTable table, int partition, SourceEvent... events) {
+    for (SourceEvent event : events) {
+      assertEquals(List.of(), table.applyEvent(partition, event));
+    }
+  }
+
+  private static List<Kind> listKinds(List<MergeProblem> problems) {
+    return problems.stream().map(MergeProblem::kind).toList();
+  }
+
+  @Test
+  void eventsOfAReplacedSourceThatResembleARepeatAreReadAgain() {
+    var table = new MergedTable(0, 1);
+    SourceEvent lower = createEvent(CREATE, createPosition(50, 100), createRow(2, 0, "b"));
+    SourceEvent later = createEvent(CREATE, createPosition(60, 101), createRow(3, 0, "c"));
+    applyEvents(table, 0, createEvent(CREATE, 100, createRow(1, 0, "a")), lower);
+    MergeProblem problem = table.applyEvent(0, later).getFirst();
+    assertEquals(Kind.FALSE_REPEAT, problem.kind());
+    table.seekPartition(0, problem.rewindOffset());
+    applyEvents(table, 0, lower, later);
+    assertEquals(
+        Set.of(createRow(1, 0, "a"), createRow(2, 0, "b"), createRow(3, 0, "c")), table.getRows());
+  }
+
+  @Test
+  void repeatThatNeverEndsIsReported() {
+    var table = new MergedTable(0, 1);
+    applyEvents(
+        table,
+        0,
+        createEvent(CREATE, 100, createRow(1, 0, "a")),
+        createEvent(CREATE, createPosition(50, 100), createRow(2, 0, "b")));
+    assertEquals(List.of(), table.checkTable(false));
+    table.nowMillis += TableCheck.TIMEOUT_MILLIS;
+    assertEquals(List.of(Kind.UNKNOWN_ORDER), listKinds(table.checkTable(false)));
+  }
+
+  @Test
+  void conflictIsReportedOnceItsTransactionHasEndedAndUntilItIsResolved() {
+    var table = new MergedTable(1, 1);
+    applyEvents(
+        table,
+        0,
+        createEvent(CREATE, 10, createRow(1, 7, "a")),
+        createEvent(CREATE, 20, createRow(2, 7, "b")));
+    assertEquals(List.of(), table.checkTable(false));
+    applyEvents(table, 0, createEvent(CREATE, 30, createRow(3, 8, "c")));
+    assertEquals(List.of(Kind.KEY_CONFLICT), listKinds(table.checkTable(false)));
+    applyEvents(table, 0, createEvent(DELETE, 40, createRow(2, 7, "b")));
+    assertEquals(List.of(), table.checkTable(false));
+    assertEquals(Set.of(createRow(1, 7, "a"), createRow(3, 8, "c")), table.getRows());
+  }
+
+  @Test
+  void binlogRowsCanShareAKeyWithinTheirTransaction() {
+    var table = new MergedTable(1, 1);
+    for (long id = 1; id <= 4; id++) {
+      long gtidSequence = id < 4 ? 1 : 2;
+      var position = new SourcePosition(Log.BINLOG, id, 0, 0, id, id, 1, gtidSequence);
+      applyEvents(table, 0, createEvent(CREATE, position, createRow(id, Math.max(2, id), "a")));
+      assertEquals(
+          id < 4 ? List.of() : List.of(Kind.KEY_CONFLICT), listKinds(table.checkTable(false)));
+    }
+  }
+
+  @Test
+  void keyChangeWaitsForItsDeletionBeyondTheTimeout() {
+    var table = new MergedTable(0, 2);
+    applyEvents(table, 1, createEvent(CREATE, 30, createRow(2, 0, OMITTED)));
+    table.nowMillis += TableCheck.TIMEOUT_MILLIS;
+    assertEquals(List.of(Kind.OMITTED_VALUES), listKinds(table.checkTable(false)));
+    assertEquals(Set.of(), table.getRows());
+    applyEvents(
+        table,
+        0,
+        createEvent(CREATE, 10, createRow(1, 0, "a")),
+        createEvent(DELETE, 30, createRow(1, 0, null)));
+    assertEquals(List.of(), table.checkTable(false));
+    assertEquals(Set.of(createRow(2, 0, "a")), table.getRows());
+  }
+
+  @Test
+  void keyChangeWhoseDeletedRowHasExpiredIsReported() {
+    var table = new MergedTable(0, 2);
+    applyEvents(
+        table,
+        0,
+        createEvent(CREATE, 10, createRow(1, 0, "a")),
+        createEvent(DELETE, 30, createRow(1, 0, null)));
+    table.nowMillis += DeletedRows.RETENTION_MILLIS;
+    assertEquals(List.of(), table.checkTable(false));
+    applyEvents(table, 1, createEvent(CREATE, 30, createRow(2, 0, OMITTED)));
+    table.nowMillis += TableCheck.TIMEOUT_MILLIS;
+    assertEquals(List.of(Kind.OMITTED_VALUES), listKinds(table.checkTable(false)));
+  }
+
+  @Test
+  void deletedRowGetsTheColumnsThatWereAddedSince() {
+    var table = new MergedTable(0, 1);
+    applyEvents(
+        table,
+        0,
+        createEvent(CREATE, 10, createRow(1, 0, "a")),
+        createEvent(DELETE, 30, createRow(1, 0, null)));
+    List<Relation.ColumnDefinition> columns = new ArrayList<>(table.table.columns());
+    columns.add(
+        new Relation.ColumnDefinition("note", DataType.TEXT, false, null)
+            .withMissingValue(new Expression.Literal(Value.NULL, DataType.TEXT)));
+    table.table = table.table.withSchema("orders", columns);
+    Value note = Value.of("note");
+    applyEvents(
+        table,
+        0,
+        createEvent(CREATE, 30, List.of(Value.of(2), Value.of(0), Value.of(OMITTED), note)));
+    assertEquals(Set.of(List.of(Value.of(2), Value.of(0), Value.of("a"), note)), table.getRows());
+  }
+
+  @Test
+  void omittedValueIsRefusedWithoutItsRowOrAfterACompactionGap() {
+    var table = new MergedTable(0, 1);
+    SourceEvent update = createEvent(UPDATE, 20, createRow(1, 5, OMITTED));
+    assertEquals(List.of(Kind.OMITTED_VALUES), listKinds(table.applyEvent(0, update)));
+    applyEvents(table, 0, createEvent(CREATE, 30, createRow(1, 0, "a")));
+    update = createEvent(UPDATE, 50, createRow(1, 5, OMITTED));
+    assertEquals(
+        List.of(Kind.OMITTED_VALUES),
+        listKinds(
+            table.applyChange(0, update, update.toChange(table.table, 3).withDoubts(true, false))));
+    assertEquals(Set.of(createRow(1, 0, "a")), table.getRows());
+  }
+
+  @Test
+  void nullOverALargeArrayWithoutAPlaceholderIsRefused() {
+    var table = new MergedTable(0, 1);
+    List<Relation.ColumnDefinition> columns = new ArrayList<>(table.table.columns());
+    columns.set(
+        2, new Relation.ColumnDefinition("body", DataType.of(TypeKind.DOUBLE_ARRAY), false, null));
+    table.table = table.table.withSchema("orders", columns);
+    applyEvents(
+        table,
+        0,
+        createEvent(CREATE, 10, createRow(1, 0, "x".repeat(4000))),
+        createEvent(CREATE, 20, createRow(2, 0, "small")),
+        createEvent(UPDATE, 30, createRow(2, 0, null)));
+    assertEquals(
+        List.of(Kind.OMITTED_VALUES),
+        listKinds(table.applyEvent(0, createEvent(UPDATE, 40, createRow(1, 0, null)))));
+  }
+
+  @Test
+  void keyThatMovesToAnAddedPartitionKeepsItsLatestEvent() {
+    for (int keyColumn = 0; keyColumn < 2; keyColumn++) {
+      var table = new MergedTable(keyColumn, 2);
+      applyEvents(
+          table,
+          1,
+          createEvent(UPDATE, 30, createRow(1, 1, "new")),
+          createEvent(DELETE, 40, createRow(2, 2, "old")));
+      applyEvents(
+          table,
+          0,
+          createEvent(CREATE, 10, createRow(1, 1, "old")),
+          createEvent(CREATE, 20, createRow(2, 2, "old")));
+      assertEquals(Set.of(createRow(1, 1, "new")), table.getRows());
+    }
+  }
+
+  @Test
+  void lateEventOfAMovedKeyIsRefusedIfItsSuccessorCopiedValues() {
+    var table = new MergedTable(0, 2);
+    applyEvents(table, 0, createEvent(CREATE, 10, createRow(1, 1, "old")));
+    applyEvents(table, 1, createEvent(UPDATE, 30, createRow(1, 2, OMITTED)));
+    assertEquals(
+        List.of(Kind.OMITTED_VALUES),
+        listKinds(table.applyEvent(0, createEvent(UPDATE, 20, createRow(1, 1, "new")))));
+  }
+
+  @Test
+  void tombstoneWithoutItsDeletionRemovesTheRowOfItsRecordKey() {
+    var table = new MergedTable(1, 1);
+    applyEvents(
+        table,
+        0,
+        createEvent(CREATE, 10, createRow(1, 7, "a")),
+        createEvent(CREATE, 20, createRow(2, 1, "b")),
+        new SourceEvent(TOMBSTONE, SourcePosition.UNKNOWN, 1L, null, null, SnapshotPart.NONE));
+    assertEquals(Set.of(createRow(2, 1, "b")), table.getRows());
+  }
+
+  @Test
+  void rowThatALaterSnapshotOmitsIsReportedAndCanBeDeleted() {
+    var table = new MergedTable(0, 2);
+    applyEvents(table, 0, createSnapshotRow(10, SnapshotPart.FIRST, createRow(2, 0, "deleted")));
+    applyEvents(table, 1, createSnapshotRow(10, SnapshotPart.LAST, createRow(1, 0, "a")));
+    table.nowMillis += TableCheck.SNAPSHOT_DELAY_MILLIS;
+    assertEquals(List.of(), table.checkTable(false));
+    applyEvents(table, 0, createEvent(CREATE, 30, createRow(4, 0, "later")));
+    applyEvents(table, 1, createSnapshotRow(20, SnapshotPart.LAST, createRow(1, 0, "a")));
+    table.nowMillis += TableCheck.SNAPSHOT_DELAY_MILLIS;
+    assertEquals(List.of(Kind.MISSING_ROWS), listKinds(table.checkTable(false)));
+    table.runSweep(new SweepRows(0, null, table.createContext()));
+    assertEquals(List.of(), table.checkTable(false));
+    assertEquals(Set.of(createRow(1, 0, "a"), createRow(4, 0, "later")), table.getRows());
+  }
+
+  @Test
+  void eventThatIsEmittedAfterItsTruncateNeedsTheTruncatesRepeat() {
+    var table = new MergedTable(0, 2);
+    SourceEvent truncate = createTruncate(createPosition(20, 20));
+    applyEvents(table, 0, truncate);
+    applyEvents(table, 1, createEvent(CREATE, 10, createRow(1, 0, "a")).withEmission(50_000));
+    table.nowMillis += TableCheck.TIMEOUT_MILLIS;
+    assertEquals(List.of(Kind.UNKNOWN_ORDER), listKinds(table.checkTable(false)));
+    applyEvents(table, 1, truncate.withEmission(60_000));
+    assertEquals(List.of(), table.checkTable(false));
+    assertEquals(Set.of(), table.getRows());
+  }
+
+  @Test
+  void rowsOfAnEarlierReleaseAreUpdatedDeletedAndTruncated() {
+    for (int keyColumn = 0; keyColumn < 2; keyColumn++) {
+      MergedTable table = createUpgradedTable(keyColumn);
+      applyEvents(
+          table,
+          0,
+          createEvent(UPDATE, 110, createRow(1, 1, OMITTED)),
+          createEvent(DELETE, 120, createRow(2, 2, null)),
+          createEvent(CREATE, 120, createRow(4, 4, OMITTED)));
+      assertEquals(
+          Set.of(createRow(1, 1, "row 1"), createRow(4, 4, "row 2"), createRow(3, 3, "row 3")),
+          table.getRows());
+      applyEvents(table, 1, createTruncate(createPosition(115, 115)));
+      assertEquals(Set.of(createRow(4, 4, "row 2")), table.getRows());
+    }
+  }
+
+  @Test
+  void rowsOfAnEarlierReleaseAreNeverGuessed() {
+    MergedTable table = createUpgradedTable(1);
+    var tombstone =
+        new SourceEvent(TOMBSTONE, SourcePosition.UNKNOWN, 1L, null, null, SnapshotPart.NONE);
+    assertEquals(List.of(Kind.OMITTED_VALUES), listKinds(table.applyEvent(0, tombstone)));
+    assertEquals(
+        SqlState.INTEGRITY_CONSTRAINT_VIOLATION,
+        assertThrows(
+                TermflowException.class,
+                () -> table.applyEvent(0, createTruncate(createPosition(90, 90))))
+            .getSqlState());
+  }
+
+  private static MergedTable createUpgradedTable(int keyColumn) {
+    var table = new MergedTable(keyColumn, 2);
+    table.untrackedBound = createPosition(100, 100);
+    for (long id = 1; id <= 3; id++) {
+      table.rows.putRow(createRow(id, id, "row " + id).toArray(Value[]::new));
+    }
+    return table;
+  }
+}

@@ -1,0 +1,98 @@
+package io.termflow.protocol.model;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One event of a source database. Its rows travel separately: first the old one if {@code
+ * hasOldRow}, and then the new one if the operation has one.
+ *
+ * @param offset of the event in its partition
+ * @param recordKey what identifies the row in the source: null if the source has no key, and empty
+ *     if that is the table's primary key. Any other starts with {@link #KEY_SHAPE_BYTES} bytes that
+ *     identify the source's key columns.
+ * @param recordKeyHash of the record key as the source sent it
+ * @param identity distinguishes the events of one position, and is equal in a repeat
+ * @param hasOldRow the old row has the table's key, and NULL for the values that the event lacks
+ * @param omittedColumns those of the new row that keep their previous value
+ * @param canFollowCompaction whether an earlier event of the row may have been removed unread
+ * @param canRepeatUntracked whether an earlier release, which stored no positions, may have read it
+ */
+public record SourceChange(
+    Operation operation,
+    long offset,
+    SourcePosition position,
+    byte @Nullable [] recordKey,
+    long recordKeyHash,
+    long identity,
+    boolean hasOldRow,
+    List<Integer> omittedColumns,
+    SnapshotPart snapshotPart,
+    boolean canFollowCompaction,
+    boolean canRepeatUntracked) {
+  public static final int KEY_SHAPE_BYTES = Integer.BYTES;
+
+  /** Creates a change of a partition that is read without gaps, by this release only. */
+  public SourceChange(
+      Operation operation,
+      long offset,
+      SourcePosition position,
+      byte @Nullable [] recordKey,
+      long recordKeyHash,
+      long identity,
+      boolean hasOldRow,
+      List<Integer> omittedColumns,
+      SnapshotPart snapshotPart) {
+    this(
+        operation,
+        offset,
+        position,
+        recordKey,
+        recordKeyHash,
+        identity,
+        hasOldRow,
+        omittedColumns,
+        snapshotPart,
+        false,
+        false);
+  }
+
+  public SourceChange withDoubts(boolean newCanFollowCompaction, boolean newCanRepeatUntracked) {
+    return new SourceChange(
+        operation,
+        offset,
+        position,
+        recordKey,
+        recordKeyHash,
+        identity,
+        hasOldRow,
+        omittedColumns,
+        snapshotPart,
+        newCanFollowCompaction,
+        newCanRepeatUntracked);
+  }
+
+  public enum Operation {
+    CREATE,
+    /** A row of a snapshot. */
+    READ,
+    UPDATE,
+    DELETE,
+    /** Follows a deletion, and replaces it in a compacted topic. */
+    TOMBSTONE,
+    TRUNCATE;
+
+    public boolean hasNewRow() {
+      return this == CREATE || this == READ || this == UPDATE;
+    }
+  }
+
+  /** Where a row is in a snapshot of the whole table. */
+  public enum SnapshotPart {
+    /** The event is a change, or a row of an incremental snapshot. */
+    NONE,
+    FIRST,
+    MIDDLE,
+    LAST
+  }
+}
