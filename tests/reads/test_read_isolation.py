@@ -7,40 +7,40 @@ import pytest
 
 from harness import wait_until
 
-ROW_COUNT = 200_000
-# The workers evaluate this condition, which takes milliseconds for each row.
-SLOW_QUERY = "SELECT * FROM vehicles WHERE md5(repeat(vehicle_id::text, 20000)) = '{}'"
+ROW_COUNT = 2_000_000
+CANCELED_READ_COUNT = 100
 
 
-@pytest.fixture
-def vehicle_cluster(start_cluster):
-    cluster = start_cluster(workers=3)
-    cluster.run_sql("CREATE TABLE events (vehicle_id bigint)")
-    cluster.run_sql(f"INSERT INTO events SELECT generate_series(1, {ROW_COUNT})")
-    cluster.run_sql(
-        "CREATE MATERIALIZED VIEW vehicles WITH (parallelism = 1) AS"
-        " SELECT vehicle_id, count(*) FROM events GROUP BY vehicle_id"
-    )
-    return cluster
+def build_slow_query(index):
+    """Returns a query that no cache can answer, and whose conditions the worker evaluates on every row."""
+    conditions = " OR ".join(f"vehicle_id BETWEEN {-10 * term - 5} AND {-10 * term}" for term in range(1, 200))
+    return f"SELECT * FROM vehicles WHERE count > {1000 + index} OR {conditions}"
 
 
 def get_worker_cpu_millis(cluster):
-    return dict(cluster.run_sql("SELECT node_id, cpu_ms FROM termflow.node_usage WHERE role = 'worker'"))
+    return cluster.run_sql("SELECT sum(cpu_ms) FROM termflow.node_usage WHERE role = 'worker'")[0][0]
 
 
-def measure_cpu_millis(cluster, action):
-    """Returns the CPU time that each worker uses during action."""
-    before = get_worker_cpu_millis(cluster)
-    action()
-    return {node_id: millis - before[node_id] for node_id, millis in get_worker_cpu_millis(cluster).items()}
+def is_worker_idle(cluster):
+    start_millis = get_worker_cpu_millis(cluster)
+    time.sleep(1)
+    return get_worker_cpu_millis(cluster) - start_millis < 100
 
 
-def test_canceled_reads_stop_on_workers(vehicle_cluster):
-    for index in range(20):
+def test_canceled_reads_stop_on_worker(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.run_sql("CREATE TABLE events (vehicle_id bigint)")
+    for first_id in range(0, ROW_COUNT, 100_000):
+        cluster.run_sql(f"INSERT INTO events SELECT generate_series({first_id}, {first_id + 99_999})", 120)
+    cluster.run_sql("CREATE MATERIALIZED VIEW vehicles AS SELECT vehicle_id, count(*) FROM events GROUP BY 1", 120)
+    for index in range(2):
+        start_millis = get_worker_cpu_millis(cluster)
+        assert cluster.run_sql(build_slow_query(-index - 1), 120) == []
+        read_cpu_millis = get_worker_cpu_millis(cluster) - start_millis
+
+    start_millis = get_worker_cpu_millis(cluster)
+    for index in range(CANCELED_READ_COUNT):
         with pytest.raises(psycopg.errors.QueryCanceled):
-            vehicle_cluster.run_sql(SLOW_QUERY.format(index), timeout_seconds=0.3)
-
-    def are_workers_idle():
-        return sum(measure_cpu_millis(vehicle_cluster, lambda: time.sleep(2)).values()) < 200
-
-    assert wait_until(are_workers_idle, 60), "the workers still run the canceled scans"
+            cluster.run_sql(build_slow_query(index), timeout_seconds=0.03)
+    assert wait_until(lambda: is_worker_idle(cluster), 120), "the worker still runs the canceled reads"
+    assert get_worker_cpu_millis(cluster) - start_millis < CANCELED_READ_COUNT * read_cpu_millis / 10
