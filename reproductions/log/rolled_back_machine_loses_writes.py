@@ -1,4 +1,3 @@
-# Expected failure: LOSS-12
 """Exits 1 if acknowledged writes are lost when, of three machines with every role, one has missed them, one is rolled back, and one is down."""
 from harness import *
 from log_support import *

@@ -33,6 +33,7 @@ import picocli.CommandLine.ScopeType;
       MembershipCommand.AddLogGroup.class,
       MembershipCommand.RemoveLogGroup.class,
       PlacementCommand.FinalizeUpgrade.class,
+      RecoveryCommand.AcceptLoss.class,
       BackupCommand.class,
       RestoreCommand.class
     })

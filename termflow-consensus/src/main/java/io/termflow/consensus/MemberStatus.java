@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param canTakeOver whether it has recovered, and has not recently resigned for being slow
  * @param isLeadershipRequested whether it asks the leader that sent the probe for a transfer
  * @param members the latest that it knows; null in the answer to a leader
+ * @param stored empty in the answer to a leader
  */
 record MemberStatus(
     long term,
@@ -21,4 +22,5 @@ record MemberStatus(
     boolean isLeaderSilent,
     boolean canTakeOver,
     boolean isLeadershipRequested,
-    @Nullable MemberSet members) {}
+    @Nullable MemberSet members,
+    ReplicationStore.State stored) {}

@@ -58,6 +58,8 @@ final class PeerMonitors {
 
     void renewMarker(RaftServer.Division member);
 
+    void publishRecords(RaftServer.Division member);
+
     void handleLeaseGrant();
 
     void handleLeadershipRequest(long term, int memberIndex);
@@ -127,7 +129,7 @@ final class PeerMonitors {
     return rounds;
   }
 
-  /** Starts a thread for each new peer, and with the first peer one for the storage marker. */
+  /** Starts a thread for each new peer, and with the first peer those for the storage marker and the replication record. */
   void startMonitors() {
     MemberSet current = owner.getMemberSet();
     if (division == null
@@ -148,6 +150,10 @@ final class PeerMonitors {
                     .daemon()
                     .name("raft-marker")
                     .start(() -> owner.renewMarker(member));
+                Thread.ofPlatform()
+                    .daemon()
+                    .name("raft-replication-record")
+                    .start(() -> owner.publishRecords(member));
               } else {
                 transport.addPeer(index, address);
                 Thread monitor =

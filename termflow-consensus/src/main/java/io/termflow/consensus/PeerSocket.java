@@ -35,7 +35,8 @@ final class PeerSocket implements AutoCloseable {
     APPEND_ENTRIES,
     INSTALL_SNAPSHOT,
     RESPONSE,
-    ERROR;
+    ERROR,
+    REPLICATION_RECORD;
 
     int getCode() {
       return ordinal();

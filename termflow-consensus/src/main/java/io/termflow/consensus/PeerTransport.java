@@ -66,6 +66,7 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
 
   private final RaftLogFiles logFiles;
   private final StorageMarker marker;
+  private final ReplicationStore store;
   private final VoteGuard guard;
   private final Candidacy candidacy;
   private final Runnable resignationListener;
@@ -90,6 +91,7 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
       MemberTracker members,
       RaftLogFiles logFiles,
       StorageMarker marker,
+      ReplicationStore store,
       VoteGuard guard,
       Candidacy candidacy,
       Runnable resignationListener,
@@ -102,6 +104,7 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
     this.resignationListener = resignationListener;
     this.logFiles = logFiles;
     this.marker = marker;
+    this.store = store;
     this.guard = guard;
     this.layout = layout;
     this.cluster = cluster;
@@ -183,6 +186,14 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
     }
   }
 
+  /** Returns whether the peer has synced {@code replication}. */
+  boolean sendRecord(int peerIndex, ReplicationRecord replication) throws IOException {
+    byte[] request = RecordCodec.encode(ReplicationRecord.class, replication);
+    return getClient(peerIndex)
+            .sendRequest(FrameKind.REPLICATION_RECORD, request, CALL_TIMEOUT_MILLIS)[0]
+        != 0;
+  }
+
   /** Returns the last entry that at least {@code followerCount} followers have synced, or -1. */
   long getFollowerQuorumIndex(int followerCount) {
     return appenders.values().stream()
@@ -227,6 +238,7 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
       case APPEND_ENTRIES -> {
         AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(frame.body());
         checkLeader(request.getLeaderTerm());
+        store.checkEntries(member, request);
         AppendEntriesReplyProto reply = server.appendEntries(request);
         marker.recordEntries(LogPosition.getSyncedPosition(member));
         yield addMatchIndex(member, request, reply).toByteArray();
@@ -234,9 +246,18 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
       case INSTALL_SNAPSHOT -> {
         InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(frame.body());
         checkLeader(request.getLeaderTerm());
+        store.checkSnapshot(request.getLeaderTerm());
         InstallSnapshotReplyProto reply = server.installSnapshot(request);
         marker.recordWrite();
         yield reply.toByteArray();
+      }
+      case REPLICATION_RECORD -> {
+        ReplicationRecord replication = RecordCodec.decode(ReplicationRecord.class, frame.body());
+        store.checkRecord(replication);
+        // An earlier save would hide that this member's disk is an older image.
+        boolean isSaved =
+            guard.isRecovered() && store.trySaveRecord(replication, members.getLatestMembers());
+        yield new byte[] {(byte) (isSaved ? 1 : 0)};
       }
       case HANDSHAKE, RESPONSE, ERROR -> throw new IOException("unexpected frame " + frame.kind());
     };
@@ -289,7 +310,8 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
           false,
           canTakeOver(),
           requestedTerm.compareAndSet(leaderTerm, 0),
-          null);
+          null,
+ ReplicationStore.State.NONE);
     }
     MemberStatus status = describeMember(member);
     if (status.isLeaderSilent()) {
@@ -308,7 +330,8 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
         isLeaderSilent(member.getInfo()),
         canTakeOver(),
         false,
-        members.getLatestMembers());
+        members.getLatestMembers(),
+ store.getState());
   }
 
   /** Adds the request to the next response to the leader of {@code term}. */

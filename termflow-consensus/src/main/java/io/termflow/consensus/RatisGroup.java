@@ -2,6 +2,7 @@ package io.termflow.consensus;
 
 import static java.util.Objects.requireNonNull;
 
+import io.termflow.protocol.runtime.OperatorRequest;
 import io.termflow.core.Checks;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
@@ -61,6 +62,8 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener, Pe
   private final long startMillis;
   private final StorageMarker marker;
   private final RaftLogFiles logFiles;
+  private final ReplicationStore store;
+  private final ReplicationPublisher publisher;
   private final MemberTracker members;
   private final VoteGuard guard;
   private final Consumer<Throwable> failureHandler;
@@ -115,12 +118,21 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener, Pe
             : null;
     logFiles = new RaftLogFiles(marker.getGroupDirectory());
     members = new MemberTracker(environment.getDisk(), layout);
+    store =
+        new ReplicationStore(
+            environment.getDisk(),
+            environment.getConfig(),
+            marker.getGroupDirectory(),
+            this::handleFailure);
+    OperatorRequest.ACCEPT_LOSS.discardRequest(environment.getDisk());
     guard =
         new VoteGuard(
             layout.selfIndex(),
             members::getLatestMembers,
             marker.verifyStorage(),
+            store.getState().replication(),
             target::getWitnessedPosition,
+ target::hasIndependentWitness,
             target::canStartEmpty,
             environment.getConfig().role() == Role.LOG,
             loop::getMonotonicMillis);
@@ -133,13 +145,14 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener, Pe
             members,
             logFiles,
             marker,
+            store,
             guard,
             candidacy,
             this::unparkMonitors,
             this::handleReport,
             this::handleFollowerProgress);
     monitors = new PeerMonitors(this, loop, layout, members, guard, candidacy, transport);
-
+    publisher = new ReplicationPublisher(layout.selfIndex(), members, store, guard, transport);
     stateMachine =
         new RatisStateMachine(
             loop,
@@ -221,6 +234,12 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener, Pe
     long nextWarningMillis = Long.MIN_VALUE;
     try {
       while (!isClosed) {
+        if (guard.canAcceptLoss() && OperatorRequest.ACCEPT_LOSS.tryAccept(environment.getDisk())) {
+          LOGGER.warn(
+              "node {} no longer waits for the missing members of its Raft group, by request of an operator",
+              environment.getConfig().nodeId());
+          guard.acceptLoss();
+        }
         // The peers' monitors check this sooner, but the last peer may have been removed.
         checkRecovery();
         if (loop.getMonotonicMillis() >= nextWarningMillis && warnIfWaiting(member)) {
@@ -239,13 +258,40 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener, Pe
     }
   }
 
+  /** Publishes replication records while this member leads, until it closes. */
+  @Override
+  public void publishRecords(RaftServer.Division member) {
+    try {
+      store.openCommitFile();
+      while (!isClosed) {
+        long term = member.getInfo().getCurrentTerm();
+        if (isLeading(term)) {
+          publisher.publishRecord(member, term);
+        }
+        Thread.sleep(ReplicationPublisher.INTERVAL_MILLIS);
+      }
+    } catch (InterruptedException | RuntimeException failure) {
+      // Ratis closes the log of a removed member before it reports the shutdown.
+      if (member.getInfo().isAlive()) {
+        handleFailure(failure);
+      }
+    }
+  }
+
   private boolean warnIfWaiting(RaftServer.Division member) {
     String reason =
         member.getInfo().isLeader() || !guard.isWaiting()
             ? null
             : guard.describeWait(LogPosition.getLastEntry(member));
     if (reason != null) {
-      LOGGER.warn("node {} waits for its Raft group: {}", environment.getConfig().nodeId(), reason);
+      LOGGER.warn(
+          "node {} waits for its Raft group: {}{}",
+          environment.getConfig().nodeId(),
+          reason,
+          guard.canAcceptLoss()
+              ? "; if the missing members are lost, run "
+                  + OperatorRequest.ACCEPT_LOSS.formatCommand(environment.getConfig())
+              : "");
     }
     return reason != null;
   }
@@ -256,6 +302,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener, Pe
     monitors.stop();
     submitter.shutdown();
     marker.close();
+    store.close();
     RaftServer.Division member = division;
     try {
       transport.close();
@@ -580,8 +627,11 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener, Pe
   }
 
   @Override
-  public void handleEntryCommitted() {
+  public void handleEntryCommitted(LogPosition position) {
     RaftServer.Division member = division;
+    if (member != null && member.getInfo().getCurrentTerm() == position.term()) {
+      store.recordCommit(position);
+    }
     try {
       if (member != null && member.getInfo().isLeader() && monitors.hasHadPeers()) {
         marker.recordEntries(LogPosition.getSyncedPosition(member));
@@ -609,7 +659,9 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener, Pe
   }
 
   @Override
-  public void handleLeaderReady(long term) {
+  public void handleLeaderReady(LogPosition position) {
+    long term = position.term();
+    publisher.recordEntry(position);
     if (seed != null) {
       seed = null;
 

@@ -42,7 +42,8 @@ final class RatisStateMachine extends BaseStateMachine {
   interface Listener {
     void handleEntryApplied(long term);
 
-    void handleLeaderReady(long term);
+    /** {@code position} is an entry of Ratis's own, such as the first one of a term. */
+    void handleLeaderReady(LogPosition position);
 
     void handleRoleChange();
 
@@ -50,7 +51,7 @@ final class RatisStateMachine extends BaseStateMachine {
     boolean isSubmissionCurrent();
 
     /** Precedes the application of an entry, and so its acknowledgement by a leader. */
-    void handleEntryCommitted();
+    void handleEntryCommitted(LogPosition position);
 
     void handleFailure(Throwable failure);
 
@@ -182,7 +183,7 @@ final class RatisStateMachine extends BaseStateMachine {
     LogEntryProto logEntry = transaction.getLogEntry();
     LogPosition position = new LogPosition(logEntry.getTerm(), logEntry.getIndex());
     byte[] entry = logEntry.getStateMachineLogEntry().getLogData().toByteArray();
-    listener.handleEntryCommitted();
+    listener.handleEntryCommitted(position);
     int weight = entry.length + ENTRY_OVERHEAD_BYTES;
     if (!isClosed) {
       queueCapacity.acquireUninterruptibly(weight);
@@ -221,7 +222,7 @@ final class RatisStateMachine extends BaseStateMachine {
     runInOrder(
         () -> {
           appliedEntry = appliedEntry.selectLater(new LogPosition(term, index));
-          listener.handleLeaderReady(term);
+          listener.handleLeaderReady(new LogPosition(term, index));
         });
   }
 

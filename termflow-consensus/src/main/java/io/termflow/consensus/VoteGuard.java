@@ -1,5 +1,6 @@
 package io.termflow.consensus;
 
+import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.EntryPosition;
 import java.util.HashMap;
 import java.util.Map;
@@ -26,6 +27,11 @@ import org.jspecify.annotations.Nullable;
  * does not keep a member that has its peers' bounds from following their leader, nor always an
  * empty group from electing one.
  *
+ * <p>Images: the witnesses can be rolled back together with this member's machine. Unless they are
+ * independent of it, the timeout also needs the answers of a majority, among them another holder of
+ * the latest {@link ReplicationRecord}, and no record of a version that this disk has lost. An
+ * operator can waive these conditions on the disk, but not the witnessed entry.
+ *
  * <p>Leases: after granting a lease to a leader, the member refuses all votes for a while, or until
  * it learns of that leader's {@link Resignation}. That only prevents needless elections; reads use
  * {@link ConfirmationRounds}.
@@ -47,6 +53,8 @@ final class VoteGuard {
   private final Supplier<MemberSet> latestMembers;
   private final boolean isStorageIntact;
   private final Supplier<@Nullable EntryPosition> witnessedPosition;
+  private final ReplicationRecord storedRecord;
+  private final BooleanSupplier hasIndependentWitness;
   private final BooleanSupplier canStartEmpty;
   private final boolean isWitnessRequired;
   private final LongSupplier clock;
@@ -55,8 +63,13 @@ final class VoteGuard {
   private boolean hasBounds;
   private boolean isRecovered;
   private boolean hasWitnessedEntry;
+  private boolean isLossAccepted;
   private long minTerm;
   private LogPosition minEntry = LogPosition.EMPTY;
+
+  /** Replaces {@link #minEntry}, which may be uncommitted, after the timeout. */
+  private LogPosition minCommittedEntry = LogPosition.EMPTY;
+
   private long lastLeaderContactMillis;
   private long voteDelayEndMillis;
   private long highestVoteTerm;
@@ -75,10 +88,14 @@ final class VoteGuard {
       int selfIndex,
       Supplier<MemberSet> latestMembers,
       boolean isStorageIntact,
+      ReplicationRecord storedRecord,
       Supplier<@Nullable EntryPosition> witnessedPosition,
+      BooleanSupplier hasIndependentWitness,
       BooleanSupplier canStartEmpty,
       boolean isWitnessRequired,
       LongSupplier clock) {
+    this.storedRecord = storedRecord;
+    this.hasIndependentWitness = hasIndependentWitness;
     this.canStartEmpty = canStartEmpty;
     this.witnessedPosition = witnessedPosition;
     this.isWitnessRequired = isWitnessRequired;
@@ -164,12 +181,65 @@ final class VoteGuard {
               || (hasCaughtUp && !isWitnessRequired && appliedEntry.term() == highestLeaderTerm);
       return false;
     }
-    isRecovered =
-        hasCaughtUp
-            || (isStorageIntact
-                && witnessed != null
-                && clock.getAsLong() - lastLeaderContactMillis >= RECOVERY_TIMEOUT_MILLIS);
+    if (hasCaughtUp) {
+      isRecovered = true;
+    } else if (witnessed != null
+        && clock.getAsLong() - lastLeaderContactMillis >= RECOVERY_TIMEOUT_MILLIS
+        && (isLossAccepted || isStorageTrusted())) {
+      isRecovered = true;
+      minCommittedEntry =
+          peerStatuses.values().stream()
+              .map(status -> status.stored().committedEntry())
+              .reduce(LogPosition.EMPTY, LogPosition::selectLater);
+    }
     return isRecovered;
+  }
+
+  private boolean isStorageTrusted() {
+    return isStorageIntact
+        && (hasIndependentWitness.getAsBoolean()
+            || (hasHeardMajority() && hasHeardHolder() && !isOlderImage()));
+  }
+
+  private boolean hasHeardMajority() {
+    Set<Integer> indexes = latestMembers.get().current().keySet();
+    return 2 * indexes.stream().filter(index -> index == selfIndex || peerStatuses.containsKey(index)).count()
+        > indexes.size();
+  }
+
+  private ReplicationRecord mergeRecords() {
+    return peerStatuses.values().stream()
+        .map(status -> status.stored().replication())
+        .reduce(storedRecord, ReplicationRecord::mergeRecord);
+  }
+
+  /** A holder whose directory was emptied has nothing to compare this one with. */
+  private boolean hasHeardHolder() {
+    ReplicationRecord latest = mergeRecords();
+    return peerStatuses.entrySet().stream()
+        .anyMatch(
+            peer ->
+                latest.isHolder(peer.getKey())
+                    && (!peer.getValue().lastEntry().equals(LogPosition.EMPTY) || haveAllPeersAnswered()));
+  }
+
+  private boolean haveAllPeersAnswered() {
+    return latestMembers.get().getAddresses().keySet().stream()
+        .allMatch(index -> index == selfIndex || peerStatuses.containsKey(index));
+  }
+
+  private boolean isOlderImage() {
+    return !storedRecord.version().isAtLeast(mergeRecords().getSavedVersion(selfIndex));
+  }
+
+  /** Returns whether this member would vote if it could trust its own disk. */
+  synchronized boolean canAcceptLoss() {
+    return needsPeerStatus() && !isLossAccepted && hasHeardMajority() && !isStorageTrusted()
+        && findWitnessedEntry() != null;
+  }
+
+  synchronized void acceptLoss() {
+    isLossAccepted = true;
   }
 
   /** Returns null until the witnesses have answered, and no entry once this member has it. */
@@ -207,6 +277,10 @@ final class VoteGuard {
     } else if (witnessed == null && (isStorageIntact || hasBounds)) {
       return "no other node has confirmed that its data directory is current; start "
           + (isWitnessRequired ? "the coordinators" : "a log server, or the other members");
+    } else if (isStorageIntact && !isOlderImage()) {
+      Map<Integer, Address> missing = latestMembers.get().getAddresses();
+      missing.keySet().removeIf(index -> index == selfIndex || peerStatuses.containsKey(index));
+      return "only the members " + missing.values() + " can confirm that its data directory is current; start them";
     }
     return "its data directory is empty or was restored; start the other members, with an empty directory if theirs is lost";
   }
@@ -236,7 +310,7 @@ final class VoteGuard {
     if (needsPeerStatus()
         || clock.getAsLong() < voteDelayEndMillis
         || !reachesWitnessedEntry(candidateLastEntry)
-        || (!isRecovered && !candidateLastEntry.isAtLeast(minEntry))) {
+        || !candidateLastEntry.isAtLeast(isRecovered ? minCommittedEntry : minEntry)) {
       return false;
     } else if (isPreVote) {
       return true;

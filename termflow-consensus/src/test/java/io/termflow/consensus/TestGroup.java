@@ -48,7 +48,10 @@ final class TestGroup implements AutoCloseable {
     volatile boolean hasRestoredSnapshot;
     volatile boolean isBacklogFull;
 
-    Replica(int index, NodeConfig config) {
+    private final boolean hasIndependentWitness;
+
+    Replica(int index, NodeConfig config, boolean hasIndependentWitness) {
+ this.hasIndependentWitness = hasIndependentWitness;
       this.index = index;
       environment = SystemEnvironment.open(config);
       loop = environment.createEventLoop("replica");
@@ -80,6 +83,11 @@ final class TestGroup implements AutoCloseable {
     @Override
     public void applyEntry(long logIndex, byte[] entry) {
       values.add(ByteBuffer.wrap(entry).getInt());
+    }
+
+    @Override
+    public boolean hasIndependentWitness() {
+      return hasIndependentWitness;
     }
 
     @Override
@@ -127,6 +135,9 @@ final class TestGroup implements AutoCloseable {
   private final List<Integer> acknowledgedValues = new ArrayList<>();
   private final List<Address> fixedAddresses = new ArrayList<>();
   private int nextValue;
+
+  /** Applies to the members that start afterwards. */
+  boolean hasIndependentWitness = true;
 
   TestGroup(Path directory, int memberCount) throws IOException {
     this.directory = directory;
@@ -226,7 +237,7 @@ final class TestGroup implements AutoCloseable {
                 null,
                 List.of(),
                 members,
-                false));
+                false), hasIndependentWitness);
     replicas[index] = replica;
     replica.group =
         replica.consensus.joinGroup(replica.environment, replica.loop, members, replica);

@@ -3,6 +3,11 @@ package io.termflow.consensus;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.EntryPosition;
 import java.util.stream.IntStream;
@@ -14,6 +19,8 @@ class VoteGuardTest {
 
   private long nowMillis;
   private boolean canStartEmpty;
+  private boolean hasIndependentWitness = true;
+  private ReplicationRecord storedRecord = ReplicationRecord.NONE;
   private boolean isWitnessRequired = true;
   private EntryPosition witnessedPosition = EntryPosition.NONE;
 
@@ -23,7 +30,9 @@ class VoteGuardTest {
             0,
             () -> createMembers(memberCount),
             isStorageIntact,
+            storedRecord,
             () -> witnessedPosition,
+ () -> hasIndependentWitness,
             () -> canStartEmpty,
             isWitnessRequired,
             () -> nowMillis);
@@ -32,9 +41,9 @@ class VoteGuardTest {
   }
 
   private static void reportPeers(VoteGuard guard) {
-    guard.addPeerStatus(1, new MemberStatus(3, OLDER_ENTRY, true, false, false, true, false, null));
+    guard.addPeerStatus(1, new MemberStatus(3, OLDER_ENTRY, true, false, false, true, false, null, ReplicationStore.State.NONE));
     guard.addPeerStatus(
-        2, new MemberStatus(5, LATEST_ENTRY, true, false, false, true, false, null));
+        2, new MemberStatus(5, LATEST_ENTRY, true, false, false, true, false, null, ReplicationStore.State.NONE));
   }
 
   @Test
@@ -75,6 +84,61 @@ class VoteGuardTest {
     assertFalse(guard.admitLeader(OLDER_ENTRY.term()));
     assertFalse(guard.admitVote(6, OLDER_ENTRY, false));
     assertTrue(guard.admitVote(6, LATEST_ENTRY, false));
+  }
+
+  /** Each row gives the holders in this member's record of version 10, and what one peer reports. */
+  @ParameterizedTest
+  @CsvSource({
+    "0 1 2, 10, 0 1 2, 9, true", // A power loss of all members.
+    "0 1 2, 11, 0 1 2, 10, true",
+    "0 1 2, 12, 0 1 2, 11, false", // This disk has lost version 11.
+    "0 1, 3, 0 1 2, 2, false", // The peer was down, and member 1 is missing.
+    "0 2, 10, 0 2, 9, true", // The missing member was down.
+    "0 1, 20, 1 2, 10, true", // The peer has caught up since.
+    "0 1 2, 20, 0 1, 10, false"
+  })
+  void timeoutNeedsAnotherHolderThatKnowsNoLaterVersion(
+      String ownHolders, long peerVersion, String peerHolders, long savedVersion, boolean isExpected) {
+    hasIndependentWitness = false;
+    storedRecord = createRecord(10, ownHolders, 9);
+    VoteGuard guard = createGuard(3, true);
+    nowMillis += VoteGuard.RECOVERY_TIMEOUT_MILLIS;
+    assertFalse(guard.finishRecovery(LogPosition.EMPTY));
+    assertFalse(guard.canAcceptLoss());
+
+    reportRecord(guard, 2, createRecord(peerVersion, peerHolders, savedVersion));
+    assertEquals(!isExpected, guard.canAcceptLoss());
+    assertEquals(isExpected, guard.finishRecovery(LogPosition.EMPTY));
+    guard.acceptLoss();
+    assertEquals(!isExpected, guard.finishRecovery(LogPosition.EMPTY));
+    assertFalse(guard.admitVote(6, OLDER_ENTRY, false), "the peer has committed a later entry");
+    assertTrue(guard.admitVote(6, LATEST_ENTRY, false));
+  }
+
+  @Test
+  void oneOfFiveNeedsAMajorityBesidesAHolder() {
+    hasIndependentWitness = false;
+    storedRecord = createRecord(10, "0 1 2", 9);
+    VoteGuard guard = createGuard(5, true);
+    nowMillis += VoteGuard.RECOVERY_TIMEOUT_MILLIS;
+    reportRecord(guard, 1, storedRecord);
+    assertFalse(guard.finishRecovery(LogPosition.EMPTY));
+    reportRecord(guard, 4, createRecord(3, "0 1 2 3 4", 2));
+    assertTrue(guard.finishRecovery(LogPosition.EMPTY));
+  }
+
+  private static ReplicationRecord createRecord(long version, String holders, long savedVersion) {
+    return new ReplicationRecord(
+        new LogPosition(4, version),
+        Stream.of(holders.split(" ")).map(Integer::valueOf).toList(),
+        Map.of(0, new LogPosition(4, savedVersion)),
+        Map.of());
+  }
+
+  private static void reportRecord(VoteGuard guard, int peerIndex, ReplicationRecord replication) {
+    var stored = new ReplicationStore.State(replication, LATEST_ENTRY);
+    guard.addPeerStatus(
+        peerIndex, new MemberStatus(4, LATEST_ENTRY, false, false, false, false, false, null, stored));
   }
 
   @Test
@@ -126,14 +190,14 @@ class VoteGuardTest {
 
   private static void reportEmptyPeer(VoteGuard guard, int peerIndex) {
     guard.addPeerStatus(
-        peerIndex, new MemberStatus(0, LogPosition.EMPTY, false, false, false, false, false, null));
+        peerIndex, new MemberStatus(0, LogPosition.EMPTY, false, false, false, false, false, null, ReplicationStore.State.NONE));
   }
 
   @Test
   void oneOfFourNeedsTwoRecoveredPeers() {
     VoteGuard guard = createGuard(4, false);
     guard.addPeerStatus(
-        1, new MemberStatus(5, LATEST_ENTRY, true, false, false, true, false, null));
+        1, new MemberStatus(5, LATEST_ENTRY, true, false, false, true, false, null, ReplicationStore.State.NONE));
     assertTrue(guard.needsPeerStatus());
     reportPeers(guard);
     assertFalse(guard.needsPeerStatus());
@@ -144,10 +208,10 @@ class VoteGuardTest {
     VoteGuard guard = createGuard(5, false);
     reportPeers(guard);
     guard.addPeerStatus(
-        3, new MemberStatus(0, LogPosition.EMPTY, false, false, false, true, false, null));
+        3, new MemberStatus(0, LogPosition.EMPTY, false, false, false, true, false, null, ReplicationStore.State.NONE));
     assertTrue(guard.needsPeerStatus());
     guard.addPeerStatus(
-        3, new MemberStatus(5, LATEST_ENTRY, true, false, false, true, false, null));
+        3, new MemberStatus(5, LATEST_ENTRY, true, false, false, true, false, null, ReplicationStore.State.NONE));
     assertFalse(guard.needsPeerStatus());
   }
 

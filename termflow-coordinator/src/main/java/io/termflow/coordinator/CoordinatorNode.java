@@ -240,6 +240,12 @@ public final class CoordinatorNode {
       return reports.getLatestEntry();
     }
 
+    /** The log servers save only some entries, and which of them did is not recorded. */
+    @Override
+    public boolean hasIndependentWitness() {
+      return false;
+    }
+
     @Override
     public boolean canStartEmpty() {
       return reports.canStartEmpty();

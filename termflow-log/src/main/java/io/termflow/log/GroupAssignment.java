@@ -11,6 +11,7 @@ final class GroupAssignment {
   private final boolean hasSession;
   private volatile int group = LogAssignment.NONE.group();
   private volatile @Nullable EntryPosition recordedPosition;
+  private volatile boolean isRecordIndependent;
 
   /** A server without a session accepts the requests for any group. */
   GroupAssignment(boolean hasSession) {
@@ -23,11 +24,16 @@ final class GroupAssignment {
     if (assignment.group() != LogAssignment.NONE.group()) {
       group = assignment.group();
     }
+    isRecordIndependent = assignment.isRecordIndependent();
     recordedPosition = assignment.recordedPosition();
   }
 
   boolean isRegistered() {
     return recordedPosition != null;
+  }
+
+  boolean isRecordIndependent() {
+    return isRecordIndependent;
   }
 
   /** Returns null before the first registration. */

@@ -253,6 +253,11 @@ final class LogReplica implements ConsensusGroup.StateMachine {
     return assignment.getRecordedPosition();
   }
 
+  @Override
+  public boolean hasIndependentWitness() {
+    return assignment.isRecordIndependent();
+  }
+
   /**
    * Returns true until the member has recovered and has also applied the entries that were
    * committed meanwhile, which its first read lease shows, and while it lacks older rows. May be

@@ -1,5 +1,7 @@
 package io.termflow.coordinator.membership;
 
+import io.termflow.coordinator.state.NodeRecord;
+import java.util.List;
 import io.termflow.coordinator.state.Change;
 import io.termflow.coordinator.state.ClusterState;
 import io.termflow.coordinator.state.Proposer;
@@ -44,8 +46,22 @@ final class LogStatusTracker {
 
   LogAssignment describeAssignment(NodeInfo node) {
     return node.role() == Role.LOG
-        ? state.getNodes().getLogLayout().describeAssignment(node.address())
+        ? state.getNodes().getLogLayout().describeAssignment(node.address(), hasCoordinatorElsewhere(node))
         : LogAssignment.NONE;
+  }
+
+  /** Replicated coordinators detect the rollback of a machine by themselves. */
+  private boolean hasCoordinatorElsewhere(NodeInfo logServer) {
+    List<Address> coordinators = proposer.getCoordinators();
+    if (coordinators.size() > 1) {
+      return true;
+    }
+    List<String> hostIds =
+        state.getNodes().getNodes().stream()
+            .filter(node -> coordinators.contains(node.info().address()))
+            .map(NodeRecord::getHostId)
+            .toList();
+    return !hostIds.isEmpty() && !hostIds.contains(logServer.hostId());
   }
 
   /**

@@ -162,7 +162,7 @@ public final class LogLayout {
     return position.isAfter(recorded) || (!position.equals(recorded) && !storesPartitions(group));
   }
 
-  public LogAssignment describeAssignment(Address server) {
+  public LogAssignment describeAssignment(Address server, boolean isRecordIndependent) {
     Integer group = findGroup(server);
     return group == null
         ? LogAssignment.NONE
@@ -170,7 +170,8 @@ public final class LogLayout {
             group,
             storesPartitions(group)
                 ? positions.getOrDefault(group, EntryPosition.NONE)
-                : EntryPosition.NONE);
+                : EntryPosition.NONE,
+ isRecordIndependent);
   }
 
   public LogServers describeLog(RelationCatalog catalog) {

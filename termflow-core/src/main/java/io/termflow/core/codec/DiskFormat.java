@@ -18,6 +18,7 @@ public enum DiskFormat {
   COORDINATOR_POSITION(2, 3),
   RAFT_STORAGE(1, 1),
   RAFT_MEMBERS(1, 1),
+  RAFT_REPLICATION(1, 1),
   RAFT_SNAPSHOT(1, 1),
   /** The coordinator's entries and snapshots, which include the plans of the views. */
   COORDINATOR_STATE(3, 6),

@@ -125,9 +125,10 @@ public sealed interface MembershipMessage extends Message {
    * A log server's entry in the coordinator's layout, or {@link #NONE}.
    *
    * @param recordedPosition the latest entry that the group is known to have committed
+   * @param isRecordIndependent whether {@code recordedPosition} survives a rollback of the log server's machine
    */
-  record LogAssignment(int group, EntryPosition recordedPosition) {
-    public static final LogAssignment NONE = new LogAssignment(-1, EntryPosition.NONE);
+  record LogAssignment(int group, EntryPosition recordedPosition, boolean isRecordIndependent) {
+    public static final LogAssignment NONE = new LogAssignment(-1, EntryPosition.NONE, false);
   }
 
   /**

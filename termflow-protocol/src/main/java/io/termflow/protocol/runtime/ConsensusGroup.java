@@ -45,6 +45,14 @@ public interface ConsensusGroup {
     }
 
     /**
+     * Returns false if {@link #getWitnessedPosition} can lack an acknowledged entry after a rollback
+     * of this member's whole machine. Called on any thread.
+     */
+    default boolean hasIndependentWitness() {
+      return true;
+    }
+
+    /**
      * Returns whether members that are all empty may begin a new history, because the witnessed
      * position probably belongs to a previous cluster. Called on any thread.
      */

@@ -41,6 +41,8 @@ final class StoredRoots {
         "log-rows",
         LogMessage.EncodedRows.class,
         "log-snapshot",
-        Class.forName(LogState.class.getName() + "$LogSnapshot"));
+        Class.forName(LogState.class.getName() + "$LogSnapshot"),
+        "raft-replication",
+        Class.forName("io.termflow.consensus.ReplicationStore$State"));
   }
 }
