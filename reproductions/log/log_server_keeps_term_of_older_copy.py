@@ -14,11 +14,9 @@ def has_bug():
         cluster.run_sql("CREATE TABLE kept (id int)")
         cluster.run_sql("CREATE TABLE dropped (id int)")
         directory, copy_directory, current_directory = cluster.get_node_directory("c0"), cluster.directory + "/copy", cluster.directory + "/current"
-        cluster.kill_nodes("l1")
-        time.sleep(1)
         copy_node_directory(cluster, "c0", copy_directory)
         cluster.run_sql("DROP TABLE dropped")
-        cluster.kill_nodes("c0", "f0", "w2")
+        cluster.kill_nodes("c0", "f0", "w2", "l1")
         os.rename(directory, current_directory)
         os.rename(copy_directory, directory)
         cluster.start_node("l1")

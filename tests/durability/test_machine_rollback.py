@@ -4,7 +4,6 @@ import subprocess
 import time
 from pathlib import Path
 
-import pytest
 from harness import wait_until
 
 
@@ -51,15 +50,23 @@ def read_rows(cluster):
     return cluster.run_sql("SELECT id FROM t ORDER BY id", 5)
 
 
-@pytest.mark.parametrize(("coordinator_count", "waiting_node"), [(3, "coordinator-0"), (1, "log-0")])
-def test_group_waits_for_the_missing_machine(start_cluster, coordinator_count, waiting_node):
-    cluster = start_cluster(workers=3, coordinators=coordinator_count, log_servers=3)
+def test_group_waits_for_the_missing_machine(start_cluster):
+    cluster = start_cluster(workers=3, coordinators=3, log_servers=3)
     roll_back_machine(cluster, restored_index=0, lagging_index=2, missing_index=1)
-    assert wait_until(lambda: "termflow accept-loss --data-dir" in read_log(cluster, waiting_node), 90)
+    assert wait_until(lambda: "termflow accept-loss --data-dir" in read_log(cluster, "coordinator-0"), 90)
     assert cluster.try_sql("TABLE t", 2).startswith("ERROR")
     for node in list_machine(cluster, 1):
         cluster.start_node(node)
     assert wait_until(lambda: read_rows(cluster), 90) == [(0,), (1,)]
+
+
+def test_only_coordinator_never_answers_after_the_rollback_of_its_machine(start_cluster):
+    cluster = start_cluster(workers=3, log_servers=3)
+    roll_back_machine(cluster, restored_index=0, lagging_index=2, missing_index=1)
+    assert wait_until(lambda: "waits for its Raft group" in read_log(cluster, "log-0"), 90)
+    assert cluster.try_sql("SELECT count(*) FROM termflow.nodes", 5).startswith("ERROR")
+    cluster.start_node("log-1")
+    assert wait_until(lambda: "has lost committed changes" in read_log(cluster, "coordinator-0"), 60)
 
 
 def test_returning_member_keeps_its_entries_after_an_accepted_loss(start_cluster):
@@ -70,6 +77,8 @@ def test_returning_member_keeps_its_entries_after_an_accepted_loss(start_cluster
     assert wait_until(lambda: read_rows(cluster), 90) == [(0,)]
     cluster.run_sql("INSERT INTO t VALUES (2)")
 
+    # With this file, the coordinators would refuse the log server before its own group could.
+    Path(cluster.get_node_directory("log-1"), "coordinator-position").unlink()
     for node in ("coordinator-1", "log-1"):
         cluster.start_node(node)
         assert wait_until(lambda node=node: "has lost committed entries" in read_log(cluster, node), 60), node

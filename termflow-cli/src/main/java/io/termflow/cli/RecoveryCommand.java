@@ -40,6 +40,22 @@ abstract class RecoveryCommand implements Callable<Integer> {
     }
   }
 
+  @Command(
+      name = "abandon-log",
+      description =
+          "Let the coordinator leader serve and change the catalog without the log servers, so that the tables of a lost log can be dropped.")
+  static final class AbandonLog extends RecoveryCommand {
+    @Override
+    public Integer call() throws IOException {
+      submitRequest(
+          OperatorRequest.ABANDON_LOG,
+          "the running coordinator leader, while too few log servers answer it");
+      System.out.println(
+          "The coordinator continues without the log servers, until they return or its leadership ends.");
+      return 0;
+    }
+  }
+
   /** Returns once the node has accepted {@code request}, and otherwise withdraws it. */
   void submitRequest(OperatorRequest request, String expectedNode) throws IOException {
     CommandException.check(

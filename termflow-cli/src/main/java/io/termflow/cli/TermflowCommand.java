@@ -34,6 +34,7 @@ import picocli.CommandLine.ScopeType;
       MembershipCommand.RemoveLogGroup.class,
       PlacementCommand.FinalizeUpgrade.class,
       RecoveryCommand.AcceptLoss.class,
+      RecoveryCommand.AbandonLog.class,
       BackupCommand.class,
       RestoreCommand.class
     })

@@ -129,7 +129,10 @@ final class PeerMonitors {
     return rounds;
   }
 
-  /** Starts a thread for each new peer, and with the first peer those for the storage marker and the replication record. */
+  /**
+   * Starts a thread for each new peer, and with the first peer those for the storage marker and the
+   * replication record.
+   */
   void startMonitors() {
     MemberSet current = owner.getMemberSet();
     if (division == null

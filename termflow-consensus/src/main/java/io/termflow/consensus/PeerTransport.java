@@ -311,7 +311,7 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
           canTakeOver(),
           requestedTerm.compareAndSet(leaderTerm, 0),
           null,
- ReplicationStore.State.NONE);
+          ReplicationStore.State.NONE);
     }
     MemberStatus status = describeMember(member);
     if (status.isLeaderSilent()) {
@@ -331,7 +331,7 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
         canTakeOver(),
         false,
         members.getLatestMembers(),
- store.getState());
+        store.getState());
   }
 
   /** Adds the request to the next response to the leader of {@code term}. */

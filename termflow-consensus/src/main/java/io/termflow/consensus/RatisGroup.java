@@ -2,7 +2,6 @@ package io.termflow.consensus;
 
 import static java.util.Objects.requireNonNull;
 
-import io.termflow.protocol.runtime.OperatorRequest;
 import io.termflow.core.Checks;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
@@ -13,6 +12,7 @@ import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.ConsensusGroup.StateMachine;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeEnvironment;
+import io.termflow.protocol.runtime.OperatorRequest;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -130,9 +130,9 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener, Pe
             layout.selfIndex(),
             members::getLatestMembers,
             marker.verifyStorage(),
-            store.getState().replication(),
+            store.getState(),
             target::getWitnessedPosition,
- target::hasIndependentWitness,
+            target::hasIndependentWitness,
             target::canStartEmpty,
             environment.getConfig().role() == Role.LOG,
             loop::getMonotonicMillis);
@@ -612,6 +612,11 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener, Pe
   @Override
   public boolean isRecovering() {
     return isClosed || !hasRecovered;
+  }
+
+  @Override
+  public boolean isStorageCurrent() {
+    return guard.isStorageCurrent();
   }
 
   private boolean isConfirmed(long round) {

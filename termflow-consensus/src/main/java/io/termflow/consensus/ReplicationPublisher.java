@@ -28,7 +28,10 @@ final class ReplicationPublisher {
   private final NavigableMap<Long, Long> termStarts = new ConcurrentSkipListMap<>();
   private final Map<Integer, LogPosition> savedVersions = new ConcurrentHashMap<>();
 
-  /** By member index: the last record that it saved while it had the entries committed before the previous one. */
+  /**
+   * By member index: the last record that it saved while it had the entries committed before the
+   * previous one.
+   */
   private final Map<Integer, LogPosition> confirmedVersions = new ConcurrentHashMap<>();
 
   private final Set<Integer> busyPeerIndexes = ConcurrentHashMap.newKeySet();

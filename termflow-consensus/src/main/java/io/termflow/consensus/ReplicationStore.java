@@ -89,7 +89,8 @@ final class ReplicationStore {
       try {
         file.write(0, encoded, 0, encoded.length);
       } catch (TermflowException failure) {
-        // Ratis interrupts this thread when it stops. The next record reports a failure of the disk.
+        // Ratis interrupts this thread when it stops. The next record reports a failure of the
+        // disk.
         LOGGER.debug("cannot write {}", commitPath, failure);
       }
     }

@@ -120,6 +120,11 @@ final class RestartingGroup implements ConsensusGroup {
     return member.isRecovering();
   }
 
+  @Override
+  public boolean isStorageCurrent() {
+    return member.isStorageCurrent();
+  }
+
   private void handleFailure(Throwable failure) {
     if (isDiskFull(failure) || freeBytes.getAsLong() < MIN_FREE_BYTES) {
       hasFailedWrite = true;

@@ -53,7 +53,7 @@ final class VoteGuard {
   private final Supplier<MemberSet> latestMembers;
   private final boolean isStorageIntact;
   private final Supplier<@Nullable EntryPosition> witnessedPosition;
-  private final ReplicationRecord storedRecord;
+  private final ReplicationStore.State stored;
   private final BooleanSupplier hasIndependentWitness;
   private final BooleanSupplier canStartEmpty;
   private final boolean isWitnessRequired;
@@ -88,13 +88,13 @@ final class VoteGuard {
       int selfIndex,
       Supplier<MemberSet> latestMembers,
       boolean isStorageIntact,
-      ReplicationRecord storedRecord,
+      ReplicationStore.State stored,
       Supplier<@Nullable EntryPosition> witnessedPosition,
       BooleanSupplier hasIndependentWitness,
       BooleanSupplier canStartEmpty,
       boolean isWitnessRequired,
       LongSupplier clock) {
-    this.storedRecord = storedRecord;
+    this.stored = stored;
     this.hasIndependentWitness = hasIndependentWitness;
     this.canStartEmpty = canStartEmpty;
     this.witnessedPosition = witnessedPosition;
@@ -190,27 +190,37 @@ final class VoteGuard {
       minCommittedEntry =
           peerStatuses.values().stream()
               .map(status -> status.stored().committedEntry())
-              .reduce(LogPosition.EMPTY, LogPosition::selectLater);
+              .reduce(stored.committedEntry(), LogPosition::selectLater);
     }
     return isRecovered;
   }
 
   private boolean isStorageTrusted() {
-    return isStorageIntact
-        && (hasIndependentWitness.getAsBoolean()
-            || (hasHeardMajority() && hasHeardHolder() && !isOlderImage()));
+    return (isStorageIntact && hasIndependentWitness.getAsBoolean()) || isConfirmedByPeers();
+  }
+
+  private boolean isConfirmedByPeers() {
+    return isStorageIntact && hasHeardMajority() && hasHeardHolder() && !isOlderImage();
+  }
+
+  /** Returns false while this member's machine may have been rolled back. */
+  synchronized boolean isStorageCurrent() {
+    return isRecovered || isConfirmedByPeers();
   }
 
   private boolean hasHeardMajority() {
     Set<Integer> indexes = latestMembers.get().current().keySet();
-    return 2 * indexes.stream().filter(index -> index == selfIndex || peerStatuses.containsKey(index)).count()
+    return 2
+            * indexes.stream()
+                .filter(index -> index == selfIndex || peerStatuses.containsKey(index))
+                .count()
         > indexes.size();
   }
 
   private ReplicationRecord mergeRecords() {
     return peerStatuses.values().stream()
         .map(status -> status.stored().replication())
-        .reduce(storedRecord, ReplicationRecord::mergeRecord);
+        .reduce(stored.replication(), ReplicationRecord::mergeRecord);
   }
 
   /** A holder whose directory was emptied has nothing to compare this one with. */
@@ -220,7 +230,8 @@ final class VoteGuard {
         .anyMatch(
             peer ->
                 latest.isHolder(peer.getKey())
-                    && (!peer.getValue().lastEntry().equals(LogPosition.EMPTY) || haveAllPeersAnswered()));
+                    && (!peer.getValue().lastEntry().equals(LogPosition.EMPTY)
+                        || haveAllPeersAnswered()));
   }
 
   private boolean haveAllPeersAnswered() {
@@ -229,12 +240,15 @@ final class VoteGuard {
   }
 
   private boolean isOlderImage() {
-    return !storedRecord.version().isAtLeast(mergeRecords().getSavedVersion(selfIndex));
+    return !stored.replication().version().isAtLeast(mergeRecords().getSavedVersion(selfIndex));
   }
 
   /** Returns whether this member would vote if it could trust its own disk. */
   synchronized boolean canAcceptLoss() {
-    return needsPeerStatus() && !isLossAccepted && hasHeardMajority() && !isStorageTrusted()
+    return needsPeerStatus()
+        && !isLossAccepted
+        && hasHeardMajority()
+        && !isStorageTrusted()
         && findWitnessedEntry() != null;
   }
 
@@ -280,7 +294,9 @@ final class VoteGuard {
     } else if (isStorageIntact && !isOlderImage()) {
       Map<Integer, Address> missing = latestMembers.get().getAddresses();
       missing.keySet().removeIf(index -> index == selfIndex || peerStatuses.containsKey(index));
-      return "only the members " + missing.values() + " can confirm that its data directory is current; start them";
+      return "only the members "
+          + missing.values()
+          + " can confirm that its data directory is current; start them";
     }
     return "its data directory is empty or was restored; start the other members, with an empty directory if theirs is lost";
   }

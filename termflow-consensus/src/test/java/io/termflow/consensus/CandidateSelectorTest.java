@@ -9,7 +9,15 @@ import org.junit.jupiter.api.Test;
 class CandidateSelectorTest {
   private static MemberStatus createStatus(long lastIndex, boolean isLeaderSilent) {
     return new MemberStatus(
-        4, new LogPosition(4, lastIndex), true, false, isLeaderSilent, true, false, null, ReplicationStore.State.NONE);
+        4,
+        new LogPosition(4, lastIndex),
+        true,
+        false,
+        isLeaderSilent,
+        true,
+        false,
+        null,
+        ReplicationStore.State.NONE);
   }
 
   private static boolean isSelected(

@@ -74,6 +74,11 @@ class RollbackTest {
     group.startAll();
     group.appendValues(5, 4);
     group.waitUntilConverged();
+    // An image has to overwrite the records, so they must exist by then.
+    for (int index = 0; index < 3; index++) {
+      Path recordFile = group.findLogDirectory(index).resolveSibling("replication");
+      TestGroup.waitUntil(() -> Files.exists(recordFile));
+    }
     return group;
   }
 

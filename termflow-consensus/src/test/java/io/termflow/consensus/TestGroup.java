@@ -51,7 +51,7 @@ final class TestGroup implements AutoCloseable {
     private final boolean hasIndependentWitness;
 
     Replica(int index, NodeConfig config, boolean hasIndependentWitness) {
- this.hasIndependentWitness = hasIndependentWitness;
+      this.hasIndependentWitness = hasIndependentWitness;
       this.index = index;
       environment = SystemEnvironment.open(config);
       loop = environment.createEventLoop("replica");
@@ -237,7 +237,8 @@ final class TestGroup implements AutoCloseable {
                 null,
                 List.of(),
                 members,
-                false), hasIndependentWitness);
+                false),
+            hasIndependentWitness);
     replicas[index] = replica;
     replica.group =
         replica.consensus.joinGroup(replica.environment, replica.loop, members, replica);

@@ -1,17 +1,17 @@
 package io.termflow.consensus;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import java.util.Map;
-import java.util.stream.Stream;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.EntryPosition;
+import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class VoteGuardTest {
   private static final LogPosition LATEST_ENTRY = new LogPosition(4, 90);
@@ -30,9 +30,9 @@ class VoteGuardTest {
             0,
             () -> createMembers(memberCount),
             isStorageIntact,
-            storedRecord,
+            new ReplicationStore.State(storedRecord, LogPosition.EMPTY),
             () -> witnessedPosition,
- () -> hasIndependentWitness,
+            () -> hasIndependentWitness,
             () -> canStartEmpty,
             isWitnessRequired,
             () -> nowMillis);
@@ -41,9 +41,14 @@ class VoteGuardTest {
   }
 
   private static void reportPeers(VoteGuard guard) {
-    guard.addPeerStatus(1, new MemberStatus(3, OLDER_ENTRY, true, false, false, true, false, null, ReplicationStore.State.NONE));
     guard.addPeerStatus(
-        2, new MemberStatus(5, LATEST_ENTRY, true, false, false, true, false, null, ReplicationStore.State.NONE));
+        1,
+        new MemberStatus(
+            3, OLDER_ENTRY, true, false, false, true, false, null, ReplicationStore.State.NONE));
+    guard.addPeerStatus(
+        2,
+        new MemberStatus(
+            5, LATEST_ENTRY, true, false, false, true, false, null, ReplicationStore.State.NONE));
   }
 
   @Test
@@ -86,7 +91,9 @@ class VoteGuardTest {
     assertTrue(guard.admitVote(6, LATEST_ENTRY, false));
   }
 
-  /** Each row gives the holders in this member's record of version 10, and what one peer reports. */
+  /**
+   * Each row gives the holders in this member's record of version 10, and what one peer reports.
+   */
   @ParameterizedTest
   @CsvSource({
     "0 1 2, 10, 0 1 2, 9, true", // A power loss of all members.
@@ -98,7 +105,11 @@ class VoteGuardTest {
     "0 1 2, 20, 0 1, 10, false"
   })
   void timeoutNeedsAnotherHolderThatKnowsNoLaterVersion(
-      String ownHolders, long peerVersion, String peerHolders, long savedVersion, boolean isExpected) {
+      String ownHolders,
+      long peerVersion,
+      String peerHolders,
+      long savedVersion,
+      boolean isExpected) {
     hasIndependentWitness = false;
     storedRecord = createRecord(10, ownHolders, 9);
     VoteGuard guard = createGuard(3, true);
@@ -138,7 +149,8 @@ class VoteGuardTest {
   private static void reportRecord(VoteGuard guard, int peerIndex, ReplicationRecord replication) {
     var stored = new ReplicationStore.State(replication, LATEST_ENTRY);
     guard.addPeerStatus(
-        peerIndex, new MemberStatus(4, LATEST_ENTRY, false, false, false, false, false, null, stored));
+        peerIndex,
+        new MemberStatus(4, LATEST_ENTRY, false, false, false, false, false, null, stored));
   }
 
   @Test
@@ -190,14 +202,26 @@ class VoteGuardTest {
 
   private static void reportEmptyPeer(VoteGuard guard, int peerIndex) {
     guard.addPeerStatus(
-        peerIndex, new MemberStatus(0, LogPosition.EMPTY, false, false, false, false, false, null, ReplicationStore.State.NONE));
+        peerIndex,
+        new MemberStatus(
+            0,
+            LogPosition.EMPTY,
+            false,
+            false,
+            false,
+            false,
+            false,
+            null,
+            ReplicationStore.State.NONE));
   }
 
   @Test
   void oneOfFourNeedsTwoRecoveredPeers() {
     VoteGuard guard = createGuard(4, false);
     guard.addPeerStatus(
-        1, new MemberStatus(5, LATEST_ENTRY, true, false, false, true, false, null, ReplicationStore.State.NONE));
+        1,
+        new MemberStatus(
+            5, LATEST_ENTRY, true, false, false, true, false, null, ReplicationStore.State.NONE));
     assertTrue(guard.needsPeerStatus());
     reportPeers(guard);
     assertFalse(guard.needsPeerStatus());
@@ -208,10 +232,22 @@ class VoteGuardTest {
     VoteGuard guard = createGuard(5, false);
     reportPeers(guard);
     guard.addPeerStatus(
-        3, new MemberStatus(0, LogPosition.EMPTY, false, false, false, true, false, null, ReplicationStore.State.NONE));
+        3,
+        new MemberStatus(
+            0,
+            LogPosition.EMPTY,
+            false,
+            false,
+            false,
+            true,
+            false,
+            null,
+            ReplicationStore.State.NONE));
     assertTrue(guard.needsPeerStatus());
     guard.addPeerStatus(
-        3, new MemberStatus(5, LATEST_ENTRY, true, false, false, true, false, null, ReplicationStore.State.NONE));
+        3,
+        new MemberStatus(
+            5, LATEST_ENTRY, true, false, false, true, false, null, ReplicationStore.State.NONE));
     assertFalse(guard.needsPeerStatus());
   }
 

@@ -4,131 +4,171 @@ import io.termflow.coordinator.membership.Membership;
 import io.termflow.coordinator.state.ClusterState;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
-import io.termflow.protocol.message.CatalogMessage;
-import io.termflow.protocol.message.CatalogMessage.CatalogChange;
 import io.termflow.protocol.message.MembershipMessage.SaveCoordinatorPosition;
-import io.termflow.protocol.message.Message;
-import io.termflow.protocol.message.Message.Done;
-import io.termflow.protocol.model.Relation;
-import io.termflow.protocol.model.Role;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.protocol.runtime.NodeConfig;
+import io.termflow.protocol.runtime.OperatorRequest;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 
 /**
- * Delays the acknowledgement of a catalog change until log servers have synced its position, or
+ * Delays the acknowledgement of every catalog change until log servers have synced its position, or
  * every member of a replicated group has synced its entry. An older copy of one coordinator's
  * directory then cannot hide the change.
  */
 final class CatalogWitnesses {
-  /** The witnesses of a single coordinator while no log server answers. */
-  static final List<Role> SUBSTITUTE_ROLES = List.of(Role.WORKER, Role.FRONTEND);
-
   private static final long SAVE_TIMEOUT_MILLIS = 2000;
   private static final long RETRY_DELAY_MILLIS = 50;
   private static final long RECORD_TIMEOUT_MILLIS = 5000;
 
+  /** Below the timeout of a frontend's request, after which the outcome would count as unknown. */
+  private static final long WITNESS_TIMEOUT_MILLIS = 20_000;
+
   private final EventLoop loop;
+  private final NodeConfig config;
   private final ClusterState state;
   private final ConsensusGroup group;
   private final Membership membership;
   private final long term;
 
-  /** The last entry that may require a witness, and the last one that has got one in this term. */
-  private long requiredIndex;
+  /** The requests that are proposed and not applied yet, once for each attempt. */
+  private final List<Long> proposedRequestIds = new ArrayList<>();
 
-  private long recordedIndex;
+  /** Not replicated, so that no copy of a directory has it. */
+  private boolean isLogAbandoned;
+
+  private boolean hasSaveFailed;
+  private long nextReturnCheckMillis = Long.MIN_VALUE;
 
   CatalogWitnesses(
-      EventLoop loop, ClusterState state, ConsensusGroup group, Membership membership, long term) {
+      EventLoop loop,
+      NodeConfig config,
+      ClusterState state,
+      ConsensusGroup group,
+      Membership membership,
+      long term) {
     this.loop = loop;
+    this.config = config;
     this.state = state;
     this.group = group;
     this.membership = membership;
     this.term = term;
-    requiredIndex = state.getLeaders().getLastIndex();
   }
 
-  /**
-   * Returns false for the changes that must work while the log is lost or full, and whose loss
-   * removes no data. Call it before {@code change} is applied.
-   */
-  boolean requiresWitness(CatalogChange change) {
-    return !state.getNodes().getLogLayout().listServers().isEmpty()
-        && switch (change) {
-          case CatalogMessage.DropRelations _,
-              CatalogMessage.ResetView _,
-              CatalogMessage.SetDraining _,
-              CatalogMessage.Rebalance _ ->
-              false;
-          case CatalogMessage.PublishDefinitions publication -> !publication.hasOnlyDrops();
-          case CatalogMessage.PublishTables block ->
-              !block.tables().isEmpty() || !block.comments().isEmpty();
-          // If the current retention has no witness, an older copy can have a shorter one.
-          case CatalogMessage.SetRetention retention ->
-              recordedIndex < requiredIndex || !shortensRetention(retention);
-          default -> true;
-        };
+  /** Runs {@code commit} once witnesses are available, and completes when they have recorded it. */
+  <T> CompletableFuture<T> commitChange(long requestId, Supplier<CompletableFuture<T>> commit) {
+    return awaitWitnesses(requestId)
+        .thenCompose(
+            _ -> {
+              CompletableFuture<T> committed = commit.get();
+              proposedRequestIds.add(requestId);
+              return committed.whenComplete((_, _) -> proposedRequestIds.remove((Long) requestId));
+            })
+        .thenCompose(
+            result ->
+                recordPositionUntil(loop.getMonotonicMillis() + RECORD_TIMEOUT_MILLIS)
+                    .thenApply(
+                        isRecorded -> {
+                          if (!isRecorded) {
+                            throw createError(SqlState.CANNOT_CONNECT_NOW);
+                          }
+                          return result;
+                        }));
   }
 
-  private boolean shortensRetention(CatalogMessage.SetRetention change) {
-    return state.getCatalog().listTables().stream()
-        .filter(table -> table.id() == change.tableId())
-        .mapToLong(Relation.Table::retentionMillis)
-        .anyMatch(
-            millis ->
-                change.retentionMillis() >= 0
-                    && (millis < 0 || change.retentionMillis() <= millis));
+  /** Returns whether too few log servers answer, or they have failed to save the last position. */
+  boolean isLogMissing() {
+    return hasSaveFailed || membership.getLogConnections().size() < getRequiredCount();
+  }
+
+  void abandonLog() {
+    isLogAbandoned = true;
+  }
+
+  /** Requires witnesses again once log servers that serve their data have saved a position. */
+  void checkLogReturn() {
+    if ((!isLogAbandoned && !hasSaveFailed) || loop.getMonotonicMillis() < nextReturnCheckMillis) {
+      return;
+    }
+    nextReturnCheckMillis = loop.getMonotonicMillis() + SAVE_TIMEOUT_MILLIS;
+    if (membership.getLogConnections().keySet().stream()
+            .filter(nodeId -> !membership.isRecovering(nodeId))
+            .count()
+        >= getRequiredCount()) {
+      var _ = savePosition().thenAccept(isSaved -> isLogAbandoned &= !isSaved);
+    }
+  }
+
+  /** A restarted single coordinator hears a majority of the servers; see {@link StorageCheck}. */
+  private int getRequiredCount() {
+    int serverCount = state.getNodes().getLogLayout().listServers().size();
+    return group.getMembers().size() > 1 ? Math.min(serverCount, 1) : (serverCount + 1) / 2;
   }
 
   /** Precedes the proposal, so that a change that cannot be acknowledged is not applied either. */
-  CompletableFuture<Done> awaitWitness(boolean isRequired) {
-    return isRequired && membership.listConnections(Role.LOG).isEmpty()
-        ? recordPosition(true)
-        : CompletableFuture.completedFuture(Message.DONE);
-  }
-
-  /** Without a witness, it fails with a retryable error only if {@code isRequired}. */
-  CompletableFuture<Done> recordPosition(boolean isRequired) {
-    if (!isRequired) {
-      return savePosition(Role.LOG)
-          .thenCompose(
-              isSaved ->
-                  isSaved || group.getMembers().size() != 1
-                      ? CompletableFuture.completedFuture(Message.DONE)
-                      : CompletableFuture.allOf(
-                              SUBSTITUTE_ROLES.stream()
-                                  .map(this::savePosition)
-                                  .toArray(CompletableFuture<?>[]::new))
-                          .thenApply(_ -> Message.DONE));
+  private CompletableFuture<?> awaitWitnesses(long requestId) {
+    if (!isLogMissing()) {
+      return CompletableFuture.completedFuture(true);
     }
-    long index = state.getLeaders().getLastIndex();
-    requiredIndex = index;
-    return recordPositionUntil(loop.getMonotonicMillis() + RECORD_TIMEOUT_MILLIS)
-        .thenApply(
-            done -> {
-              recordedIndex = Math.max(recordedIndex, index);
-              return done;
-            });
+    return recordPositionUntil(loop.getMonotonicMillis() + WITNESS_TIMEOUT_MILLIS)
+        .thenCompose(
+            isRecorded ->
+                isRecorded
+                    ? CompletableFuture.completedFuture(true)
+                    : group.confirmLeadership(term).thenApply(_ -> refuseRequest(requestId)));
   }
 
-  private CompletableFuture<Done> recordPositionUntil(long deadlineMillis) {
-    return savePosition(Role.LOG)
-        .thenCompose(isSaved -> isSaved ? CompletableFuture.completedFuture(true) : awaitMembers())
-        .thenCompose(
-            isRecorded -> {
-              if (isRecorded) {
-                return CompletableFuture.completedFuture(Message.DONE);
-              } else if (loop.getMonotonicMillis() < deadlineMillis) {
-                return recordPositionUntil(deadlineMillis);
-              }
-              throw new TermflowException(
-                  SqlState.CANNOT_CONNECT_NOW,
-                  "a catalog change needs a log server that stores its position, and none has answered");
-            });
+  /** An earlier attempt of the request may have been applied, and then the frontend repeats it. */
+  private boolean refuseRequest(long requestId) {
+    throw createError(
+        state.findResponse(requestId) != null || proposedRequestIds.contains(requestId)
+            ? SqlState.CANNOT_CONNECT_NOW
+            : SqlState.LOG_UNAVAILABLE);
+  }
+
+  private TermflowException createError(SqlState sqlState) {
+    return new TermflowException(
+        sqlState,
+        "a catalog change needs "
+            + getRequiredCount()
+            + " of the log servers to store its position, and too few have answered; start them, or if they are lost, run "
+            + OperatorRequest.ABANDON_LOG.formatCommand(config)
+            + " on the machine of coordinator "
+            + config.nodeId());
+  }
+
+  private CompletableFuture<Boolean> recordPositionUntil(long deadlineMillis) {
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    attemptRecord(deadlineMillis, result);
+    return result;
+  }
+
+  private void attemptRecord(long deadlineMillis, CompletableFuture<Boolean> result) {
+    if (getRequiredCount() == 0) {
+      result.complete(true);
+      return;
+    }
+    loop.observe(
+        savePosition()
+            .thenCompose(
+                isSaved ->
+                    isSaved || isLogAbandoned
+                        ? CompletableFuture.completedFuture(true)
+                        : awaitMembers()),
+        isRecorded -> {
+          if (isRecorded || loop.getMonotonicMillis() >= deadlineMillis) {
+            result.complete(isRecorded);
+          } else {
+            attemptRecord(deadlineMillis, result);
+          }
+        },
+        result::completeExceptionally);
   }
 
   /** Completes with false after {@link #RETRY_DELAY_MILLIS}. */
@@ -142,17 +182,21 @@ final class CatalogWitnesses {
   }
 
   /**
-   * Completes when a majority of the responsive nodes with {@code role} has synced the current
-   * position, or all have answered or timed out. The result is whether any has synced it.
+   * Completes when a majority of the responsive log servers has synced the current position, or all
+   * have answered or timed out. The result is whether {@link #getRequiredCount} have synced it.
    */
-  private CompletableFuture<Boolean> savePosition(Role role) {
+  private CompletableFuture<Boolean> savePosition() {
     var request = new SaveCoordinatorPosition(state.getLeaders().getPosition(term));
-    List<Connection> connections = membership.listConnections(role);
+    Collection<Connection> connections = membership.getLogConnections().values();
+    int requiredCount = getRequiredCount();
+    if (connections.size() < requiredCount) {
+      return CompletableFuture.completedFuture(false);
+    }
     CompletableFuture<Boolean> result = new CompletableFuture<>();
     AtomicInteger savedCount = new AtomicInteger();
     Runnable saveListener =
         () -> {
-          if (2 * savedCount.incrementAndGet() > connections.size()) {
+          if (savedCount.incrementAndGet() >= Math.max(requiredCount, connections.size() / 2 + 1)) {
             result.complete(true);
           }
         };
@@ -163,7 +207,7 @@ final class CatalogWitnesses {
                         connection ->
                             connection.call(request, SAVE_TIMEOUT_MILLIS).thenRun(saveListener))
                     .toArray(CompletableFuture<?>[]::new))
-            .whenComplete((_, _) -> result.complete(savedCount.get() > 0));
-    return result;
+            .whenComplete((_, _) -> result.complete(savedCount.get() >= requiredCount));
+    return result.whenComplete((isSaved, _) -> hasSaveFailed = !isSaved);
   }
 }

@@ -27,6 +27,7 @@ import io.termflow.protocol.runtime.ConnectionPool;
 import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeEnvironment;
+import io.termflow.protocol.runtime.OperatorRequest;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -59,6 +60,7 @@ public final class CoordinatorNode {
 
   private static final int WARM_UP_RUN_COUNT = 3;
   private static final long WARM_UP_INTERVAL_MILLIS = 3000;
+  private static final long OPERATOR_POLL_MILLIS = 1000;
   private static final Logger LOGGER = LoggerFactory.getLogger(CoordinatorNode.class);
 
   private final NodeEnvironment environment;
@@ -100,6 +102,8 @@ public final class CoordinatorNode {
     // An invalid setting stops the node now, and not when it becomes the leader.
     var _ = environment.getSchedulingSettings();
     CoordinatorNode node = new CoordinatorNode(environment);
+    OperatorRequest.ABANDON_LOG.discardRequest(environment.getDisk());
+    node.loop.execute(() -> node.loop.schedule(OPERATOR_POLL_MILLIS, node::pollOperatorRequest));
     Address address =
         environment.listen(
             List.of(new NodeEnvironment.Acceptor(node.loop, node.new RequestHandler())));
@@ -166,6 +170,25 @@ public final class CoordinatorNode {
           _ -> scheduleWarmUp(warmUpLoop, runCount - 1),
           failure -> LOGGER.warn("the warm-up of the leader's code failed", failure));
     }
+  }
+
+  private void pollOperatorRequest() {
+    Leader current = leader;
+    if (current == null || !current.canAbandonLog()) {
+      loop.schedule(OPERATOR_POLL_MILLIS, this::pollOperatorRequest);
+      return;
+    }
+    loop.observe(
+        loop.runBlocking(() -> OperatorRequest.ABANDON_LOG.tryAccept(environment.getDisk()))
+            .whenComplete((_, _) -> loop.schedule(OPERATOR_POLL_MILLIS, this::pollOperatorRequest)),
+        isRequested -> {
+          if (isRequested) {
+            LOGGER.warn(
+                "the coordinator continues without the log servers, by request of an operator");
+            current.abandonLog();
+          }
+        },
+        failure -> LOGGER.warn("cannot read the request of abandon-log: {}", failure.getMessage()));
   }
 
   /** Returns whether this node is the ready leader. Call it on the node's loop. */

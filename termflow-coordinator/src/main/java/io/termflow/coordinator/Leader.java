@@ -135,8 +135,8 @@ final class Leader {
     waiters = new OffsetWaiters(loop, state);
     changes = new ChangeRequests(loop, state, proposer);
     drains = new DrainRequests(loop, state, proposer, membership);
-    storageCheck = new StorageCheck(environment, state, proposer, membership, clock, term);
-    witnesses = new CatalogWitnesses(loop, state, group, membership, term);
+    storageCheck = new StorageCheck(environment, state, proposer, membership, term);
+    witnesses = new CatalogWitnesses(loop, config, state, group, membership, term);
     views =
         new ViewRegistry(
             new LeaderContext(
@@ -179,6 +179,15 @@ final class Leader {
     return term;
   }
 
+  boolean canAbandonLog() {
+    return storageCheck.isAwaitingWitness() || witnesses.isLogMissing();
+  }
+
+  void abandonLog() {
+    storageCheck.stopAwaitingWitness();
+    witnesses.abandonLog();
+  }
+
   void handleOutcome(ClusterState.Outcome outcome) {
     storageCheck.announcePosition();
     proposer.handleOutcome(outcome);
@@ -191,6 +200,11 @@ final class Leader {
 
   private void handleTick() {
     if (isStopped) {
+      return;
+    }
+    if (storageCheck.isAwaitingWitness()) {
+      // No node can register yet, so no deadline runs.
+      loop.schedule(CoordinatorTiming.TICK.getMillis(), this::handleTick);
       return;
     }
     clock.advanceTo(loop.getMonotonicMillis());
@@ -208,6 +222,7 @@ final class Leader {
       membership.checkDeadlines();
       reachability.checkLateNodes();
       retention.checkNodes();
+      witnesses.checkLogReturn();
     }
   }
 
@@ -316,11 +331,7 @@ final class Leader {
   }
 
   private CompletableFuture<CatalogChanged> changeCatalog(ChangeCatalog request) {
-    boolean requiresWitness = witnesses.requiresWitness(request.change());
-    return witnesses
-        .awaitWitness(requiresWitness)
-        .thenCompose(_ -> commitCatalogChange(request))
-        .thenCompose(changed -> witnesses.recordPosition(requiresWitness).thenApply(_ -> changed));
+    return witnesses.commitChange(request.requestId(), () -> commitCatalogChange(request));
   }
 
   private CompletableFuture<CatalogChanged> commitCatalogChange(ChangeCatalog request) {

@@ -108,6 +108,7 @@ final class LeaderWarmUp {
                     List.of(),
                     false,
                     false,
+                    true,
                     CoordinatorPosition.NONE,
                     false,
                     clock.getLocalClock().readTime()),

@@ -1,6 +1,5 @@
 package io.termflow.coordinator;
 
-import io.termflow.coordinator.membership.ActiveClock;
 import io.termflow.coordinator.membership.Membership;
 import io.termflow.coordinator.state.Change;
 import io.termflow.coordinator.state.ClusterState;
@@ -10,13 +9,16 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.protocol.message.MembershipMessage.AdmitLogServer;
 import io.termflow.protocol.message.MembershipMessage.CoordinatorPosition;
+import io.termflow.protocol.message.MembershipMessage.NodeInfo;
 import io.termflow.protocol.message.MembershipMessage.RecordLogPosition;
 import io.termflow.protocol.message.MembershipMessage.Register;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Message.Done;
 import io.termflow.protocol.message.Request;
+import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.Role;
 import io.termflow.protocol.runtime.NodeEnvironment;
+import io.termflow.protocol.runtime.OperatorRequest;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -28,23 +30,16 @@ import java.util.concurrent.CompletableFuture;
  * and ids.
  */
 final class StorageCheck {
-  /**
-   * How long a restarted coordinator serves nothing while its witnesses have not confirmed its log.
-   */
-  private static final long WITNESS_TIMEOUT_MILLIS = 5000;
-
   private final NodeEnvironment environment;
   private final long term;
   private final ClusterState state;
   private final Proposer proposer;
   private final Membership membership;
-  private final ActiveClock clock;
 
-  /**
-   * The nodes that can have witnessed a change during an outage of the log, and have not reported.
-   */
-  private final Set<String> awaitedSubstituteIds = new HashSet<>();
+  /** The log servers that have seen nothing beyond this log, and those of them with their data. */
+  private final Set<Address> reportedServers = new HashSet<>();
 
+  private final Set<Address> confirmingServers = new HashSet<>();
   private boolean isAwaitingWitness;
   private long announcedIndex;
 
@@ -53,22 +48,13 @@ final class StorageCheck {
       ClusterState state,
       Proposer proposer,
       Membership membership,
-      ActiveClock clock,
       long term) {
     this.term = term;
     this.membership = membership;
     this.environment = environment;
     this.state = state;
     this.proposer = proposer;
-    this.clock = clock;
     isAwaitingWitness = isSingle() && !state.getNodes().getLogLayout().listServers().isEmpty();
-    if (isAwaitingWitness) {
-      state.getNodes().getNodes().stream()
-          .filter(
-              node ->
-                  node.isAlive() && CatalogWitnesses.SUBSTITUTE_ROLES.contains(node.info().role()))
-          .forEach(node -> awaitedSubstituteIds.add(node.getNodeId()));
-    }
   }
 
   private boolean isSingle() {
@@ -89,13 +75,54 @@ final class StorageCheck {
   void checkRequest(Request<?> request) {
     if (request instanceof Register registration && isSingle()) {
       checkPosition(registration.node().nodeId(), registration.observedPosition());
-      isAwaitingWitness &= registration.node().role() != Role.LOG;
-      awaitedSubstituteIds.remove(registration.node().nodeId());
+      if (isAwaitingWitness && registration.node().role() == Role.LOG) {
+        recordReport(registration);
+        if (countServers() == 1 && !registration.isJoining()) {
+          // If it has another directory, the refusal of its registration names the remedy.
+          return;
+        }
+      }
     }
-    if ((isAwaitingWitness || !awaitedSubstituteIds.isEmpty())
-        && clock.getMillis() < WITNESS_TIMEOUT_MILLIS) {
+    if (isAwaitingWitness) {
       throw createWaitError();
     }
+  }
+
+  /** Returns whether this coordinator serves nothing yet, because it may be an older copy. */
+  boolean isAwaitingWitness() {
+    return isAwaitingWitness;
+  }
+
+  void stopAwaitingWitness() {
+    isAwaitingWitness = false;
+  }
+
+  /** Half of the servers have saved each catalog change, so a majority includes one of those. */
+  private void recordReport(Register registration) {
+    NodeInfo server = registration.node();
+    NodeRecord known = state.getNodes().findNode(server.nodeId());
+    Address address = (known == null ? server : known.info()).address();
+    if (state.getNodes().getLogLayout().findGroup(address) != null) {
+      reportedServers.add(address);
+      // A server on this coordinator's machine can have been rolled back together with it.
+      if (known != null
+          && known.info().storageId() == server.storageId()
+          && (countServers() == 1
+              || registration.isStorageCurrent()
+              || !server.hostId().equals(environment.getConfig().hostId()))) {
+        confirmingServers.add(address);
+      }
+    }
+    int serverCount = countServers();
+    boolean hasAllEvidence =
+        serverCount == 1
+            ? state.getCatalog().listTables().isEmpty()
+            : reportedServers.size() == serverCount;
+    isAwaitingWitness = !hasAllEvidence && 2 * confirmingServers.size() <= serverCount;
+  }
+
+  private int countServers() {
+    return state.getNodes().getLogLayout().listServers().size();
   }
 
   /** Stops the only coordinator, and throws, if it lacks the entry that {@code nodeId} has seen. */
@@ -141,9 +168,10 @@ final class StorageCheck {
         .thenApply(_ -> Message.DONE);
   }
 
-  private static TermflowException createWaitError() {
+  private TermflowException createWaitError() {
     return new TermflowException(
         SqlState.CANNOT_CONNECT_NOW,
-        "the coordinator has restarted, and the other nodes have not confirmed its log yet");
+        "the coordinator has restarted, and most log servers have not confirmed that its data directory is current; start them, or if they are lost, run "
+            + OperatorRequest.ABANDON_LOG.formatCommand(environment.getConfig()));
   }
 }

@@ -66,8 +66,10 @@ final class VersionChanges {
   /** The nodes have an id already if the coordinator's directory is a copy from just before it. */
   private long chooseClusterId() {
     Stream<PeerIdentity> peers =
-        Stream.of(Role.LOG, Role.WORKER)
-            .flatMap(role -> membership.listConnections(role).stream())
+        state.getNodes().getNodes().stream()
+            .filter(node -> node.isWorker() || node.info().role() == Role.LOG)
+            .map(node -> membership.findConnection(node.getNodeId()))
+            .filter(Objects::nonNull)
             .map(Connection::getPeer)
             .filter(Objects::nonNull);
     return Stream.concat(Stream.of(environment.getClusterIdentity().getIdentity()), peers)

@@ -93,6 +93,8 @@ public enum SqlState {
   QUERY_CANCELED("57014"),
   /** The node cannot serve now, for example because it is not the leader. Nothing was changed. */
   CANNOT_CONNECT_NOW("57P03"),
+  /** No log server has confirmed a catalog change, which therefore was not made. */
+  LOG_UNAVAILABLE("57P03"),
   /** The log group does not serve the partition now. Ask the coordinator for its group. */
   PARTITION_MOVED("57P03"),
   IO_ERROR("58030"),
@@ -114,6 +116,7 @@ public enum SqlState {
   public boolean isRetryable() {
     return this != WRITE_CONFLICT
         && this != STALE_CATALOG
+        && this != LOG_UNAVAILABLE
         && (code.startsWith("08") || code.startsWith("40") || code.startsWith("57P"));
   }
 

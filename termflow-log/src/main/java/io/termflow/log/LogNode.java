@@ -85,6 +85,11 @@ public final class LogNode {
           }
 
           @Override
+          public boolean isStorageCurrent() {
+            return replica.isStorageCurrent();
+          }
+
+          @Override
           public void handleLogAssignment(LogAssignment assignment) {
             replica.getAssignment().updateAssignment(assignment);
           }

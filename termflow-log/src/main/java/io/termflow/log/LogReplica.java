@@ -272,6 +272,12 @@ final class LogReplica implements ConsensusGroup.StateMachine {
         || (started != null && started.isIncomplete());
   }
 
+  /** See {@link ConsensusGroup#isStorageCurrent}. */
+  boolean isStorageCurrent() {
+    ConsensusGroup member = group;
+    return member != null && member.isStorageCurrent();
+  }
+
   /** May be called from any thread. */
   boolean isLeader() {
     return leaderTerm > 0;

@@ -55,6 +55,11 @@ public final class NodeSession {
       return false;
     }
 
+    /** Returns false while the node's machine may have been rolled back. */
+    default boolean isStorageCurrent() {
+      return true;
+    }
+
     /** Follows each registration and heartbeat, and may be called on the heartbeat thread. */
     default void handleLogAssignment(LogAssignment assignment) {}
 
@@ -206,6 +211,7 @@ public final class NodeSession {
             environment.getConfig().logServers(),
             environment.getConfig().isJoining(),
             listener.isRecovering(),
+            listener.isStorageCurrent(),
             witness.getPosition(),
             hasLegacyDirectory,
             clock.getLocalClock().readTime());

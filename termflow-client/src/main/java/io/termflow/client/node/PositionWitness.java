@@ -6,10 +6,10 @@ import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Message.Done;
 import io.termflow.protocol.model.Role;
 import io.termflow.protocol.runtime.CoordinatorList;
-import io.termflow.protocol.runtime.Disk;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.protocol.runtime.NodeEnvironment;
+import io.termflow.protocol.runtime.SlotFile;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 
@@ -17,15 +17,15 @@ import java.util.concurrent.atomic.AtomicReference;
  * The latest position of the coordinators that this node has seen, which lets a coordinator detect
  * the loss of its own entries. For a restart of all nodes, a node with data saves the first
  * position of each leadership, and a log server also that of each catalog change, and the latest
- * one every few seconds. Workers and frontends save those of the catalog changes without a log
- * server.
+ * one every few seconds. Only the first save needs free space, so a full log does not prevent a
+ * DROP.
  */
 final class PositionWitness {
   private static final String PATH = "coordinator-position";
   private static final long SAVE_INTERVAL_MILLIS = 2000;
 
   private final EventLoop loop;
-  private final Disk disk;
+  private final SlotFile<CoordinatorPosition> file;
   private final CoordinatorList coordinators;
   private final boolean isDurable;
   private final AtomicReference<CoordinatorPosition> position =
@@ -39,15 +39,17 @@ final class PositionWitness {
   PositionWitness(NodeEnvironment environment, EventLoop loop) {
     NodeConfig config = environment.getConfig();
     this.loop = loop;
-    disk = environment.getDisk();
+    file =
+        new SlotFile<>(
+            environment.getDisk(),
+            PATH,
+            DiskFormat.COORDINATOR_POSITION,
+            CoordinatorPosition.class);
     coordinators = environment.getCoordinators();
     isDurable = config.role() == Role.LOG || config.role() == Role.WORKER;
-    if (disk.exists(PATH)) {
-      savedPosition =
-          DiskFormat.COORDINATOR_POSITION.decodeRecord(
-              CoordinatorPosition.class,
-              disk.readFile(PATH),
-              config.dataDirectory().resolve(PATH).toString());
+    CoordinatorPosition stored = file.loadRecord(config.dataDirectory().resolve(PATH).toString());
+    if (stored != null) {
+      savedPosition = stored;
       position.set(savedPosition);
       coordinators.recordWitnessedTerm(savedPosition.term());
     }
@@ -98,9 +100,7 @@ final class PositionWitness {
   private Done writePosition() {
     CoordinatorPosition latest = position.get();
     if (!latest.equals(savedPosition)) {
-      disk.replaceFile(
-          PATH,
-          DiskFormat.COORDINATOR_POSITION.encodeRecord(CoordinatorPosition.class, latest, 32));
+      file.saveRecord(latest);
       savedPosition = latest;
     }
     return Message.DONE;

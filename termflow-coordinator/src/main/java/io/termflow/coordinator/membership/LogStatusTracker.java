@@ -1,9 +1,8 @@
 package io.termflow.coordinator.membership;
 
-import io.termflow.coordinator.state.NodeRecord;
-import java.util.List;
 import io.termflow.coordinator.state.Change;
 import io.termflow.coordinator.state.ClusterState;
+import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.Proposer;
 import io.termflow.protocol.message.MembershipMessage.LogAssignment;
 import io.termflow.protocol.message.MembershipMessage.LogStatus;
@@ -11,6 +10,7 @@ import io.termflow.protocol.message.MembershipMessage.NodeInfo;
 import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.Role;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +46,10 @@ final class LogStatusTracker {
 
   LogAssignment describeAssignment(NodeInfo node) {
     return node.role() == Role.LOG
-        ? state.getNodes().getLogLayout().describeAssignment(node.address(), hasCoordinatorElsewhere(node))
+        ? state
+            .getNodes()
+            .getLogLayout()
+            .describeAssignment(node.address(), hasCoordinatorElsewhere(node))
         : LogAssignment.NONE;
   }
 

@@ -199,16 +199,17 @@ public final class Membership {
     logSessions.forEach(session -> session.connection().send(message));
   }
 
-  /** Returns the sessions of the nodes with {@code role} that are not late. */
-  public List<Connection> listConnections(Role role) {
-    return (role == Role.LOG ? logSessions : sessions.values())
-        .stream()
-            .filter(
-                session ->
-                    state.getNodes().getNode(session.member().nodeId()).info().role() == role)
-            .filter(session -> !isLate(session.member().nodeId()))
-            .map(Session::connection)
-            .toList();
+  /** Returns the sessions of the log servers that are in a group and are not late, by node id. */
+  public Map<String, Connection> getLogConnections() {
+    Map<String, Connection> connections = new LinkedHashMap<>();
+    for (Session session : logSessions) {
+      NodeInfo node = state.getNodes().getNode(session.member().nodeId()).info();
+      if (!isLate(node.nodeId())
+          && state.getNodes().getLogLayout().findGroup(node.address()) != null) {
+        connections.put(node.nodeId(), session.connection());
+      }
+    }
+    return connections;
   }
 
   public CompletableFuture<Registered> registerNode(Connection connection, Register request) {
@@ -351,12 +352,14 @@ public final class Membership {
 
   /**
    * Returns false while this may be an empty or older replacement of the real coordinator, which a
-   * node that remembered its position would stop. Only workers and frontends have seen the changes
-   * of a single coordinator during an outage of the log.
+   * node that remembered its position would stop. If the log was emptied too, only the other roles
+   * remember one.
    */
   public boolean isHistoryConfirmed() {
     return !logSessions.isEmpty()
-        && (hasRegisteredWorkerOrFrontend || proposer.getCoordinators().size() > 1);
+        && (state.getVersion().isKnown()
+            || hasRegisteredWorkerOrFrontend
+            || proposer.getCoordinators().size() > 1);
   }
 
   private void setRecovering(String nodeId, boolean isRecovering) {

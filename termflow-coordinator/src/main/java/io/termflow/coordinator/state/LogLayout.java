@@ -171,7 +171,7 @@ public final class LogLayout {
             storesPartitions(group)
                 ? positions.getOrDefault(group, EntryPosition.NONE)
                 : EntryPosition.NONE,
- isRecordIndependent);
+            isRecordIndependent);
   }
 
   public LogServers describeLog(RelationCatalog catalog) {

@@ -271,7 +271,7 @@ public final class NodeTable {
               + info.nodeId()
               + ", has lost the acknowledged writes of all tables: "
               + info.dataDirectory()
-              + " is not its original data directory; restore that directory, or drop every table and start the log server again");
+              + " is not its original data directory; restore that directory, or run termflow abandon-log, drop every table and start the log server again");
     }
   }
 
@@ -290,7 +290,7 @@ public final class NodeTable {
               + change.entryCount()
               + " of at least "
               + logEntryCount
-              + " entries; restore the current directory, or drop every table and start the log server again");
+              + " entries; restore the current directory, or run termflow abandon-log, drop every table and start the log server again");
     }
     logEntryCount = change.entryCount();
     return true;

@@ -15,7 +15,8 @@ public enum DiskFormat {
   /** Version 2 marks a directory that saves a leadership id of its first cluster. */
   NODE_IDENTITY(1, 2),
   CLUSTER_IDENTITY(1, 1),
-  COORDINATOR_POSITION(2, 3),
+  /** From version 4, the file has two slots that are overwritten in place. */
+  COORDINATOR_POSITION(2, 4),
   RAFT_STORAGE(1, 1),
   RAFT_MEMBERS(1, 1),
   RAFT_REPLICATION(1, 1),

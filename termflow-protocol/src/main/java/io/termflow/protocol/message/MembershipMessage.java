@@ -101,6 +101,8 @@ public sealed interface MembershipMessage extends Message {
    * @param incarnation 0 at the first registration of a process
    * @param logServers from a log server: the addresses of all log servers
    * @param isRecovering as in {@link Heartbeat}
+   * @param isStorageCurrent false while a replicated log server cannot exclude that its machine was
+   *     rolled back
    * @param observedPosition the latest one that the node has received with a heartbeat
    * @param hasLegacyDirectory whether its directory can have a cluster's data without a leadership
    *     id
@@ -112,6 +114,7 @@ public sealed interface MembershipMessage extends Message {
       List<Address> logServers,
       boolean isJoining,
       boolean isRecovering,
+      boolean isStorageCurrent,
       CoordinatorPosition observedPosition,
       boolean hasLegacyDirectory,
       ClockReading clock)
@@ -125,7 +128,8 @@ public sealed interface MembershipMessage extends Message {
    * A log server's entry in the coordinator's layout, or {@link #NONE}.
    *
    * @param recordedPosition the latest entry that the group is known to have committed
-   * @param isRecordIndependent whether {@code recordedPosition} survives a rollback of the log server's machine
+   * @param isRecordIndependent whether {@code recordedPosition} survives a rollback of the log
+   *     server's machine
    */
   record LogAssignment(int group, EntryPosition recordedPosition, boolean isRecordIndependent) {
     public static final LogAssignment NONE = new LogAssignment(-1, EntryPosition.NONE, false);

@@ -45,8 +45,8 @@ public interface ConsensusGroup {
     }
 
     /**
-     * Returns false if {@link #getWitnessedPosition} can lack an acknowledged entry after a rollback
-     * of this member's whole machine. Called on any thread.
+     * Returns false if {@link #getWitnessedPosition} can lack an acknowledged entry after a
+     * rollback of this member's whole machine. Called on any thread.
      */
     default boolean hasIndependentWitness() {
       return true;
@@ -124,6 +124,14 @@ public interface ConsensusGroup {
    * entries that its group had when it started, or its disk is full. May be called from any thread.
    */
   boolean isRecovering();
+
+  /**
+   * Returns false from a start until this member has recovered, or its peers have confirmed that
+   * its disk is no older image. May be called from any thread.
+   */
+  default boolean isStorageCurrent() {
+    return true;
+  }
 
   /** Returns the last entry that was applied here. May be called from any thread. */
   default EntryPosition getAppliedPosition() {

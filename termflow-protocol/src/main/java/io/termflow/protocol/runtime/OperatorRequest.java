@@ -6,7 +6,9 @@ package io.termflow.protocol.runtime;
  */
 public enum OperatorRequest {
   /** A Raft member stops waiting for its missing peers. */
-  ACCEPT_LOSS("accept-loss");
+  ACCEPT_LOSS("accept-loss"),
+  /** The coordinator leader continues without the log servers' confirmations, until they return. */
+  ABANDON_LOG("abandon-log");
 
   private final String commandName;
 

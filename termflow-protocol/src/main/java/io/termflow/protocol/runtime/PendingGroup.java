@@ -75,4 +75,10 @@ public final class PendingGroup implements ConsensusGroup {
     ConsensusGroup started = member;
     return started == null || started.isRecovering();
   }
+
+  @Override
+  public boolean isStorageCurrent() {
+    ConsensusGroup started = member;
+    return started != null && started.isStorageCurrent();
+  }
 }

@@ -7,9 +7,15 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.client.node.NodeSession;
 import io.termflow.coordinator.CoordinatorNode;
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
 import io.termflow.log.LogNode;
+import io.termflow.protocol.message.CatalogMessage.CatalogChange;
 import io.termflow.protocol.message.CatalogMessage.CreateRelation;
 import io.termflow.protocol.message.CatalogMessage.DropRelations;
+import io.termflow.protocol.message.CatalogMessage.GetCatalog;
+import io.termflow.protocol.message.CatalogMessage.Rebalance;
+import io.termflow.protocol.message.CatalogMessage.SetDraining;
 import io.termflow.protocol.message.CatalogMessage.SetRetention;
 import io.termflow.protocol.message.MembershipMessage.ClusterStatus;
 import io.termflow.protocol.message.MembershipMessage.GetClusterStatus;
@@ -18,6 +24,7 @@ import io.termflow.protocol.model.Role;
 import io.termflow.protocol.model.ViewState;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.NodeEnvironment;
+import io.termflow.protocol.runtime.OperatorRequest;
 import io.termflow.simulation.SimulatedCluster;
 import io.termflow.simulation.SimulatedDisk;
 import io.termflow.simulation.SimulatedMachine;
@@ -26,9 +33,12 @@ import io.termflow.worker.WorkerNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A coordinator or log server without peers must stop if its directory has lost entries. */
 final class OlderDiskTest {
@@ -192,32 +202,56 @@ final class OlderDiskTest {
     cluster.runUntil(client::isIdle, TIMEOUT_MILLIS);
   }
 
-  @Test
-  void catalogChangeIsAcknowledgedOnlyAfterTheLogServerReturns() {
-    startCluster(1);
-    cluster.getMachine("log-0").killProcess();
-    cluster.runFor(1000);
-    cluster.await(client.changeCatalog(new SetRetention(1, 1000)), 1000);
-    cluster.await(client.changeCatalog(new DropRelations(List.of(2L), false)), 1000);
-    CompletableFuture<?> extension = client.changeCatalog(new SetRetention(1, 2000));
-    cluster.runFor(8000);
-    assertFalse(extension.isDone());
-    startStoppedNodes();
-    cluster.await(extension, TIMEOUT_MILLIS);
+  static List<CatalogChange> listChanges() {
+    return List.of(
+        new SetRetention(1, 1000),
+        new DropRelations(List.of(2L), false),
+        new SetDraining("worker-0", true),
+        new Rebalance());
   }
 
-  /** With {@code hasFrontend}, the frontend starts before the worker. */
   @ParameterizedTest
-  @CsvSource({"3000, false", "30000, false", "30000, true"})
-  void copyFromAnOutageOfTheLogIsRefusedBeforeTheLogServerFollowsIt(
-      long witnessDelayMillis, boolean hasFrontend) {
+  @MethodSource("listChanges")
+  void catalogChangeIsAcknowledgedOnlyAfterTheLogServerReturns(CatalogChange change) {
     startCluster(1);
-    if (hasFrontend) {
-      machines.add(cluster.addMachine("frontend-0", Role.FRONTEND, "host"));
-      startStoppedNodes();
-    }
     cluster.getMachine("log-0").killProcess();
     cluster.runFor(1000);
+    CompletableFuture<?> response = client.changeCatalog(change);
+    cluster.runFor(8000);
+    assertFalse(response.isDone());
+    startStoppedNodes();
+    cluster.await(response, TIMEOUT_MILLIS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void dropNeedsHalfOfTheLogServersUnlessTheLogIsAbandoned(int logServerCount) {
+    startCluster(logServerCount);
+    killLogServers(logServerCount / 2 + 1);
+    assertDropIsRefused(2);
+    abandonLog();
+    cluster.await(client.changeCatalog(new DropRelations(List.of(2L), false)), 1000);
+
+    startStoppedNodes();
+    cluster.runFor(15_000);
+    killLogServers(logServerCount / 2 + 1);
+    assertDropIsRefused(1);
+  }
+
+  @Test
+  void fullLogDiskStillWitnessesADrop() {
+    startCluster(1);
+    SimulatedDisk disk = cluster.getMachine("log-0").getDisk();
+    disk.setCapacityBytes(disk.getUsedBytes());
+    cluster.await(client.changeCatalog(new DropRelations(List.of(2L), false)), 1000);
+  }
+
+  /** Of three log servers, the one that has missed the change starts long before the others. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void olderCopyNeverAnswers(int logServerCount) {
+    startCluster(logServerCount);
+    killLogServers(logServerCount / 2);
     Runnable olderLog = cluster.copyCoordinatorLog();
     cluster.await(client.changeCatalog(new SetRetention(1, 1000)), 1000);
     machines.forEach(SimulatedMachine::losePower);
@@ -225,21 +259,62 @@ final class OlderDiskTest {
     olderLog.run();
     SimulatedMachine coordinator = cluster.getMachine("coordinator-0");
     CoordinatorNode.start(coordinator.startProcess(), cluster.getConsensus());
-    LogNode.start(cluster.getMachine("log-0").startProcess(), cluster.getConsensus());
-    cluster.runFor(witnessDelayMillis);
-    if (hasFrontend) {
-      coordinator.expectHalt();
-      startFrontend(cluster.getMachine("frontend-0").startProcess());
-      cluster.runUntil(() -> !coordinator.isRunning(), TIMEOUT_MILLIS);
-      assertTrue(coordinator.getHaltCause().getMessage().contains("node frontend-0 has seen"));
-    } else {
-      assertNodeIsRefused(coordinator, "node worker-0 has seen");
+    WorkerNode.start(cluster.getMachine("worker-0").startProcess());
+    machines.add(cluster.addMachine("frontend-0", Role.FRONTEND, "host"));
+    startFrontend(machines.getLast().startProcess());
+    if (logServerCount > 1) {
+      LogNode.start(cluster.getMachine("log-0").startProcess(), cluster.getConsensus());
     }
+    cluster.runFor(TIMEOUT_MILLIS);
+    CompletableFuture<?> response = client.callCoordinator(new GetCatalog());
+    cluster.runFor(TIMEOUT_MILLIS);
+    assertNotEquals(Future.State.SUCCESS, response.state());
+    assertNodeIsRefused(coordinator, "has lost committed changes");
 
     currentLog.run();
     startStoppedNodes();
     writeAndCreateView();
     assertTrue(machines.stream().allMatch(SimulatedMachine::isRunning));
+  }
+
+  @Test
+  void restartedCoordinatorServesWithoutItsLostLogOnceThatIsAbandoned() {
+    startCluster(1);
+    machines.forEach(SimulatedMachine::losePower);
+    SimulatedMachine log = cluster.getMachine("log-0");
+    assertCopyIsRefused(log, new SimulatedDisk(), "abandon-log");
+    CompletableFuture<?> drop = client.changeCatalog(new DropRelations(List.of(1L, 2L), false));
+    cluster.runFor(10_000);
+    assertFalse(drop.isDone());
+    abandonLog();
+    cluster.await(drop, TIMEOUT_MILLIS);
+    startStoppedNodes();
+    cluster.runFor(5000);
+    cluster.await(client.changeCatalog(new CreateRelation(Workload.EVENTS, 0)), 1000);
+    assertTrue(log.isRunning());
+  }
+
+  private void killLogServers(int serverCount) {
+    for (int index = 0; index < serverCount; index++) {
+      cluster.getMachine("log-" + index).killProcess();
+    }
+    cluster.runFor(1000);
+  }
+
+  private void abandonLog() {
+    SimulatedDisk disk = cluster.getMachine("coordinator-0").getDisk();
+    disk.replaceFile(OperatorRequest.ABANDON_LOG.getRequestPath(), new byte[0]);
+    cluster.runFor(2000);
+  }
+
+  private void assertDropIsRefused(long tableId) {
+    CompletableFuture<?> drop = client.changeCatalog(new DropRelations(List.of(tableId), false));
+    cluster.runUntil(drop::isDone, TIMEOUT_MILLIS);
+    assertEquals(
+        SqlState.LOG_UNAVAILABLE, TermflowException.from(drop.exceptionNow()).getSqlState());
+    assertTrue(
+        cluster.await(client.callCoordinator(new GetCatalog()), TIMEOUT_MILLIS).relations().stream()
+            .anyMatch(relation -> relation.id() == tableId));
   }
 
   @Test
