@@ -19,21 +19,39 @@ can tell an older directory from a crash at that time.
 Waiting for all members after every restart would need no such record, but a majority could then not
 resume while one machine stays down. The birth times remain as a second check.
 
-**Remaining.** With every role on the machines A, B and C, a write can be lost
-(`rolled_back_machine_loses_writes.py`). No fix exists that keeps the other promises. Compare two histories:
+**A whole machine.** With every role on the machines A, B and C, the witnesses are rolled back too
+(`rolled_back_machine_loses_writes.py`). This file used to argue that no fix exists, from two histories:
 
 1. C is cut off. B's disk is copied. A and B acknowledge a write. A and B fail, and B starts from the copy.
 2. C is cut off. A and B lose power at the moment of that copy. B starts again, and A is destroyed.
 
-If the copy is an image, B and C have the same bytes and receive the same messages in both, so they act alike. In the second they
-must resume, because a majority has intact disks (P4, P7). In the first they then resume without the write. Refusing the
-write instead would break P4 too, as only C had failed. Coordinators on other machines than the log servers tell the two apart.
+B and C cannot tell them apart, which is true. The wrong step was that the second must resume. It has three failures, and waiting
+there costs far less than losing a write in the first. What must resume is a power loss of all three, and B can tell that from
+both histories if it has recorded that C was missing. So the leader sends a `ReplicationRecord` twice a second, on its own thread:
 
-For the same reason, no finite value of `VoteGuard`'s timeout of 5 s helps, and an infinite one stops the second history for good. The timeout does not replace
-evidence: it applies only after the other role has reported, and gives the running peers time to answer.
+| Image of B | Evidence |
+|---|---|
+| From after C's failure | B's record lists only A and B as holders, so B waits for A |
+| From before C's failure | C's record has a version that B had saved and now lacks |
+| From within 2 s of it, or of a B that stayed stopped until then | None; this is the limit. The bytes equal those after a power loss of all three, or after B was down while C failed |
 
-The coordinators also do not wait for the log servers before an epoch's commit, or before the
-[changes that must work without a log](loss-14-older-copy-of-single-node.md).
+`model/rollback.pml` came first. Its first run found that the evidence for the second row needs two consecutive records of one leader, because
+a new leader does not know what the members saved last. It also fails without the bound from the peers' committed entries: B can hear A,
+end its wait, and then vote for C after A has failed. The peers' last entries would be a wrong bound there, because an
+uncommitted one can vanish with its member and block every election.
+
+Options that were not taken:
+
+- Recording the holders before each acknowledgement would close the interval after C's failure, but not the one before it, and adds a sync to a failover.
+- Applying the wait to every log group. Replicated coordinators now keep the log's position through a rollback, so a log group
+  still resumes without A. Only the coordinators, and a log server on the host of the only coordinator, wait.
+- `accept-loss` as a SQL procedure. No login works while the coordinators wait, so it is a file in the node's directory.
+
+A member that returned after such a loss used to have its entries overwritten. It now writes its commit position at each commit, without a sync, and
+stops if a leader's term starts at or before it. Only entries that were committed in their own term count: Raft can commit an
+older entry after a leader that lacked it.
+
+The coordinators do not wait for the log servers before an epoch's commit.
 
 **Cost.** A write waits for the slowest member, for at most 10 ms, and while one lags or is down for a commit
 of the coordinators; with both down it fails with `40003`. For single-row inserts on one connection, with three
@@ -41,6 +59,6 @@ of each role on four busy cores, the median was 6.3 ms (6.9 ms before), and 6.8 
 servers. A restarted log group needs the coordinators before it elects, and a restarted majority of the
 coordinators needs a log server. The formats are `COORDINATOR_STATE` 5 and `COORDINATOR_POSITION` 3.
 
-**Tests.** `VoteGuardTest`, and in `reproductions/log/`: `restored_member_loses_writes.py`,
+**Tests.** `VoteGuardTest`, `RollbackTest`, `ReplicationStoreTest`, `tests/durability/test_machine_rollback.py`, and in `reproductions/log/`: `restored_member_loses_writes.py`,
 `remounted_directory_loses_writes.py`, `rsync_restore_loses_last_write.py`,
 `restore_after_power_loss_loses_write.py` and `restored_coordinator_loses_table.py`.

@@ -15,38 +15,32 @@ waits, and fails with `40003` after 30 s.
 **Failed attempt.** At first each gave up on the other after 1 or 2 s, and the log server dated its copies with an entry
 per second. A copy from the outage itself still lost the writes of that outage.
 
-An independent tester of the fix found two holes in its exemptions. The repeat of a longer retention counted as a shorter one, so
-a shorter one is now exempt only if every earlier change has a witness. And a `DROP` in a block was not exempt.
+**Second failed attempt.** `DROP`, a shorter retention, `RESET`, `drain` and `rebalance` did not wait for a log server, because they are the
+remedies for a lost or full log. Workers and frontends saved their position instead, and a restarted coordinator waited 5 s for those.
+Testers found five holes in that exemption, and the last had no patch: a copy served whenever its witnesses were over 5 s late. This file
+argued that refusing the `DROP` would remove the only remedy for a lost log. The remedy can be an explicit command instead.
 
-**Changes without a log server.** `DROP` of a relation, a shorter retention, `RESET`, `drain` and `rebalance` do not wait for a log server that
-is down, because they are the remedies for a lost or full log. The workers and the frontends save their position instead.
-A restarted coordinator waits up to 5 s for those nodes, so that it stops before the log server follows a wrong copy.
-At first it waited only if the log server had restarted too; an independent tester showed that a paused one also misses changes.
-Heartbeats still carry no position then: a worker that had saved that of a wrong directory would later stop the right one.
-A copy can lack the last 2 s of epochs, which the views compute again.
+**The rule now.** Every catalog change needs the log, and a restarted single coordinator waits for it without a timeout.
 
-At first the frontends saved the position only if no worker did, and the log server followed the copy once the 5 s had passed. A
-worker that started later then left neither directory usable. Now a frontend that ran during the change stops the copy before it can serve a
-statement, however late it starts, and the log server gets no position before a worker or frontend has registered.
+- A full log needs no exemption: `coordinator-position` has two preallocated slots (`SlotFile`), which also saves one of two syncs.
+- With several log servers, any one used to confirm a restart, although it could have missed the change. Half of them now save a
+  change, and a majority confirms a restart. Half, so that the tables of one lost group of two can be dropped.
+- The test of [LOSS-12](loss-12-older-member-votes.md) showed that the coordinator's own machine can supply one of that majority with
+  the same image. Such a server counts only once its Raft peers exclude that.
+- `abandon-log` sets a flag in the leader's memory. In the replicated state, an older copy could have carried it.
+- The refusal has a SQLSTATE of its own, `57P03` that the frontend does not retry, and only if no attempt of the request was proposed.
 
-**Remaining.** The copy serves if a worker or frontend that has not seen the change runs, and all that have are over 5 s late.
-No fix exists that keeps the other promises. Compare two histories in which the log server is down:
-
-1. The coordinator's disk is copied. Worker W and frontend F witness a `DROP`. The copy starts, with the log server and a new frontend.
-2. The coordinator loses power at the moment of that copy, and W and F are destroyed. It starts, with the log server and a new frontend.
-
-The running nodes have the same bytes in both, and in the second they must resume (P7). Refusing the `DROP` instead would remove the only remedy for a lost log.
+A copy can still lack the last 2 s of epochs, which the views compute again.
 
 **Cost.** Each write to a single log server waits for a commit of the coordinator. In one run on four busy cores, the
 median of single-row inserts on one connection rose from 2.1 to 3.5 ms. A write in progress no longer finishes while the only
 coordinator is down, and neither does `CREATE TABLE` or a change of roles with one coordinator and no log server.
-If a worker or frontend fails together with the only coordinator and stays down, the coordinator's restart takes 5 s longer.
+No view is readable between a restart of the only coordinator and the return of the log.
 
 **Tests.** In `OlderDiskTest`, `copyThatLacksOnlyTheLastChangeIsRefusedAfterAPowerLoss`,
 `writeIsAcknowledgedOnlyAfterTheCoordinatorReturns` and `catalogChangeIsAcknowledgedOnlyAfterTheLogServerReturns`. In
 `reproductions/log/`: `old_log_copy_reuses_offsets.py`, `old_coordinator_copy_reuses_table_id.py`,
 `longer_retention_is_acknowledged_without_witness.py`, `drop_in_block_needs_log_server.py`,
 `log_copy_during_coordinator_outage.py` and `coordinator_copy_during_log_outage.py`.
-For the changes without a log server: `coordinator_copy_restores_dropped_table.py`, `paused_log_server_follows_older_coordinator.py` and `OlderDiskTest.copyFromAnOutageOfTheLogIsRefusedBeforeTheLogServerFollowsIt`.
-
-`reproductions/log/late_witness_follows_older_coordinator.py` is the expected failure for the remainder.
+For the rule without exemptions: `coordinator_copy_restores_dropped_table.py`, `tests/durability/test_lost_log.py`, and in `OlderDiskTest`
+`olderCopyNeverAnswers`, `dropNeedsHalfOfTheLogServersUnlessTheLogIsAbandoned` and `fullLogDiskStillWitnessesADrop`.

@@ -9,7 +9,7 @@ register with a leader below the term that it has witnessed.
 A log server's `GetLeader` probe now has its witnessed position, and the only coordinator checks it like that of a registration.
 The same log server would stop it by registering after its next restart, so no further directory is refused. The probes of workers and
 frontends are not checked: one that has followed a copy must not stop the current directory. While no log server runs,
-such a copy still serves, as in [LOSS-14](loss-14-older-copy-of-single-node.md).
+the copy [serves nothing](loss-14-older-copy-of-single-node.md).
 
 Cost: a field in `GetLeader`.
 

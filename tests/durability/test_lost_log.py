@@ -28,6 +28,7 @@ def test_drop_needs_the_log_server_until_it_is_abandoned(start_cluster):
 
     shutil.rmtree(cluster.get_node_directory("log-0"))
     cluster.start_node("log-0")
+    assert wait_until(lambda: ("log-0", "ALIVE") in cluster.run_sql("SELECT node_id, state FROM termflow.nodes"), 60)
     cluster.run_sql("CREATE TABLE events (id int)")
     cluster.run_sql("INSERT INTO events VALUES (1)")
     assert cluster.run_sql("TABLE events") == [(1,)]
