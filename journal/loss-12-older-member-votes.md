@@ -44,7 +44,8 @@ Options that were not taken:
 
 - Recording the holders before each acknowledgement would close the interval after C's failure, but not the one before it, and adds a sync to a failover.
 - Applying the wait to every log group. Replicated coordinators now keep the log's position through a rollback, so a log group
-  still resumes without A. Only the coordinators, and a log server on the host of the only coordinator, wait.
+  still resumes without A. Only the coordinators wait, and a log server that has restarted together with the only coordinator on its host.
+  At first the host alone decided, and `corrupt_raft_length_loses_writes.py` waited although the coordinator had never stopped.
 - `accept-loss` as a SQL procedure. No login works while the coordinators wait, so it is a file in the node's directory.
 
 A member that returned after such a loss used to have its entries overwritten. It now writes its commit position at each commit, without a sync, and

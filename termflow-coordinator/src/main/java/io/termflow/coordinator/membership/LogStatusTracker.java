@@ -9,10 +9,12 @@ import io.termflow.protocol.message.MembershipMessage.LogStatus;
 import io.termflow.protocol.message.MembershipMessage.NodeInfo;
 import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.Role;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What the log servers report in their heartbeats: which of them lead, and how far the log is. */
@@ -23,6 +25,9 @@ final class LogStatusTracker {
   /** The Raft term that each log server with a session claims to lead. */
   private final Map<String, Long> logTerms = new LinkedHashMap<>();
 
+  /** The nodes that have been up to date during this leadership, in any of their processes. */
+  private final Set<String> recoveredNodeIds = new HashSet<>();
+
   LogStatusTracker(ClusterState state, Proposer proposer) {
     this.state = state;
     this.proposer = proposer;
@@ -30,6 +35,10 @@ final class LogStatusTracker {
 
   void removeNode(String nodeId) {
     logTerms.remove(nodeId);
+  }
+
+  void recordRecovery(String nodeId) {
+    recoveredNodeIds.add(nodeId);
   }
 
   void recordLogStatus(String nodeId, LogStatus status) {
@@ -49,14 +58,17 @@ final class LogStatusTracker {
         ? state
             .getNodes()
             .getLogLayout()
-            .describeAssignment(node.address(), hasCoordinatorElsewhere(node))
+            .describeAssignment(node.address(), isRecordIndependent(node))
         : LogAssignment.NONE;
   }
 
-  /** Replicated coordinators detect the rollback of a machine by themselves. */
-  private boolean hasCoordinatorElsewhere(NodeInfo logServer) {
+  /**
+   * Replicated coordinators detect the rollback of a machine by themselves, and a process that has
+   * outlived the log server's was not rolled back with it.
+   */
+  private boolean isRecordIndependent(NodeInfo logServer) {
     List<Address> coordinators = proposer.getCoordinators();
-    if (coordinators.size() > 1) {
+    if (coordinators.size() > 1 || recoveredNodeIds.contains(logServer.nodeId())) {
       return true;
     }
     List<String> hostIds =

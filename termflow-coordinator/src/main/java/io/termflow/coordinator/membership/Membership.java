@@ -367,6 +367,7 @@ public final class Membership {
       recoveringNodeIds.add(nodeId);
     } else {
       recoveringNodeIds.remove(nodeId);
+      logStatuses.recordRecovery(nodeId);
     }
   }
 
