@@ -3,6 +3,7 @@ package io.termflow.coordinator;
 import io.termflow.coordinator.membership.Membership;
 import io.termflow.coordinator.state.Change;
 import io.termflow.coordinator.state.ClusterState;
+import io.termflow.coordinator.state.LogLayout;
 import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.Proposer;
 import io.termflow.core.SqlState;
@@ -101,8 +102,13 @@ final class StorageCheck {
   private void recordReport(Register registration) {
     NodeInfo server = registration.node();
     NodeRecord known = state.getNodes().findNode(server.nodeId());
-    Address address = (known == null ? server : known.info()).address();
-    if (state.getNodes().getLogLayout().findGroup(address) != null) {
+    LogLayout layout = state.getNodes().getLogLayout();
+    // After a move, the layout has either the earlier address or the new one.
+    Address address =
+        known != null && layout.findGroup(known.info().address()) != null
+            ? known.info().address()
+            : server.address();
+    if (layout.findGroup(address) != null) {
       reportedServers.add(address);
       // A server on this coordinator's machine can have been rolled back together with it.
       if (known != null
