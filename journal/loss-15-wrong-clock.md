@@ -34,24 +34,33 @@ retention for as long as only one of several hosts runs.
 After a start of the whole cluster, retention pauses for 5 minutes, or for a table's retention if that is
 shorter. A correct step forward soon after the start takes 5 minutes to reach `now()`.
 
-## What no clock can show
+## Clocks that are ahead on every host
 
-A view's time still follows clocks that are ahead when all hosts start. No fix exists that keeps the other promises. Compare two
-histories in which all machines lose power:
+Machines that boot with all clocks a day ahead cannot be told from machines that were off for a day, so the views commit
+that time. This file used to conclude that nothing can be done, because an epoch's time never decreases and the windows have
+expired their rows. That holds for the view, but not for its name: after the correction the error is evident, and a new view can take over.
 
-1. They boot a minute later, with all clocks a day ahead.
-2. They boot a day later, with correct clocks.
+- `ViewTimeCheck` fails the reads of a view that is over a minute ahead, if its plan or that of an input uses the time.
+- `ViewTimeRepair` replaces such views. The switch skips the comparison of times for them, and keeps that of the offsets.
+- Connected views are replaced in one switch. A cut takes the latest time of its views, so a replacement that shared a
+  dependent with an old view would move ahead again.
+- After a restart, the time continues from the latest epoch until the hosts agree. It now skips an epoch that was already known to be ahead;
+  otherwise one view that cannot be replaced would have moved all others at each restart.
 
-The nodes have the same disks and read the same clocks in both. In the second, the views must resume at the current time without an
-operator (P7), so they commit that time in the first too. After the clocks are corrected, returning to them would decrease an epoch's time
-(READ-2), and would need the rows that the windows have expired. A stored reading of the monotonic clock could tell the two
-apart only on a machine that has not rebooted, so it does not cover these histories; it has not been tried.
+Declaring the checkpoint lost would have rebuilt the view in place, without a frontend. It was rejected because it destroys the state of a view whose
+input retention has removed, although that view is right again once its time has come. It would also let the time decrease within one range of epochs.
+
+What remains cannot be observed: a correction in running nodes looks like a brief error for 5 minutes, and clocks that all start
+over a minute behind the last epoch look like a correction. The views are then replaced at that earlier time, and advance when the clocks do.
+
+A review suspected that clocks which stay ahead let retention remove new rows. `clocksThatStayWrongExpireNoRowEarly` steps all clocks by up to
+two days, restarts roles at random, and compares the removed rows with the real time. It found no early removal in 60 seeds, so
+`RetentionClock` is unchanged: it already counts only the time that a monotonic clock has measured.
 
 The first view of a cluster takes the clock of the coordinator's host if no other host runs.
-`view_time_stays_ahead_after_start.py` is the expected failure.
 
 ## Tests
 
-`coordinator_clock_removes_rows.py`, `brief_clock_step_after_start_loses_rows.py`, and in `ClockFaultTest`
+`tests/durability/test_corrected_clocks.py`, `view_time_stays_ahead_after_start.py`, `coordinator_clock_removes_rows.py`, `brief_clock_step_after_start_loses_rows.py`, and in `ClockFaultTest`
 `briefStepSoonAfterStartIsIgnored`, `hostThatStartsAheadRemovesNoRowsWithoutViews` and
 `rowsThatWereWrittenWithALateClockStayForTheRetention`.

@@ -1,4 +1,3 @@
-# Expected failure: LOSS-15
 """Exits 1 if a view's now() stays ahead after all hosts started with clocks that were ahead and then corrected. Needs libfaketime."""
 from recovery_support import *
 

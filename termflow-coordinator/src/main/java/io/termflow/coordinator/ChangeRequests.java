@@ -42,6 +42,7 @@ final class ChangeRequests {
   private final ClusterState state;
   private final RetainedEpochs retained;
   private final Proposer proposer;
+  private final ViewTimeCheck timeCheck;
 
   /** By view id, the futures that its next commit, suspension or drop completes. */
   private final Map<Long, CompletableFuture<Boolean>> viewChanges = new HashMap<>();
@@ -51,7 +52,8 @@ final class ChangeRequests {
    */
   private final Map<Long, Long> renewedEpochs = new HashMap<>();
 
-  ChangeRequests(EventLoop loop, ClusterState state, Proposer proposer) {
+  ChangeRequests(EventLoop loop, ClusterState state, Proposer proposer, ViewTimeCheck timeCheck) {
+    this.timeCheck = timeCheck;
     this.loop = loop;
     this.state = state;
     this.proposer = proposer;
@@ -159,6 +161,7 @@ final class ChangeRequests {
           SqlState.INPUT_RANGES_DIFFER,
           "materialized view \"" + name + "\" cannot be read: " + conflict);
     }
+    timeCheck.checkView(view.viewId());
     long fromEpoch = request.fromEpoch();
     long servedEpoch = retained.getServedEpoch(view);
     long lag = servedEpoch - fromEpoch;

@@ -47,6 +47,10 @@ final class ClockQuorum {
   private final ClusterClock clock;
   private final Map<String, Sample> samples = new HashMap<>();
   private Set<String> deviatingHostIds = Set.of();
+
+  /** Before the agreement: the offset of the fastest vote, once most known hosts have voted. */
+  private OptionalLong maxOffsetMicros = OptionalLong.empty();
+
   private boolean isAgreed;
   private boolean isConfirmed;
   private long nextUpdateMillis = Long.MIN_VALUE;
@@ -82,6 +86,20 @@ final class ClockQuorum {
     return isConfirmed;
   }
 
+  boolean isAgreed() {
+    return isAgreed;
+  }
+
+  /** Returns the time beyond which an epoch must come from wrong clocks, or the maximum. */
+  long getMaxEpochMicros() {
+    if (isAgreed) {
+      return clock.getMicros() + LARGE_STEP_MICROS;
+    }
+    return maxOffsetMicros.isEmpty()
+        ? Long.MAX_VALUE
+        : loop.getMonotonicMillis() * 1000 + maxOffsetMicros.getAsLong() + LARGE_STEP_MICROS;
+  }
+
   void recordReading(String nodeId, ClockReading reading) {
     long nowMillis = loop.getMonotonicMillis();
     long steadyMillis = reading.steadyMillis();
@@ -105,6 +123,12 @@ final class ClockQuorum {
         .map(ViewRecord::committed)
         .filter(Objects::nonNull)
         .mapToLong(CommittedEpoch::timeMicros)
+        // A view that is known to be ahead must not pass its time on to the others.
+        .map(
+            micros ->
+                micros - LARGE_STEP_MICROS > state.getLastEntryMicros()
+                    ? state.getLastEntryMicros()
+                    : micros)
         .max();
   }
 
@@ -133,6 +157,9 @@ final class ClockQuorum {
               BinaryOperator.maxBy(Comparator.comparingLong(Sample::steadyMillis)));
         }
       }
+    }
+    if (2 * votes.size() > knownHostIds.size()) {
+      maxOffsetMicros = votes.values().stream().mapToLong(Sample::offsetMicros).max();
     }
     // One of several hosts never moves the time. It decides alone only if the others have left the
     // cluster: they stay away after an outage, and had only frontends and drained workers.

@@ -79,6 +79,7 @@ final class Leader {
   private final StorageCheck storageCheck;
   private final CatalogWitnesses witnesses;
   private final ClockQuorum clocks;
+  private final ViewTimeCheck timeCheck;
 
   /** Its wall clock is the cluster's time. */
   private final EventLoop loop;
@@ -133,7 +134,8 @@ final class Leader {
             config.nodeId(),
             successor -> group.forceLeadershipTransfer(term, successor));
     waiters = new OffsetWaiters(loop, state);
-    changes = new ChangeRequests(loop, state, proposer);
+    timeCheck = new ViewTimeCheck(state, clocks);
+    changes = new ChangeRequests(loop, state, proposer, timeCheck);
     drains = new DrainRequests(loop, state, proposer, membership);
     storageCheck = new StorageCheck(environment, state, proposer, membership, term);
     witnesses = new CatalogWitnesses(loop, config, state, group, membership, term);
@@ -151,7 +153,7 @@ final class Leader {
             log,
             this::handleViewChange);
     chunks = new ChunkRequests(state, views);
-    queries = new StateQueries(state, membership, views, group);
+    queries = new StateQueries(state, membership, views, group, timeCheck);
     retention = new RetentionOffsets(state, membership, views, clock);
     commands = new MembershipCommands(loop, state, proposer, membership, log);
     versions = new VersionChanges(environment, state, proposer, membership);
@@ -250,7 +252,9 @@ final class Leader {
     storageCheck.checkRequest(request);
     RelationCatalog catalog = state.getCatalog();
     return switch (request) {
-      case GetEpochs(List<Long> viewIds) -> readState(() -> state.getEpochs(viewIds));
+      case GetEpochs(List<Long> viewIds) ->
+          readState(() -> timeCheck.addErrors(state.getEpochs(viewIds)));
+      case CatalogMessage.GetViewsAhead _ -> readState(timeCheck::listViewsAhead);
       case Heartbeat heartbeat -> {
         clocks.recordReading(heartbeat.nodeId(), heartbeat.clock());
         yield CompletableFuture.completedFuture(

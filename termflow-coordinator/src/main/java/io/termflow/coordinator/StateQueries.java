@@ -28,9 +28,15 @@ final class StateQueries {
   private final Membership membership;
   private final ViewRegistry views;
   private final ConsensusGroup coordinators;
+  private final ViewTimeCheck timeCheck;
 
   StateQueries(
-      ClusterState state, Membership membership, ViewRegistry views, ConsensusGroup coordinators) {
+      ClusterState state,
+      Membership membership,
+      ViewRegistry views,
+      ConsensusGroup coordinators,
+      ViewTimeCheck timeCheck) {
+    this.timeCheck = timeCheck;
     this.coordinators = coordinators;
     this.state = state;
     this.membership = membership;
@@ -71,7 +77,9 @@ final class StateQueries {
                         getReportedEpoch(view),
                         Math.max(0, wallMicros - views.getFreshMicros(view.viewId())) / 1000,
                         view.getStateBytes(),
-                        ViewInputs.findError(state, view),
+                        timeCheck.findError(view.viewId()) instanceof String error
+                            ? error
+                            : ViewInputs.findError(state, view),
                         view.getMemberIds()))
             .toList();
     return new ClusterStatus(nodes, viewStatuses, state.listResets(), state.getVersion());

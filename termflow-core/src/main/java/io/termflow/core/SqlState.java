@@ -89,6 +89,10 @@ public enum SqlState {
   REPLACEMENT_BEHIND("55000"),
   /** A view reaches a table by paths that start at different offsets. */
   INPUT_RANGES_DIFFER("55000"),
+  /**
+   * The time of a view that uses now() comes from clocks that were ahead, and are now corrected.
+   */
+  VIEW_TIME_AHEAD("55000"),
   CANT_CHANGE_RUNTIME_PARAM("55P02"),
   QUERY_CANCELED("57014"),
   /** The node cannot serve now, for example because it is not the leader. Nothing was changed. */

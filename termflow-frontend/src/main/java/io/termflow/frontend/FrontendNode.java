@@ -9,6 +9,7 @@ import io.termflow.frontend.cluster.GatewayContext;
 import io.termflow.frontend.metrics.KafkaMetrics;
 import io.termflow.frontend.monitoring.MonitoringServer;
 import io.termflow.frontend.replacement.ViewRepair;
+import io.termflow.frontend.replacement.ViewTimeRepair;
 import io.termflow.frontend.security.ClientSecurity;
 import io.termflow.frontend.service.Services;
 import io.termflow.frontend.wire.SqlServer;
@@ -75,6 +76,7 @@ public final class FrontendNode {
               isServing.set(true);
               kafka.start();
               ViewRepair.startThread(services);
+              ViewTimeRepair.startThread(services);
               LOGGER.info("accepting SQL clients on {}", sqlAddress);
             }
           }

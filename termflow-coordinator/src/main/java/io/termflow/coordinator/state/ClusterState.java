@@ -88,6 +88,9 @@ public final class ClusterState {
   private final Map<Long, Long> channelHolds = new TreeMap<>();
   private boolean isRebalancing;
 
+  /** Not in a snapshot. */
+  private long lastEntryMicros = Long.MAX_VALUE;
+
   public RelationCatalog getCatalog() {
     return catalog;
   }
@@ -191,7 +194,13 @@ public final class ClusterState {
     return isRebalancing;
   }
 
+  /** Returns the cluster's time at the last applied entry, or the maximum if that is unknown. */
+  public long getLastEntryMicros() {
+    return lastEntryMicros;
+  }
+
   public Outcome applyChange(Change change, long index, long wallMicros) {
+    lastEntryMicros = wallMicros;
     try {
       boolean isApplied =
           switch (change) {
@@ -485,7 +494,7 @@ public final class ClusterState {
     }
     Map<Long, String> oldNames = new HashMap<>();
     catalog.listRelations().forEach(relation -> oldNames.put(relation.id(), relation.name()));
-    catalog.publishDefinitions(change, view -> describePredecessor(view, true), wallMicros);
+    catalog.publishDefinitions(change, view -> describePredecessor(view, change.replacements()), wallMicros);
     change
         .replacements()
         .replacementIds()
@@ -518,14 +527,13 @@ public final class ClusterState {
     if (change.requiresCatchUp()) {
       change.replacementIds().entrySet().stream()
           .filter(entry -> !change.unreadableViewIds().contains(entry.getKey()))
-          .forEach(entry -> checkCaughtUp(entry.getKey(), entry.getValue()));
+          .forEach(entry -> checkCaughtUp(entry.getKey(), entry.getValue(), change));
     }
   }
 
   private void replaceViews(CatalogMessage.ReplaceViews change, long wallMicros) {
     checkCaughtUp(change);
-    catalog.replaceViews(
-        change, view -> describePredecessor(view, change.requiresCatchUp()), wallMicros);
+    catalog.replaceViews(change, view -> describePredecessor(view, change), wallMicros);
     change
         .replacementIds()
         .forEach(
@@ -564,14 +572,15 @@ public final class ClusterState {
   }
 
   /** A successor that is behind would have no epoch to serve if it failed before it caught up. */
-  private void checkCaughtUp(long replacedId, long replacementId) {
+  private void checkCaughtUp(
+      long replacedId, long replacementId, CatalogMessage.ReplaceViews change) {
     ViewRecord replacement = views.get(replacementId);
     if (replacement == null || !views.containsKey(replacedId)) {
       return;
     }
     Relation.View replaced = catalog.getView(replacedId);
     PinnedEpoch served = retainedEpochs.findServedEpoch(replacement);
-    if (served == null || describePredecessor(replaced, true).isAheadOf(served.epoch())) {
+    if (served == null || describePredecessor(replaced, change).isAheadOf(served.epoch())) {
       throw new TermflowException(
           SqlState.REPLACEMENT_BEHIND,
           "the replacement of materialized view \""
@@ -580,16 +589,22 @@ public final class ClusterState {
     }
   }
 
-  /** With {@code ignoresFailingEpochs}, the time and offsets are those that readers have seen. */
-  private Predecessor describePredecessor(Relation.View view, boolean ignoresFailingEpochs) {
+  /**
+   * If {@code change} requires a catch-up, the time and offsets are those that readers have seen.
+   */
+  private Predecessor describePredecessor(Relation.View view, CatalogMessage.ReplaceViews change) {
     ViewRecord record = getView(view.id());
     PinnedEpoch served = retainedEpochs.findServedEpoch(record);
     CommittedEpoch last =
-        !ignoresFailingEpochs ? record.committed() : served == null ? null : served.epoch();
+        !change.requiresCatchUp() ? record.committed() : served == null ? null : served.epoch();
     long lastEpoch = view.getEpochOffset() + record.getCommittedEpoch();
     return last == null
         ? new Predecessor(view.getFirstViewId(), lastEpoch, 0, List.of())
-        : new Predecessor(view.getFirstViewId(), lastEpoch, last.timeMicros(), last.offsets());
+        : new Predecessor(
+            view.getFirstViewId(),
+            lastEpoch,
+            change.aheadViewIds().contains(view.id()) ? 0 : last.timeMicros(),
+            last.offsets());
   }
 
   private void removeViews(Set<Long> relationIds, long wallMicros) {

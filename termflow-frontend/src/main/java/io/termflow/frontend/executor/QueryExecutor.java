@@ -311,7 +311,8 @@ final class QueryExecutor {
   private void sendViewWarnings() {
     for (Relation.View view : execution.views.views()) {
       ViewEpoch epoch = execution.getEpoch(view);
-      if (epoch.errorState() == SqlState.INPUT_RANGES_DIFFER) {
+      if (epoch.errorState() == SqlState.INPUT_RANGES_DIFFER
+          || epoch.errorState() == SqlState.VIEW_TIME_AHEAD) {
         throw new TermflowException(
             epoch.errorState(),
             "materialized view \"" + view.name() + "\" cannot be read: " + epoch.lastError());

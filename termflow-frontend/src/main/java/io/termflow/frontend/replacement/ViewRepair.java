@@ -137,7 +137,7 @@ public final class ViewRepair {
             .defectiveViews()
             .recordErrors(
                 services.cluster().callCoordinator(new GetClusterProgress(), cancellation));
-        if (isResponsibleFrontend()) {
+        if (isResponsibleFrontend(services, cancellation)) {
           views.forEach(view -> repairView(view.name()));
         }
       } catch (TermflowException failure) {
@@ -162,7 +162,7 @@ public final class ViewRepair {
         || !services.defectiveViews().listDefects(catalog, view).isEmpty();
   }
 
-  private boolean isResponsibleFrontend() {
+  static boolean isResponsibleFrontend(Services services, Cancellation cancellation) {
     String nodeId = services.cluster().getConfig().nodeId();
     return services
         .cluster()

@@ -35,6 +35,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -86,6 +87,9 @@ public final class ViewReplacement {
 
   /** Whether rows may be missing that are older than the time windows of the unchanged queries. */
   private boolean trustsWindows;
+
+  /** The views whose time is wrong, which their replacements need not reach. */
+  private List<Long> aheadViewIds = List.of();
 
   public ViewReplacement(
       Services services,
@@ -140,7 +144,7 @@ public final class ViewReplacement {
       keptProperties.add(ViewProperty.STATE_LIMIT);
     }
     replaceWithDependents(
-        replaced,
+        List.of(replaced),
         keepsErrorPolicy ? definition.withErrorPolicy(replaced.skipsFailingRows()) : definition,
         parallelism,
         keptProperties);
@@ -149,16 +153,22 @@ public final class ViewReplacement {
 
   /** Replaces {@code view} with a new plan of its own query. */
   void replanView(Relation.View view) {
-    listWithDependents(view).forEach(this::checkTimeZone);
     trustsWindows = defectiveViews.findDefect(oldCatalog, view.id()) != null;
+    replanViews(List.of(view));
+  }
+
+  /** Replaces {@code views}, which are in the catalog's order, in one switch. */
+  void replanViews(List<Relation.View> views) {
+    listWithDependents(views).forEach(this::checkTimeZone);
+    Relation.View first = views.getFirst();
     replaceWithDependents(
-        view, (Relation.View) bindStoredView(view), 0, List.of(ViewProperty.values()));
+        views, (Relation.View) bindStoredView(first), 0, List.of(ViewProperty.values()));
   }
 
   /** Throws if {@link #replanView} would fail for a reason that does not go away by itself. */
   void checkReplannable(Relation.View view) {
     trustsWindows = true;
-    List<Relation> oldViews = listWithDependents(view);
+    List<Relation> oldViews = listWithDependents(List.of(view));
     oldViews.forEach(this::checkTimeZone);
     checkInputIsRetained(oldViews, view);
     oldViews.forEach(this::checkBinding);
@@ -203,12 +213,14 @@ public final class ViewReplacement {
     }
   }
 
+  /** {@code definition} replaces the first of {@code views}, and the others keep their queries. */
   private void replaceWithDependents(
-      Relation.View replaced,
+      List<Relation.View> views,
       Relation.View definition,
       int parallelism,
       List<ViewProperty> keptProperties) {
-    List<Relation> oldViews = listWithDependents(replaced);
+    Relation.View replaced = views.getFirst();
+    List<Relation> oldViews = listWithDependents(views);
     for (Relation view : oldViews) {
       if (definition.listDependencyIds().contains(view.id())) {
         throw new TermflowException(
@@ -240,9 +252,10 @@ public final class ViewReplacement {
         switchViews(properties, switcher);
       }
     } catch (TermflowException failure) {
-      Relation first = replacements.get(replaced.id());
-      if (first != null && !isStaged) {
-        dropAfterFailure(first, failure);
+      for (Relation.View view : views) {
+        if (!isStaged && replacements.get(view.id()) instanceof Relation replacement) {
+          dropAfterFailure(replacement, failure);
+        }
       }
       throw failure.getSqlState() == SqlState.UNDEFINED_TABLE
               || failure.getSqlState() == SqlState.DUPLICATE_TABLE
@@ -268,7 +281,7 @@ public final class ViewReplacement {
     Map<Long, Long> ids = new LinkedHashMap<>();
     replacements.forEach((id, replacement) -> ids.put(id, replacement.id()));
     return new CatalogMessage.ReplaceViews(
-        ids, properties, /* requiresCatchUp= */ true, List.copyOf(unreadableViewIds));
+        ids, properties, /* requiresCatchUp= */ true, List.copyOf(unreadableViewIds), aheadViewIds);
   }
 
   /**
@@ -281,6 +294,7 @@ public final class ViewReplacement {
     long nextPauseMillis = Long.MIN_VALUE;
     try {
       while (true) {
+        aheadViewIds = cluster.callCoordinator(new CatalogMessage.GetViewsAhead(), cancellation).viewIds();
         long waitMillis = awaitReplacements();
         if (haveAllCaughtUp() && trySwitch(createSwitch(properties), switcher)) {
           return;
@@ -360,11 +374,12 @@ public final class ViewReplacement {
                     && isBehind(replacement, EpochClient.findView(epochs, entry.getKey())));
   }
 
-  private static boolean isBehind(ViewEpoch replacement, @Nullable ViewEpoch replaced) {
+  private boolean isBehind(ViewEpoch replacement, @Nullable ViewEpoch replaced) {
     CommittedEpoch last = replaced == null ? null : replaced.committed();
+    boolean isAhead = replaced != null && aheadViewIds.contains(replaced.viewId());
     return replacement.committed() == null
         || (last != null
-            && new Predecessor(0, last.epoch(), last.timeMicros(), last.offsets())
+            && new Predecessor(0, last.epoch(), isAhead ? 0 : last.timeMicros(), last.offsets())
                 .isAheadOf(replacement.committed()));
   }
 
@@ -385,12 +400,15 @@ public final class ViewReplacement {
   }
 
   /** The catalog lists each view after its inputs. */
-  private List<Relation> listWithDependents(Relation view) {
-    Map<Long, Relation> views = new LinkedHashMap<>(Map.of(view.id(), view));
+  private List<Relation> listWithDependents(List<Relation.View> roots) {
+    Set<Long> rootIds = roots.stream().map(Relation::id).collect(Collectors.toSet());
+    Map<Long, Relation> views =
+        new LinkedHashMap<>(Map.of(roots.getFirst().id(), roots.getFirst()));
     for (Relation relation : oldCatalog.getRelations()) {
       if (!relation.isReplacement()
-          && relation.listDependencyIds().stream().anyMatch(views::containsKey)) {
-        views.put(relation.id(), relation);
+          && (rootIds.contains(relation.id())
+              || relation.listDependencyIds().stream().anyMatch(views::containsKey))) {
+        views.putIfAbsent(relation.id(), relation);
       }
     }
     return List.copyOf(views.values());

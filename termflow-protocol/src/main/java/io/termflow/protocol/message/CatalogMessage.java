@@ -234,15 +234,17 @@ public sealed interface CatalogMessage extends Message {
    * @param requiresCatchUp whether each replacement must have reached the epoch that its view
    *     serves; false in older logs
    * @param unreadableViewIds the views that serve no epoch, so that none must be reached
+   * @param aheadViewIds the views whose time is wrong, so that their replacements need not reach it
    */
   @StoredName("ReplaceViews")
   record ReplaceViews(
       Map<Long, Long> replacementIds,
       @Added Map<Long, List<ViewProperty>> keptProperties,
       @Added boolean requiresCatchUp,
-      @Added List<Long> unreadableViewIds)
+      @Added List<Long> unreadableViewIds,
+      @Added List<Long> aheadViewIds)
       implements CatalogChange {
-    public static final ReplaceViews NONE = new ReplaceViews(Map.of(), Map.of(), true, List.of());
+    public static final ReplaceViews NONE = new ReplaceViews(Map.of(), Map.of(), true, List.of(), List.of());
 
     public boolean keepsProperty(long viewId, ViewProperty property) {
       return keptProperties.getOrDefault(viewId, List.of()).contains(property);
@@ -337,6 +339,11 @@ public sealed interface CatalogMessage extends Message {
       return isLost && errorState == null;
     }
   }
+
+  record GetViewsAhead() implements CatalogMessage, Request<ViewsAhead> {}
+
+  /** The views whose time is over a minute ahead of the time on which the hosts agree. */
+  record ViewsAhead(List<Long> viewIds) implements CatalogMessage {}
 
   record GetViewPlan(long viewId) implements CatalogMessage, Request<ViewPlan> {}
 

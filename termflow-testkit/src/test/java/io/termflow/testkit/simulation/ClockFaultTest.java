@@ -28,9 +28,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Epoch time and retention under clock steps, wrong clocks, suspensions and outages. */
@@ -248,6 +250,60 @@ class ClockFaultTest {
     client.stop();
     cluster.runUntil(client::isIdle, TIMEOUT_MILLIS);
     history.checkHistory();
+  }
+
+  /** All clocks step together and stay, with or without a restart, also before any confirmation. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void clocksThatStayWrongExpireNoRowEarly(int seed) {
+    startCluster(seed, seed % 3 == 0 ? 3 : 1, seed % 2 == 0 ? 3 : 1);
+    client.stop();
+    cluster.runUntil(client::isIdle, TIMEOUT_MILLIS);
+    cluster.await(
+        client.changeCatalog(new DropRelations(List.of(views.getFirst().id()), false)),
+        TIMEOUT_MILLIS);
+    RandomGenerator random = cluster.getRandom();
+    var row = Workload.EVENTS.columns().stream().map(_ -> Value.NULL).toList();
+    var rows = List.of(Batch.fromRows(Workload.EVENTS.getColumnTypes(), List.of(row)));
+    long initialRowCount = listRanges().stream().mapToLong(PartitionRange::endOffset).sum();
+    List<Long> writeMicros = new ArrayList<>();
+    for (int step = 0; step < 40; step++) {
+      if (random.nextInt(6) == 0) {
+        long offsetMicros = random.nextLong(-1, 3) * DAY_MICROS / (random.nextBoolean() ? 1 : 200);
+        machines.forEach(machine -> machine.setClockOffsetMicros(offsetMicros));
+      }
+      if (random.nextInt(8) == 0) {
+        int roleIndex = random.nextInt(3);
+        machines.stream()
+            .filter(
+                machine ->
+                    roleIndex == 2
+                        || machine.getConfig().role()
+                            == (roleIndex == 0 ? Role.LOG : Role.COORDINATOR))
+            .forEach(SimulatedMachine::losePower);
+        machines.forEach(this::startNode);
+      }
+      writeMicros.add(cluster.getWallMicros());
+      cluster.await(
+          log.write(Workload.EVENTS, new InsertRows(rows, null, "UTC"), null), TIMEOUT_MILLIS);
+      cluster.runFor(random.nextLong(100_000));
+      long removedCount = countRemovedRows() - initialRowCount;
+      long cutoffMicros = cluster.getWallMicros() - RETENTION_MILLIS * 1000 + 2_000_000;
+      long expiredCount = writeMicros.stream().filter(micros -> micros < cutoffMicros).count();
+      assertTrue(
+          removedCount <= expiredCount,
+          "step "
+              + step
+              + ": "
+              + removedCount
+              + " rows are removed, but "
+              + expiredCount
+              + " have expired");
+    }
+  }
+
+  static IntStream listSeeds() {
+    return IntStream.rangeClosed(1, Integer.getInteger("termflow.clock.seeds", 4));
   }
 
   private void startCluster(long seed, int replicaCount, int hostCount) {
