@@ -40,6 +40,9 @@ a new leader does not know what the members saved last. It also fails without th
 end its wait, and then vote for C after A has failed. The peers' last entries would be a wrong bound there, because an
 uncommitted one can vanish with its member and block every election.
 
+`copy_from_before_growth_hides_coordinators.py` killed all coordinators half a second after one was added, and the group waited, because
+no record listed that member yet. A member therefore counts as recovered only once it is a holder, which takes up to a second longer.
+
 Options that were not taken:
 
 - Recording the holders before each acknowledgement would close the interval after C's failure, but not the one before it, and adds a sync to a failover.

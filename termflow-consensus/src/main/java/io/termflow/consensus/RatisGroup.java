@@ -83,6 +83,11 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener, Pe
   /** Unlike {@link VoteGuard#isRecovered}, true only once the storage marker is written. */
   private volatile boolean hasRecovered;
 
+  /** The version of the {@link ReplicationRecord} on the disk at the start. */
+  private final LogPosition initialVersion;
+
+  private volatile boolean hasBeenHolder;
+
   // Confined to the submitter.
   private final ClientId clientId = ClientId.randomId();
   private long nextCallId;
@@ -124,6 +129,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener, Pe
             environment.getConfig(),
             marker.getGroupDirectory(),
             this::handleFailure);
+    initialVersion = store.getState().replication().version();
     OperatorRequest.ACCEPT_LOSS.discardRequest(environment.getDisk());
     guard =
         new VoteGuard(
@@ -611,7 +617,14 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener, Pe
 
   @Override
   public boolean isRecovering() {
-    return isClosed || !hasRecovered;
+    if (hasRecovered && !hasBeenHolder) {
+      // Before that, this member could not confirm a peer's disk after a failure of all members.
+      ReplicationRecord saved = store.getState().replication();
+      hasBeenHolder =
+          members.getLoggedMembers().getMemberCount() == 1
+              || (!saved.version().equals(initialVersion) && saved.isHolder(layout.selfIndex()));
+    }
+    return isClosed || !hasBeenHolder;
   }
 
   @Override
