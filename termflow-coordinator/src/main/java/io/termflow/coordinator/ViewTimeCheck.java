@@ -63,7 +63,8 @@ final class ViewTimeCheck {
             error,
             SqlState.VIEW_TIME_AHEAD,
             view.committed(),
-            view.isLost());
+            view.isLost(),
+            view.hasStoppedInput());
   }
 
   /** Throws the error of {@link #findError}. */

@@ -494,7 +494,8 @@ public final class ClusterState {
     }
     Map<Long, String> oldNames = new HashMap<>();
     catalog.listRelations().forEach(relation -> oldNames.put(relation.id(), relation.name()));
-    catalog.publishDefinitions(change, view -> describePredecessor(view, change.replacements()), wallMicros);
+    catalog.publishDefinitions(
+        change, view -> describePredecessor(view, change.replacements()), wallMicros);
     change
         .replacements()
         .replacementIds()

@@ -294,7 +294,8 @@ public final class ViewReplacement {
     long nextPauseMillis = Long.MIN_VALUE;
     try {
       while (true) {
-        aheadViewIds = cluster.callCoordinator(new CatalogMessage.GetViewsAhead(), cancellation).viewIds();
+        aheadViewIds =
+            cluster.callCoordinator(new CatalogMessage.GetViewsAhead(), cancellation).viewIds();
         long waitMillis = awaitReplacements();
         if (haveAllCaughtUp() && trySwitch(createSwitch(properties), switcher)) {
           return;

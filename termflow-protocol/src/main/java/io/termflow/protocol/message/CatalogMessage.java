@@ -244,7 +244,8 @@ public sealed interface CatalogMessage extends Message {
       @Added List<Long> unreadableViewIds,
       @Added List<Long> aheadViewIds)
       implements CatalogChange {
-    public static final ReplaceViews NONE = new ReplaceViews(Map.of(), Map.of(), true, List.of(), List.of());
+    public static final ReplaceViews NONE =
+        new ReplaceViews(Map.of(), Map.of(), true, List.of(), List.of());
 
     public boolean keepsProperty(long viewId, ViewProperty property) {
       return keptProperties.getOrDefault(viewId, List.of()).contains(property);
