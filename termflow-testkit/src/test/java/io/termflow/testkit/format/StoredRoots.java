@@ -21,28 +21,18 @@ final class StoredRoots {
   }
 
   static Map<String, Class<?>> listRoots() throws ClassNotFoundException {
-    return Map.of(
-        "backup-record",
-        BackupRecord.class,
-        "cluster-identity",
-        ClusterVersion.class,
-        "coordinator-change",
-        Change.class,
-        "coordinator-position",
-        MembershipMessage.CoordinatorPosition.class,
-        "coordinator-snapshot",
-        Class.forName(ClusterState.class.getName() + "$Image"),
-        "kafka-position",
-        PartitionPosition.class,
-        "log-entry",
-        LogCommand.LogEntry.class,
-        "log-merge-state",
-        StateEntry.class,
-        "log-rows",
-        LogMessage.EncodedRows.class,
-        "log-snapshot",
-        Class.forName(LogState.class.getName() + "$LogSnapshot"),
-        "raft-replication",
-        Class.forName("io.termflow.consensus.ReplicationStore$State"));
+    return Map.ofEntries(
+        Map.entry("backup-record", BackupRecord.class),
+        Map.entry("cluster-identity", ClusterVersion.class),
+        Map.entry("coordinator-change", Change.class),
+        Map.entry("coordinator-position", MembershipMessage.CoordinatorPosition.class),
+        Map.entry("coordinator-snapshot", Class.forName(ClusterState.class.getName() + "$Image")),
+        Map.entry("kafka-position", PartitionPosition.class),
+        Map.entry("log-entry", LogCommand.LogEntry.class),
+        Map.entry("log-merge-state", StateEntry.class),
+        Map.entry("log-rows", LogMessage.EncodedRows.class),
+        Map.entry("log-snapshot", Class.forName(LogState.class.getName() + "$LogSnapshot")),
+        Map.entry(
+            "raft-replication", Class.forName("io.termflow.consensus.ReplicationStore$State")));
   }
 }
