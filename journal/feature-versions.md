@@ -55,9 +55,16 @@ and raises every disk format.
 Raising all formats, and not one, found a real defect: `StorageMarker` compared the whole text of `raft-identity`, so no Raft member could have
 restarted after a change of that format. `BackupFormat.VERSION` was a constant, which would have labeled backups before the finalization with the new version.
 
+## A leader resigned when its followers restarted in turn
+
+One of four runs of the upgrade test exceeded the limit, with 2.37 s, and another took 1.72 s. The logs of the first were lost. Those of the second showed a
+log leader that resigned as slow at the moment when a follower stopped, and 1.5 s without a leader. `LeaderLinkMonitor` counted the whole outage of the follower that
+had just returned as the delay of one renewal, and the silence of the stopped one as an overdue renewal, so all followers seemed delayed. A refused connection now
+removes the follower's samples. `FollowerRestartTest` fails without that.
+
 ## Measurements
 
 | What | Result |
 |---|---|
-| `test_rolling_upgrade`: 11 nodes on 4 cores, 21 restarts, 500 rows per write, about 17 writes/s | A write was visible in all views after 0.24 s (median before the upgrade), and after 0.87 s at worst |
+| `test_rolling_upgrade`: 11 nodes on 4 cores, 21 restarts, 500 rows per write, about 1,000 writes | A write was visible after 0.20 to 0.25 s (median before the upgrade). The worst delay of each run was 0.87, 2.37, 1.72 and 0.79 s before the fix above, and 0.85, 0.73 and 0.87 s with it |
 | Encoding one `CommitEpoch` and one `GetLeader`, four alternating runs on a loaded machine | 1,105 to 1,212 ns before, and 1,145 to 1,205 ns with the gates |

@@ -136,6 +136,7 @@ def test_rolling_upgrade(start_network_cluster, next_build, tmp_path):
         assert sorted(cluster.run_sql(f"TABLE {view_name}")) == expected_rows
     max_delay_seconds = max(workload.list_delays(baseline_start_time))
     print(f"{len(workload.write_start_times)} writes; {baseline_seconds=:.2f} {max_delay_seconds=:.2f}")
+    print(f"slow writes, by their start: {workload.describe_slow_writes()}")
     assert max_delay_seconds - baseline_seconds <= MAX_EXTRA_DELAY_SECONDS
 
     # The old build restores a backup that the new one has taken before the finalization.

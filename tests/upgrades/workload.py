@@ -15,6 +15,7 @@ KEY_COUNT = 50
 REGION_COUNT = 7
 INTERVAL_SECONDS = 0.05
 RETRY_TIMEOUT_SECONDS = 60
+SLOW_WRITE_SECONDS = 0.8
 
 # Each view has the columns (k, row_count, total). The function maps a row's key to its group.
 VIEWS: dict[str, tuple[str, Callable[[int], int]]] = {
@@ -129,3 +130,12 @@ class Workload:
 
     def list_delays(self, first_start_time: float) -> list[float]:
         return [delay for start, delay in self.delays if start >= first_start_time]
+
+    def describe_slow_writes(self) -> dict[str, float]:
+        """Returns the longest delay for each second of the wall clock, which the nodes' logs use."""
+        clock_offset = time.time() - time.monotonic()
+        return {
+            time.strftime("%H:%M:%S", time.localtime(start + clock_offset)): round(delay, 2)
+            for start, delay in sorted(self.delays, key=lambda entry: entry[1])
+            if delay > SLOW_WRITE_SECONDS
+        }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.EventLoop;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -339,6 +340,10 @@ final class PeerMonitors {
       return status;
     } catch (IOException failure) {
       LOGGER.debug("cannot renew the lease with member {}", peerIndex, failure);
+      if (failure instanceof ConnectException) {
+        // The follower is down, so neither its silence nor its next response measures a delay.
+        linkMonitor.removeFollower(peerIndex);
+      }
       return null;
     }
   }
