@@ -42,6 +42,10 @@ does a dry run list the problems.
 **A repeated snapshot.** Deleting the rows that it omits is right after a crash, and wrong for a snapshot with a filter. Their events are the same, so the table stops until
 `missing_snapshot_rows` says which it is.
 
+**An update that omits values of an unknown row** stops its partition before the record, like any other record that cannot be applied. A hidden row would let an
+incremental snapshot supply the values later, but the position would pass a record that the table lacks. With the real connector it occurred once: PostgreSQL's
+`TRUNCATE` is not MVCC-safe, so a first snapshot saw an empty table, and the stream then had updates from before the truncate.
+
 ## Wrong guesses
 
 - "Within a partition, offsets order a truncate." Not in a topic with several: a crash can lose the truncate and keep later events, and
@@ -50,5 +54,7 @@ does a dry run list the problems.
   `SeededHistoryTest` found this at its fifth seed. All partitions must have passed every row of the key.
 - "MySQL checks constraints for each row, so a conflict there is final at once." A source table need not have the constraint. The test with the real
   connector stopped at its first swap of two codes. Only a later GTID ends a transaction now.
+- "A repeated snapshot needs no test under load." There, the rows that it omitted conflicted with later rows during the ten seconds before their deletion, and
+  stopped the table. Such a conflict now waits for the snapshot's check.
 - "Completing a waiting row is a removal and an insertion." That made it the latest row of its key, and the real latest one was then dropped
   as replaced. One history in about 500 showed it.

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.batch.Value;
 import io.termflow.core.type.TypeKind;
+import io.termflow.log.limits.LogLimits;
 import io.termflow.log.merge.MergeState.Kind;
 import io.termflow.log.merge.StateEntry.Deletion;
 import io.termflow.log.merge.StateEntry.Origin;
@@ -313,9 +314,30 @@ public final class ChangeMerger {
       boolean hasCopiedValues =
           old.hasCopiedValues() || (old.origin() != null && old.origin().partition() != partition);
       version = deletedRows.copyValues(createVersion(change, origin, newRow, hasCopiedValues), old);
+      checkGrowth(origin, old, version);
     }
     boolean sharesRecordKey = removeSelected(change, candidates, old, oldRow);
     addVersion(version, origin, sharesRecordKey);
+  }
+
+  /** A record bounds the size of its own values, but not of those that it omits. */
+  private static void checkGrowth(Origin origin, RowVersion old, RowVersion version) {
+    long rowBytes = countBytes(version);
+    if (rowBytes > LogLimits.MAX_ROW_BYTES && rowBytes > countBytes(old)) {
+      throw new ProblemException(
+          MergeProblem.Kind.OMITTED_VALUES,
+          origin,
+          "with the values that the event omits, the row would have "
+              + rowBytes
+              + " bytes, and the limit is "
+              + LogLimits.MAX_ROW_BYTES);
+    }
+  }
+
+  private static long countBytes(RowVersion version) {
+    return getValues(version).stream()
+        .mapToLong(value -> value instanceof Value.BytesValue(byte[] bytes) ? bytes.length : 0)
+        .sum();
   }
 
   /** For arrays of these types, Debezium sends NULL instead of its placeholder. */

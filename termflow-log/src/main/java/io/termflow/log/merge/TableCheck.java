@@ -139,12 +139,17 @@ public final class TableCheck {
     if (incomplete == null && (rows.size() <= 1 || !isSettled)) {
       return isSettled;
     }
+    boolean awaitsSnapshotCheck =
+        bounds.getSnapshot() instanceof Snapshot snapshot
+            && !snapshot.isChecked()
+            && rows.stream().anyMatch(bounds::isOmittedBySnapshot);
     boolean isOverdue =
         hasTimedOut(entry)
-            || rows.stream()
-                .map(RowVersion::origin)
-                .filter(Objects::nonNull)
-                .allMatch(this::haveAllPassed);
+            || (!awaitsSnapshotCheck
+                && rows.stream()
+                    .map(RowVersion::origin)
+                    .filter(Objects::nonNull)
+                    .allMatch(this::haveAllPassed));
     if (incomplete != null) {
       if (isOverdue
           && reportProblem(

@@ -17,6 +17,7 @@ import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.plan.Expression;
+import io.termflow.log.limits.LogLimits;
 import io.termflow.protocol.message.LogMessage.MergeProblem;
 import io.termflow.protocol.message.LogMessage.MergeProblem.Kind;
 import io.termflow.protocol.message.LogMessage.SweepRows;
@@ -264,6 +265,29 @@ class ChangeMergerTest {
     table.runSweep(new SweepRows(0, null, table.createContext()));
     assertEquals(List.of(), table.checkTable(false));
     assertEquals(Set.of(createRow(1, 0, "a"), createRow(4, 0, "later")), table.getRows());
+  }
+
+  @Test
+  void conflictWithARowThatASnapshotOmitsWaitsForTheSnapshotsCheck() {
+    var table = new MergedTable(1, 1);
+    applyEvents(
+        table,
+        0,
+        createEvent(CREATE, 10, createRow(1, 7, "deleted")),
+        createSnapshotRow(20, SnapshotPart.LAST, createRow(2, 7, "a")),
+        createEvent(CREATE, 30, createRow(3, 8, "b")));
+    assertEquals(List.of(), table.checkTable(false));
+    table.nowMillis += TableCheck.SNAPSHOT_DELAY_MILLIS;
+    assertEquals(List.of(Kind.MISSING_ROWS), listKinds(table.checkTable(false)));
+  }
+
+  @Test
+  void omittedValuesCannotGrowARowBeyondTheLimit() {
+    var table = new MergedTable(0, 1);
+    Value large = Value.of(new byte[(int) LogLimits.MAX_ROW_BYTES / 2 + 1]);
+    applyEvents(table, 0, createEvent(CREATE, 10, List.of(Value.of(1), Value.NULL, large)));
+    SourceEvent update = createEvent(UPDATE, 20, List.of(Value.of(1), large, Value.of(OMITTED)));
+    assertEquals(List.of(Kind.OMITTED_VALUES), listKinds(table.applyEvent(0, update)));
   }
 
   @Test
