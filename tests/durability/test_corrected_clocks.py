@@ -4,6 +4,7 @@ import time
 
 import psycopg
 import pytest
+
 from harness import wait_until
 from recovery_support import SteppedClock
 
