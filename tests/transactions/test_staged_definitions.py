@@ -79,6 +79,10 @@ def test_failed_batch_with_writes_or_commit_points_changes_nothing(client, mode,
     assert client.execute("TABLE t ORDER BY 1").fetchall() == [(1, 0, "y"), (2, 5, "x")]
 
 
+def test_error_after_a_procedure_reports_its_effect(connection):
+    assert run_batch(connection, ["CALL termflow.rebalance()", "SELECT 1 / 0"], "query") == "40003"
+
+
 def test_flush_publishes_writes_but_no_drop(client):
     script = "UPDATE t SET n = 1; DROP MATERIALIZED VIEW doubled; FLUSH; SELECT 1 / (sum - 2) FROM total"
     assert run_batch(client, split_script(script), "query") == "40003"

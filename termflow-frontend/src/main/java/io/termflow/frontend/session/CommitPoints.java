@@ -58,14 +58,26 @@ final class CommitPoints {
     boolean hadDefinitions = !definitions.isEmpty();
     if (session.isInBlock()) {
       prepareInBlock(statement, execution);
-    } else if (statement instanceof BoundStatement.CallProcedure
-        || statement instanceof BoundStatement.Subscribe) {
+    } else if (hasImmediateEffect(statement) || statement instanceof BoundStatement.Subscribe) {
       commitWithoutDrops();
     }
     if (!definitions.isEmpty()) {
       prepareForStagedDefinitions(statement, execution);
     }
     return hadDefinitions && definitions.isEmpty();
+  }
+
+  /** Follows a statement that has succeeded. */
+  void finishStatement(Execution execution) {
+    if (hasImmediateEffect(execution.plan.binding().statement())) {
+      transaction.recordEarlyCommit();
+    }
+  }
+
+  /** Returns whether {@code statement} changes the cluster in a way that cannot be staged. */
+  static boolean hasImmediateEffect(BoundStatement statement) {
+    return statement instanceof BoundStatement.CallProcedure
+        || statement instanceof BoundStatement.ResumeTable;
   }
 
   /** Returns whether a query that has exceeded a limit can read its views' results instead. */
@@ -118,8 +130,9 @@ final class CommitPoints {
   }
 
   private void prepareForStagedDefinitions(BoundStatement statement, Execution execution) {
-    Relation.View view =
+    Relation target =
         switch (statement) {
+          case BoundStatement.ResumeTable resume -> resume.table();
           case BoundStatement.Subscribe subscribe -> subscribe.view();
           case BoundStatement.ExplainView explain when explain.isAnalyzed() -> explain.view();
           case BoundStatement.Explain _ -> null;
@@ -129,8 +142,8 @@ final class CommitPoints {
                   .findFirst()
                   .orElse(null);
         };
-    if (view != null && ProvisionalIds.isProvisional(view)) {
-      checkOutsideBlock("materialized view \"" + view.name() + "\" has no epoch");
+    if (target != null && ProvisionalIds.isProvisional(target)) {
+      checkOutsideBlock("\"" + target.name() + "\" does not run");
       transaction.commitEarly(/* publishesDefinitions= */ true);
     } else if (!(statement instanceof BoundStatement.Explain)) {
       prepareQuery(execution);

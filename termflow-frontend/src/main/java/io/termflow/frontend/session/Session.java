@@ -391,7 +391,9 @@ public final class Session implements AutoCloseable {
       }
       StagedDefinitions.Position start = transaction.getDefinitions().getPosition();
       try {
-        return executor.executeStatement(execution);
+        Result result = executor.executeStatement(execution);
+        commitPoints.finishStatement(execution);
+        return result;
       } catch (TermflowException failure) {
         if (execution.hasOnlyStaged()) {
           transaction.getDefinitions().truncateChanges(start);

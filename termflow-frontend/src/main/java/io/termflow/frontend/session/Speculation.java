@@ -6,7 +6,6 @@ import io.termflow.frontend.statement.Result;
 import io.termflow.frontend.statement.StatementPlan;
 import io.termflow.sql.ast.StatementNode;
 import io.termflow.sql.ast.UtilityStatement;
-import io.termflow.sql.binder.BoundStatement;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,7 +85,7 @@ final class Speculation {
       return plan.query() == null
           && !statement.returnsRows()
           && !plan.binding().usesSessionFunctions()
-          && !(plan.binding().statement() instanceof BoundStatement.CallProcedure);
+          && !CommitPoints.hasImmediateEffect(plan.binding().statement());
     } catch (TermflowException failure) {
       // The caller reports the error when it binds the statement.
       return true;

@@ -316,6 +316,10 @@ public final class Transaction {
         : failure;
   }
 
+  void recordEarlyCommit() {
+    hasCommittedEarly = true;
+  }
+
   public boolean hasCommittedEarly() {
     return hasCommittedEarly;
   }
