@@ -20,9 +20,21 @@ coordinator's own `RelationCatalog`, so no rule exists twice. The commit sends t
 
 - The log keeps the definition of a keyed table that has the most dropped columns. A dry run with a staged `DROP COLUMN` would have removed `NOT NULL` for good,
   so the log gets such a column as nullable, not as dropped.
+- The first version built new views before it stored any row of a new table. A view that a later row suspended then kept an empty result, which
+  `DependentViewTest` showed. The rows that precede a view are now stored at its statement.
+- `CALL termflow.drain` shared the path of definitions, and was staged by mistake until `SecuredClusterTest` failed.
 - A raised rename count fences other writers, so only the publication raises it.
 - `RENAME; CREATE; INSERT ... SELECT; DROP` in one query lost no concurrent write, because the read fenced the old name. With a staged rename it would. Such a read therefore
   publishes first, after a speculative run of the rest of the batch.
+
+**Cost.** Seconds for one query, in three alternating runs on four shared cores with one worker:
+
+| Query | `9ed61b1f` | Staged |
+|---|---|---|
+| A table, a view, `INSERT`, `FLUSH` and a read | 0.07, 0.07, 0.06 | 0.76 (first view of its cluster), 0.12, 0.10 |
+| 500 tables | 3.17, 2.61, 1.80 | 0.53, 0.24, 0.09 |
+| 100 tables with one `INSERT` each | 0.54, 0.64, 0.53 | 0.75, 0.97, 1.03 |
+| 30 views | 0.67, 0.67, 0.63 | 0.76, 0.54, 0.45 |
 
 **Changed tests.** `TransactionTest` required that a table exists after its batch had failed with `23505`, and that a refused `DROP` commits the earlier write. It now requires the opposite of both.
 

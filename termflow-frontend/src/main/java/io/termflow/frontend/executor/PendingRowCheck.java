@@ -46,6 +46,7 @@ final class PendingRowCheck {
         isEvaluable && tryEvaluate(session, name)
             ? StagedDefinitions.ViewCheck.EVALUATED
             : StagedDefinitions.ViewCheck.AFTER_WRITES);
+    transaction.storeViewInput(upstream);
   }
 
   private static boolean hasPendingWrites(Transaction transaction, List<Relation> relations) {

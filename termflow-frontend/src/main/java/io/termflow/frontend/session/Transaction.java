@@ -177,6 +177,17 @@ public final class Transaction {
     }
   }
 
+  /**
+   * Lets a new view start on the rows that precede it in staged tables, so that it has a result
+   * even if a later row suspends it. A savepoint could not undo those writes, and the retry of a
+   * write id would not separate them.
+   */
+  public void storeViewInput(List<Relation> inputs) {
+    if (block == null && scope == null) {
+      writes.storeStagedWrites(inputs);
+    }
+  }
+
   public void checkOutcomes() {
     writes.listWrites().forEach(PendingWrites::checkOutcomes);
   }

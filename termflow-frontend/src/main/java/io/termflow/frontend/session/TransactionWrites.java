@@ -125,6 +125,25 @@ final class TransactionWrites {
     }
   }
 
+  /**
+   * Stores the writes to the staged tables among {@code relations}, which no other session sees.
+   */
+  void storeStagedWrites(List<Relation> relations) {
+    for (Relation relation : relations) {
+      if (relation instanceof Relation.Table table
+          && ProvisionalIds.isProvisional(table)
+          && findWrites(table.id()) instanceof PendingWrites writes
+          && writes.getStatementCount() > 0) {
+        writes.updateDefinition(table);
+        commitTables(List.of(writes));
+        writesByTable.remove(table.id());
+      }
+    }
+    if (isEmpty()) {
+      close();
+    }
+  }
+
   /** Keeps the reservation of a block, which also covers its savepoints. */
   void clear() {
     writesByTable.clear();
