@@ -57,4 +57,4 @@ incremental snapshot supply the values later, but the position would pass a reco
 - "A repeated snapshot needs no test under load." There, the rows that it omitted conflicted with later rows during the ten seconds before their deletion, and
   stopped the table. Such a conflict now waits for the snapshot's check.
 - "Completing a waiting row is a removal and an insertion." That made it the latest row of its key, and the real latest one was then dropped
-  as replaced. One history in about 500 showed it.
+  as replaced. The first history that showed it had seed 501.

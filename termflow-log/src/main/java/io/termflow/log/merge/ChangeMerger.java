@@ -4,7 +4,6 @@ import static io.termflow.log.merge.VersionStore.getValues;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.batch.Value;
-import io.termflow.core.type.TypeKind;
 import io.termflow.log.limits.LogLimits;
 import io.termflow.log.merge.MergeState.Kind;
 import io.termflow.log.merge.StateEntry.Deletion;
@@ -20,9 +19,7 @@ import io.termflow.protocol.model.SourceChange.Operation;
 import io.termflow.protocol.model.SourcePosition;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.EnumSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,18 +27,8 @@ import org.jspecify.annotations.Nullable;
 public final class ChangeMerger {
   static final String FULL_IDENTITY_HINT = "; set REPLICA IDENTITY FULL on the source table";
 
-  /** PostgreSQL omits a value only if its row has about twice this size. */
-  private static final int MIN_OMITTED_ARRAY_BYTES = 1000;
-
-  private static final Set<TypeKind> ELEMENTS_WITHOUT_PLACEHOLDER =
-      EnumSet.of(
-          TypeKind.SMALLINT,
-          TypeKind.REAL,
-          TypeKind.DOUBLE,
-          TypeKind.NUMERIC,
-          TypeKind.TIME,
-          TypeKind.TIMESTAMP,
-          TypeKind.TIMESTAMPTZ);
+  /** Each event of a key reads all of its rows. */
+  static final int MAX_SHARING_ROW_COUNT = 1000;
 
   private final Relation.Table table;
   private final MergeContext context;
@@ -52,12 +39,13 @@ public final class ChangeMerger {
   private final DeletedRows deletedRows;
   private final TableBounds bounds;
   private final PartitionProgress progress;
+  private final NullArrayCheck nullArrays;
 
   /** Whether a column outside the key can have a value that an event omits. */
   private final boolean hasLargeColumns;
 
-  /** The columns that {@link #checkNullArrays} examines. */
-  private final List<Integer> arrayColumns;
+  /** False if no key can have several rows. */
+  private boolean hasUnresolvedKeys;
 
   private ChangeMerger(
       Relation.Table table, SortedRows rows, SortedRows stateRows, MergeChanges request) {
@@ -70,15 +58,9 @@ public final class ChangeMerger {
     deletedRows = new DeletedRows(state, versions, context);
     bounds = new TableBounds(state, context);
     progress = new PartitionProgress(state, partition);
-    arrayColumns =
-        table.listVisiblePositions().stream()
-            .filter(
-                column -> {
-                  TypeKind kind = table.columns().get(column).type().kind();
-                  return kind.isArray()
-                      && ELEMENTS_WITHOUT_PLACEHOLDER.contains(kind.getElementKind());
-                })
-            .toList();
+    nullArrays = new NullArrayCheck(table, state, deletedRows, context);
+    MergeState.Address unresolved = Kind.UNRESOLVED_KEY.createAddress();
+    hasUnresolvedKeys = state.findNextAddress(unresolved, unresolved) != null;
     hasLargeColumns =
         table.listVisiblePositions().stream()
             .anyMatch(
@@ -220,6 +202,12 @@ public final class ChangeMerger {
       List<RowVersion> candidates,
       List<Value> newRow,
       boolean followsDeletion) {
+    if (change.operation() == Operation.CREATE) {
+      nullArrays.checkCreation(origin, newRow, followsDeletion);
+    }
+    if (change.operation() == Operation.CREATE || candidates.isEmpty()) {
+      checkSharingRowCount(origin, newRow);
+    }
     RowVersion version = createVersion(change, origin, newRow, false);
     if (!version.isComplete()) {
       version = completeKeyChange(change, version, origin, candidates, followsDeletion);
@@ -296,8 +284,14 @@ public final class ChangeMerger {
       @Nullable List<Value> oldRow,
       List<Value> newRow) {
     RowVersion old = matcher.selectRow(change, origin, candidates, oldRow);
-    if (old != null && oldRow == null) {
-      checkNullArrays(origin, old, newRow);
+    if (old != null) {
+      nullArrays.checkUpdate(origin, old, oldRow, newRow);
+    }
+    if (hasUnresolvedKeys
+        && (old == null
+            || !versions.areEqualKeys(
+                versions.extractKey(getValues(old)), versions.extractKey(newRow)))) {
+      checkSharingRowCount(origin, newRow);
     }
     RowVersion version = createVersion(change, origin, newRow, false);
     if (!version.isComplete()) {
@@ -340,21 +334,18 @@ public final class ChangeMerger {
         .sum();
   }
 
-  /** For arrays of these types, Debezium sends NULL instead of its placeholder. */
-  private void checkNullArrays(Origin origin, RowVersion old, List<Value> newRow) {
-    for (int column : arrayColumns) {
-      if (origin.position().log() == SourcePosition.Log.WAL
-          && newRow.get(column).isNull()
-          && getValues(old).get(column) instanceof Value.BytesValue(byte[] array)
-          && array.length >= MIN_OMITTED_ARRAY_BYTES) {
-        throw new ProblemException(
-            MergeProblem.Kind.OMITTED_VALUES,
-            origin,
-            "NULL in column \""
-                + table.columns().get(column).name()
-                + "\" can also stand for its unchanged large array"
-                + FULL_IDENTITY_HINT);
-      }
+  /** Precedes the addition of another row with the key of {@code newRow}. */
+  private void checkSharingRowCount(Origin origin, List<Value> newRow) {
+    List<Value> key = hasUnresolvedKeys ? versions.extractKey(newRow) : null;
+    if (key != null && versions.listVersions(key).size() >= MAX_SHARING_ROW_COUNT) {
+      throw new ProblemException(
+          MergeProblem.Kind.KEY_CONFLICT,
+          origin,
+          "more than "
+              + MAX_SHARING_ROW_COUNT
+              + " source rows have the key "
+              + versions.formatKey(key)
+              + "; choose a primary key that is unique in the source");
     }
   }
 
@@ -367,10 +358,11 @@ public final class ChangeMerger {
     if (old == null && oldRow == null) {
       checkNoUntrackedRows(origin);
     }
+    RowVersion kept = old == null ? null : nullArrays.checkDeletion(origin, old, oldRow);
     removeSelected(change, candidates, old, oldRow);
     // A deletion that is applied again can find a later row with its key.
     boolean isCurrent = old != null && !canBeOutdated(change, old) && !change.canRepeatUntracked();
-    recordDeletion(change, origin, isCurrent ? old : null);
+    recordDeletion(change, origin, isCurrent ? kept : null);
     byte[] recordKey = change.recordKey();
     if (context.partitionCount() > 1
         && recordKey != null
@@ -435,15 +427,13 @@ public final class ChangeMerger {
       List<RowVersion> candidates,
       @Nullable RowVersion selected,
       @Nullable List<Value> oldRow) {
-    boolean hasRemaining = false;
-    for (RowVersion candidate : candidates) {
-      if (candidate.equals(selected) || matcher.isReplaced(change, candidates, oldRow)) {
-        deletedRows.removeVersion(candidate);
-      } else {
-        hasRemaining = true;
-      }
+    boolean areReplaced = candidates.size() > 1 && matcher.isReplaced(change, candidates, oldRow);
+    if (areReplaced) {
+      candidates.forEach(deletedRows::removeVersion);
+    } else if (selected != null) {
+      deletedRows.removeVersion(selected);
     }
-    return hasRemaining;
+    return candidates.size() > 1 && !areReplaced;
   }
 
   private boolean canBeOutdated(SourceChange change, RowVersion version) {
@@ -468,6 +458,7 @@ public final class ChangeMerger {
     if (deletedRows.addVersion(version) || sharesRecordKey || !version.isComplete()) {
       MergeState.Address address =
           Kind.UNRESOLVED_KEY.createAddress(versions.extractKey(getValues(version)));
+      hasUnresolvedKeys = true;
       state.putEntry(address, Unresolved.class, new Unresolved(origin, context.nowMillis()));
     }
   }

@@ -188,7 +188,7 @@ final class DeletedRows {
         : Kind.DELETED_KEY.createAddress().appendName(recordKey);
   }
 
-  private void putExpiringEntry(Address address, Deletion deletion) {
+  void putExpiringEntry(Address address, Deletion deletion) {
     if (state.findEntry(address, Deletion.class) instanceof Deletion replaced) {
       state.removeEntry(createExpiryAddress(address, replaced));
     }

@@ -21,6 +21,8 @@ final class MergeState {
     LATEST_DELETION('L'),
     /** A record key, or with a key of the table: its {@code Deletion}, without the row. */
     DELETED_KEY('X'),
+    /** A WAL offset: as a {@code Deletion}, the array columns that a creation there set to NULL. */
+    NULL_ARRAYS('Z'),
     /** A WAL offset: the {@code Keys} of the rows that wait for the deletion there. */
     WAITING_KEYS('W'),
     /** A time, and the address of a {@code Deletion} that was stored then: a {@code Marker}. */

@@ -30,6 +30,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The histories that the seeded ones lack: failovers, snapshots, upgrades, and what must stop. */
 class ChangeMergerTest {
@@ -193,13 +195,55 @@ class ChangeMergerTest {
     assertEquals(Set.of(createRow(1, 0, "a")), table.getRows());
   }
 
-  @Test
-  void nullOverALargeArrayWithoutAPlaceholderIsRefused() {
-    var table = new MergedTable(0, 1);
+  private static MergedTable createArrayTable(int partitionCount) {
+    var table = new MergedTable(0, partitionCount);
     List<Relation.ColumnDefinition> columns = new ArrayList<>(table.table.columns());
     columns.set(
         2, new Relation.ColumnDefinition("body", DataType.of(TypeKind.DOUBLE_ARRAY), false, null));
     table.table = table.table.withSchema("orders", columns);
+    return table;
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1, false, false",
+    "2, false, false",
+    "2, true, false",
+    "1, false, true",
+    "2, true, true"
+  })
+  void keyChangeWithNullOverALargeArrayNeedsTheOldRow(
+      int partitionCount, boolean isDeletionLate, boolean hasOldRow) {
+    MergedTable table = createArrayTable(partitionCount);
+    String array = "x".repeat(4000);
+    applyEvents(table, 0, createEvent(CREATE, 10, createRow(1, 0, array)));
+    SourceEvent deletion = createEvent(DELETE, 20, createRow(1, 0, hasOldRow ? array : null));
+    SourceEvent creation = createEvent(CREATE, 20, createRow(2, 0, null));
+    int partition = partitionCount - 1;
+    applyEvents(table, isDeletionLate ? partition : 0, isDeletionLate ? creation : deletion);
+    assertEquals(
+        hasOldRow ? List.of() : List.of(Kind.OMITTED_VALUES),
+        listKinds(
+            table.applyEvent(
+                isDeletionLate ? 0 : partition, isDeletionLate ? deletion : creation)));
+  }
+
+  @Test
+  void numberOfRowsWithOneKeyIsLimited() {
+    var table = new MergedTable(1, 1);
+    for (long id = 1; id <= ChangeMerger.MAX_SHARING_ROW_COUNT; id++) {
+      applyEvents(table, 0, createEvent(CREATE, id, createRow(id, 7, "a")));
+    }
+    applyEvents(table, 0, createEvent(UPDATE, 5000, createRow(1, 7, "b")));
+    assertEquals(
+        List.of(Kind.KEY_CONFLICT),
+        listKinds(table.applyEvent(0, createEvent(CREATE, 5001, createRow(0, 7, "c")))));
+    assertEquals(Set.of(createRow(1, 7, "b")), table.getRows());
+  }
+
+  @Test
+  void nullOverALargeArrayWithoutAPlaceholderIsRefused() {
+    MergedTable table = createArrayTable(1);
     applyEvents(
         table,
         0,
