@@ -1,6 +1,9 @@
 """A table stops before what it cannot apply, and continues without a loss or a repeat."""
 
+import contextlib
 import json
+import os
+import threading
 import time
 
 import psycopg
@@ -260,3 +263,90 @@ def test_intact_position_of_an_earlier_release_continues(request, start_cluster,
     wait_for_offset(cluster, "expired", 4)
     wait_until_running(cluster)
     assert list_errors(cluster) == []
+
+
+def test_earlier_release_finds_reused_offsets_below_its_position(start_cluster, start_kafka, second_release):
+    broker, cluster = start_kafka(), start_cluster(workers=1, release=second_release)
+    broker.run_command("create", "events", 1)
+    create_table(cluster, broker, "events")
+    broker.send_records("events", format_ids(range(5)))
+    segment = f"{broker.directory}/data/events-0/{0:020}.log"
+    synced_bytes = os.path.getsize(segment)
+    broker.send_records("events", format_ids(range(5, 10)))
+    wait_for_ids(cluster, range(10))
+
+    cluster.run_command("stop")
+    broker.kill_broker()
+    os.truncate(segment, synced_bytes)
+    broker.run_command("close")
+    broker.start_broker()
+    broker.send_records("events", format_ids([10, 11]))
+    cluster.restart()
+    assert "(TRUNCATED): the broker lost its records from offset 5 on" in wait_for_stop(cluster, "t")
+    cluster.run_sql("ALTER TABLE t RESUME")
+    wait_for_ids(cluster, range(12))
+
+
+def test_earlier_release_finds_the_row_of_an_idle_partition(start_cluster, start_kafka, second_release):
+    broker, cluster = start_kafka(), start_cluster(workers=1, release=second_release)
+    broker.run_command("create", "events", 2)
+    broker.kill_broker()
+    broker.start_broker()
+    create_table(cluster, broker, "events", options="partitions = 1", record_format="csv")
+    broker.send_records("events", ["0"], 0)
+    wait_for_ids(cluster, [0])
+    broker.send_records("events", ["1"] * 1_100_000, 1)
+    wait_for_rows(cluster, "SELECT count(*) FROM t", [(1_100_001,)])
+
+    cluster.restart()
+    broker.send_records("events", ["2"], 0)
+    wait_for_rows(cluster, "SELECT id FROM t WHERE id <> 1 ORDER BY id", [(0,), (2,)])
+
+
+def test_concurrent_resumes_and_frontend_kills_lose_and_repeat_nothing(start_cluster, kafka, create_topic):
+    cluster, topic = start_cluster(workers=1, frontends=2), create_topic(3)
+    ids = range(3000)
+    for partition in range(3):
+        kafka.send_records(topic, format_ids(n if n % 50 else f"x{n}" for n in ids[partition::3]), partition)
+    create_table(cluster, kafka, topic)
+    is_finished = threading.Event()
+
+    def skip_stopped_records(frontend_index):
+        query = "SELECT kafka_partition, resume_offset FROM termflow.kafka_partitions WHERE resume_offset IS NOT NULL"
+        while not is_finished.wait(0.02):
+            with contextlib.suppress(psycopg.Error):
+                for partition, offset in cluster.run_sql(query, frontend_index=frontend_index):
+                    statement = f"ALTER TABLE t RESUME PARTITION {partition} AT OFFSET {offset}"
+                    cluster.run_sql(statement, frontend_index=frontend_index)
+
+    operators = [threading.Thread(target=skip_stopped_records, args=[index % 2]) for index in range(4)]
+    for operator in operators:
+        operator.start()
+    try:
+        for index, row_count in enumerate([300, 900, 1500, 2100]):
+            query = f"SELECT 1 FROM t HAVING count(*) > {row_count}"
+            assert wait_until(lambda query=query: cluster.run_sql(query), 90, 0.02)
+            cluster.kill_nodes(f"frontend-{index % 2}")
+            cluster.start_node(f"frontend-{index % 2}")
+        wait_for_ids(cluster, [n for n in ids if n % 50])
+    finally:
+        is_finished.set()
+        for operator in operators:
+            operator.join()
+    assert sorted(cluster.run_sql("SELECT record_value FROM termflow.kafka_errors")) == sorted(
+        (record,) for record in format_ids(f"x{n}" for n in ids[::50])
+    )
+
+
+def test_failed_transaction_changes_neither_options_nor_positions(cluster, kafka, create_topic):
+    topic = create_topic()
+    kafka.send_records(topic, format_ids(["x", 1]))
+    create_table(cluster, kafka, topic)
+    error = wait_for_stop(cluster, "t")
+    resume = "ALTER TABLE t RESUME PARTITION 0 AT OFFSET 1"
+    assert get_sqlstate(cluster, f"BEGIN; {resume}; COMMIT") == "25001"
+    assert get_sqlstate(cluster, f"{resume}; SELECT 1 / 0") in ("25001", "40003")
+    assert get_sqlstate(cluster, "ALTER TABLE t SET (on_error = 'skip'); SELECT 1 / 0") == "22012"
+    assert wait_for_stop(cluster, "t") == error and list_errors(cluster) == []
+    cluster.run_sql("BEGIN; ALTER TABLE t SET (on_error = 'skip'); ALTER TABLE t ADD note text; COMMIT")
+    wait_for_ids(cluster, [1])

@@ -66,10 +66,14 @@ final class LegacyPositionCheck {
             requireNonNull(consumer.beginningOffsets(List.of(partition), TIMEOUT).get(partition));
         long endOffset =
             requireNonNull(consumer.endOffsets(List.of(partition), TIMEOUT).get(partition));
-        long offset = writer.getReadOffset();
-        // The session finds a position that is out of range itself.
-        if (offset > firstOffset && (offset <= endOffset || !writer.hasLegacyPosition())) {
-          checkPosition(writer, new RecordLookup(consumer, partition, firstOffset));
+        var lookup = new RecordLookup(consumer, partition, firstOffset);
+        if (writer.hasLegacyPosition() && writer.getReadOffset() > endOffset) {
+          // The session would find this too, but not the offsets that are already reused.
+          writer.rejectPosition(
+              StopException.createTruncation(
+                  writer.getReadOffset(), findFirstUnreadOffset(writer, lookup, endOffset)));
+        } else if (writer.getReadOffset() > firstOffset) {
+          checkPosition(writer, lookup);
         }
       }
     } finally {
@@ -80,7 +84,9 @@ final class LegacyPositionCheck {
   private void checkPosition(PartitionWriter writer, RecordLookup lookup) {
     long offset = writer.getReadOffset();
     long resumeOffset =
-        writer.hasLegacyPosition() ? findFirstUnreadOffset(writer, lookup) : lookup.firstOffset;
+        writer.hasLegacyPosition()
+            ? findFirstUnreadOffset(writer, lookup, offset)
+            : lookup.firstOffset;
     if (resumeOffset == offset) {
       return;
     }
@@ -105,8 +111,8 @@ final class LegacyPositionCheck {
    * A broker that has lost records reuses their offsets in a new leader epoch. In a table with a
    * primary key, only the latest record can be compared, because later ones replace earlier rows.
    */
-  private long findFirstUnreadOffset(PartitionWriter writer, RecordLookup lookup) {
-    long offset = writer.getReadOffset();
+  private long findFirstUnreadOffset(PartitionWriter writer, RecordLookup lookup, long endOffset) {
+    long offset = endOffset;
     do {
       var record = lookup.findRecordBefore(offset, table.primaryKey().isEmpty());
       if (record == null || record.offset() < writer.startOffset || isStored(writer, record)) {

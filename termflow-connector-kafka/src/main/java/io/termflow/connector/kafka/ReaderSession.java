@@ -423,14 +423,7 @@ final class ReaderSession implements AutoCloseable {
                 ? writer.position.findFirstLostOffset(
                     divergence.leaderEpoch().orElse(ReadPosition.NO_EPOCH), divergence.offset())
                 : Math.min(offset, Objects.requireNonNull(endOffsets.get(partition)));
-        writer.rejectPosition(
-            new StopException(
-                KafkaError.Kind.TRUNCATED,
-                offset,
-                firstOffset,
-                "the broker lost its records from offset "
-                    + firstOffset
-                    + " on, which the table has read and keeps, and gives their offsets to new records"));
+        writer.rejectPosition(StopException.createTruncation(offset, firstOffset));
       }
     }
     seekPartitions(failure.partitions());

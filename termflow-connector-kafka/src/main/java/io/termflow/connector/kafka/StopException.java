@@ -67,6 +67,16 @@ final class StopException extends RuntimeException {
     this.isTransient = isTransient;
   }
 
+  static StopException createTruncation(long offset, long firstLostOffset) {
+    return new StopException(
+        KafkaError.Kind.TRUNCATED,
+        offset,
+        firstLostOffset,
+        "the broker lost its records from offset "
+            + firstLostOffset
+            + " on, which the table has read and keeps, and gives their offsets to new records");
+  }
+
   StopException withRetry() {
     return new StopException(kind, firstOffset, resumeOffset, describeCause(), value, true);
   }
