@@ -338,15 +338,19 @@ def test_concurrent_resumes_and_frontend_kills_lose_and_repeat_nothing(start_clu
     )
 
 
-def test_failed_transaction_changes_neither_options_nor_positions(cluster, kafka, create_topic):
+def test_failed_batch_changes_nothing_unless_it_reports_40003(cluster, kafka, create_topic):
     topic = create_topic()
     kafka.send_records(topic, format_ids(["x", 1]))
     create_table(cluster, kafka, topic)
     error = wait_for_stop(cluster, "t")
     resume = "ALTER TABLE t RESUME PARTITION 0 AT OFFSET 1"
     assert get_sqlstate(cluster, f"BEGIN; {resume}; COMMIT") == "25001"
-    assert get_sqlstate(cluster, f"{resume}; SELECT 1 / 0") in ("25001", "40003")
     assert get_sqlstate(cluster, "ALTER TABLE t SET (on_error = 'skip'); SELECT 1 / 0") == "22012"
     assert wait_for_stop(cluster, "t") == error and list_errors(cluster) == []
-    cluster.run_sql("BEGIN; ALTER TABLE t SET (on_error = 'skip'); ALTER TABLE t ADD note text; COMMIT")
+    assert get_sqlstate(cluster, f"{resume}; SELECT 1 / 0") == "40003"
     wait_for_ids(cluster, [1])
+
+    kafka.send_records(topic, format_ids(["y", 2]))
+    assert "at offset 2" in wait_for_stop(cluster, "t")
+    cluster.run_sql("BEGIN; ALTER TABLE t SET (on_error = 'skip'); ALTER TABLE t ADD note text; COMMIT")
+    wait_for_ids(cluster, [1, 2])
