@@ -35,7 +35,7 @@ API does not show control batches, so such a table needs `allow_compaction` on a
 ## Opaque positions
 
 The log stores a `ConnectorPosition`: a format version and bytes. Release `9ed61b1f` stored a record with 16 components
-inline, and stored records have no lengths, so its layout has to stay declared in the protocol. The three records that held it
+inline, and stored records have no lengths, so its layout stays in the protocol as `LegacyPosition`. The three records that held it
 convert it as they are read.
 
 ## Decoding
@@ -46,6 +46,13 @@ convert it as they are read.
 | A field that disappears is NULL | `MemberHistory` stores where each column first appeared: the schema id, or the source's LSN or time. Only a later schema without it stops. Stopping at any schema without it would stop at every rolling deployment of producers, and at every partition that lags behind an `ADD COLUMN` |
 | An added column was empty before | `ADD COLUMN` is refused for Debezium. Reading the topic again was rejected: retention makes it fail in the common case |
 | A value fits its column | `DebeziumValues` refuses rounding and ambiguous encodings |
+
+## What the tests found
+
+- The check of an earlier release's position searched only the last million rows. The row of an idle Kafka partition can be older, so an
+  intact table stopped, with a proposal that would have repeated records. It now searches all rows.
+- A record at which the table stopped counted as having been ignored, so the remedy for a renamed field, `ADD COLUMN`, was refused.
+- `RESUME; SELECT 1/0` reported an error that means "nothing has changed". It is now a commit point, like `FLUSH`.
 
 ## Limits
 

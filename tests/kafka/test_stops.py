@@ -250,8 +250,9 @@ def test_intact_position_of_an_earlier_release_continues(request, start_cluster,
     # The records then have a later leader epoch than the first, as those at reused offsets do.
     broker.kill_broker()
     broker.start_broker()
-    broker.send_records("events", format_ids(range(3)))
-    create_table(cluster, broker, "events")
+    broker.send_records("events", [json.dumps({"id": record_id, "seen": 19700102}) for record_id in range(3)])
+    # This release stops at such a timestamp, which the earlier ones have stored.
+    create_table(cluster, broker, "events", "id int, seen timestamp")
     create_table(cluster, broker, "events", options="retention = '1 second'", name="expired")
     wait_for_offset(cluster, "expired", 3)
     wait_for_ids(cluster, range(3))

@@ -52,15 +52,11 @@ final class DebeziumDecoder {
   private final Relation.Table table;
   private final RecordDecoder rows;
   private final DebeziumValues values;
-  private final Map<String, Integer> columnsByName = new HashMap<>();
 
   DebeziumDecoder(Relation.Table table, RecordDecoder rows) {
     this.table = table;
     this.rows = rows;
     values = new DebeziumValues(Objects.requireNonNull(table.kafka()));
-    table
-        .listVisiblePositions()
-        .forEach(column -> columnsByName.put(table.columns().get(column).name(), column));
   }
 
   /** A change event; {@code schema} is missing unless the record is JSON with its schema. */
@@ -95,7 +91,7 @@ final class DebeziumDecoder {
   }
 
   boolean isKeyColumn(String member) {
-    return table.primaryKey().contains(JsonRecordSplitter.findColumn(columnsByName, member));
+    return table.primaryKey().contains(rows.getMemberHistory().findColumn(member));
   }
 
   /** Returns whether {@code event} is an update that changes the table's key. */
@@ -155,7 +151,7 @@ final class DebeziumDecoder {
     ObjectNode converted = JSON.createObjectNode();
     for (Map.Entry<String, JsonNode> member : row.properties()) {
       String name = member.getKey();
-      int column = JsonRecordSplitter.findColumn(columnsByName, name);
+      int column = rows.getMemberHistory().findColumn(name);
       if (column < 0 || (isKeyOnly && !table.primaryKey().contains(column))) {
         continue;
       }

@@ -55,6 +55,10 @@ public final class MemberHistory {
   private final Relation.Table table;
   private final boolean allowsMissingValues;
   private final Map<String, Integer> columnsByName = new HashMap<>();
+
+  /** Caches {@link #findColumn}, which is slow for a member without a column. */
+  private final Map<String, Integer> columnsByMember = new HashMap<>();
+
   private final Set<Appearance> appearances = new LinkedHashSet<>();
   private final Map<String, BitSet> seenColumns = new HashMap<>();
   private final Map<String, Integer> filledColumns = new TreeMap<>();
@@ -77,7 +81,15 @@ public final class MemberHistory {
 
   /** Returns the column that {@code member} fills, or -1. */
   public int findColumn(String member) {
-    return JsonRecordSplitter.findColumn(columnsByName, member);
+    Integer cached = columnsByMember.get(member);
+    if (cached != null) {
+      return cached;
+    }
+    int column = JsonRecordSplitter.findColumn(columnsByName, member);
+    if (columnsByMember.size() < MAX_MEMBER_COUNT && member.length() <= MAX_NAME_LENGTH) {
+      columnsByMember.put(member, column);
+    }
+    return column;
   }
 
   public Snapshot getSnapshot() {

@@ -16,9 +16,12 @@ import io.termflow.protocol.model.KafkaSource;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.SourceChange;
+import io.termflow.protocol.model.TimestampUnit;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -46,10 +49,21 @@ final class LegacyPositionCheck {
 
   LegacyPositionCheck(ConnectorContext cluster, Relation.Table table, KafkaConnection connection) {
     this.cluster = cluster;
-    this.table = table;
     this.connection = connection;
-    source = requireNonNull(table.kafka());
+    source = removeValueChecks(requireNonNull(table.kafka()));
+    this.table = table.withKafka(source);
     storedRows = new StoredRows(cluster, table);
+  }
+
+  /** The earlier release stored the values at which a table now stops. */
+  private static KafkaSource removeValueChecks(KafkaSource source) {
+    Map<String, String> settings =
+        new HashMap<>(
+            Map.of(KafkaSource.ALLOW_ROUNDING, "true", KafkaSource.DECIMAL_MODE, "string"));
+    if (source.timestampUnitNanos() == TimestampUnit.MILLISECOND_NANOS) {
+      settings.put(KafkaSource.TIMESTAMP_UNIT, "milliseconds");
+    }
+    return source.withSettings(settings, List.of(KafkaSource.TIMESTAMP_UNIT));
   }
 
   /** Each of {@code writers} is at such a position or start. Throws if a broker does not answer. */
@@ -219,7 +233,7 @@ final class LegacyPositionCheck {
             .filter(column -> !omittedColumns.contains(column))
             .toList();
     if (table.primaryKey().isEmpty()) {
-      return storedRows.hasRecentRow(record.partition() % table.partitionCount(), row, columns)
+      return storedRows.hasRow(record.partition() % table.partitionCount(), row, columns)
           || canBeExpired(record);
     }
     List<Value> stored =

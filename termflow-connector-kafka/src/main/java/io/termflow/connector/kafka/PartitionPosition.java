@@ -6,8 +6,8 @@ import io.termflow.core.codec.RecordCodec;
 import io.termflow.formats.MemberHistory;
 import io.termflow.protocol.message.LogMessage.ProducerPosition;
 import io.termflow.protocol.model.ConnectorPosition;
-import io.termflow.protocol.model.KafkaPosition;
-import io.termflow.protocol.model.KafkaPosition.ChangePosition;
+import io.termflow.protocol.model.LegacyPosition;
+import io.termflow.protocol.model.LegacyPosition.ChangePosition;
 import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +39,7 @@ public record PartitionPosition(
     @Nullable Untracked untracked) {
   /**
    * What an earlier release knew about the Debezium events that it had read. See {@link
-   * KafkaPosition} for the other components.
+   * LegacyPosition} for the other components.
    *
    * @param deletionEndOffset the offset after the latest record if that is a deletion, or else -1
    */
@@ -61,7 +61,7 @@ public record PartitionPosition(
     return switch (stored.formatVersion()) {
       case FORMAT_VERSION -> RecordCodec.decode(PartitionPosition.class, stored.bytes());
       case ConnectorPosition.LEGACY_VERSION ->
-          convertLegacy(RecordCodec.decode(KafkaPosition.class, stored.bytes()));
+          convertLegacy(RecordCodec.decode(LegacyPosition.class, stored.bytes()));
       default ->
           throw new TermflowException(
               SqlState.FEATURE_NOT_SUPPORTED,
@@ -83,7 +83,7 @@ public record PartitionPosition(
     return new ConnectorPosition(FORMAT_VERSION, RecordCodec.encode(PartitionPosition.class, this));
   }
 
-  private static PartitionPosition convertLegacy(KafkaPosition legacy) {
+  private static PartitionPosition convertLegacy(LegacyPosition legacy) {
     return new PartitionPosition(
         legacy.offset(),
         legacy.leaderEpoch(),

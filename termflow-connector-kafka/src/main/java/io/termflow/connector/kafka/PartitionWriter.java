@@ -58,9 +58,6 @@ final class PartitionWriter {
   /** The offset at which the table started. */
   final long startOffset;
 
-  /** The timestamp of the latest record that this session has polled, or 0. */
-  long latestRecordMillis;
-
   /** The id under which the topic's positions are stored. */
   final String topicId;
 

@@ -74,9 +74,6 @@ final class PollFilter {
                 nextOffsets.put(
                     partition, new OffsetAndMetadata(stop.firstOffset, next.leaderEpoch(), ""));
               }
-              if (!records.isEmpty()) {
-                writer.latestRecordMillis = records.getLast().timestamp();
-              }
               passed.put(partition, records);
               writer.polledOffset = stop == null ? next.offset() : stop.firstOffset;
             });

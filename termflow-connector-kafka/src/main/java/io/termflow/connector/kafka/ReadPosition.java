@@ -3,7 +3,7 @@ package io.termflow.connector.kafka;
 import io.termflow.connector.kafka.PartitionPosition.Untracked;
 import io.termflow.formats.MemberHistory;
 import io.termflow.protocol.message.LogMessage.ProducerPosition;
-import io.termflow.protocol.model.KafkaPosition.ChangePosition;
+import io.termflow.protocol.model.LegacyPosition.ChangePosition;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Looks up the rows that a table has stored. */
 final class StoredRows {
-  private static final long RECENT_ROW_COUNT = 1_000_000;
+  private static final long SCAN_ROW_COUNT = 1_000_000;
 
   private final ConnectorContext cluster;
   private final Relation.Table table;
@@ -60,18 +60,26 @@ final class StoredRows {
     }
   }
 
-  /** Returns whether a recent row of {@code partition} equals {@code row} in {@code compared}. */
-  boolean hasRecentRow(int partition, List<Value> row, List<Integer> compared) {
+  /**
+   * Returns whether a row of {@code partition} equals {@code row} in {@code compared}. It searches
+   * from the end.
+   */
+  boolean hasRow(int partition, List<Value> row, List<Integer> compared) {
     PartitionRange range =
         requireNonNull(
             PartitionRange.findRange(cluster.getOffsets(List.of(table)), table.id(), partition));
-    long startOffset = Math.max(range.startOffset(), range.endOffset() - RECENT_ROW_COUNT);
     BiPredicate<Batch, Integer> isEqual =
         (batch, index) ->
             compared.stream()
                 .allMatch(
                     column -> batch.getColumn(column).getValue(index).equals(row.get(column)));
-    return scanRows(partition, startOffset, range.endOffset(), isEqual) != null;
+    for (long end = range.endOffset(); end > range.startOffset(); end -= SCAN_ROW_COUNT) {
+      if (scanRows(partition, Math.max(range.startOffset(), end - SCAN_ROW_COUNT), end, isEqual)
+          != null) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the first row that passes {@code predicate}, or null. */

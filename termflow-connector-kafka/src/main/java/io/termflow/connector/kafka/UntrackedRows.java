@@ -1,7 +1,7 @@
 package io.termflow.connector.kafka;
 
 import io.termflow.connector.kafka.PartitionPosition.Untracked;
-import io.termflow.protocol.model.KafkaPosition.ChangePosition;
+import io.termflow.protocol.model.LegacyPosition.ChangePosition;
 import io.termflow.protocol.model.SourceChange;
 import io.termflow.protocol.model.SourcePosition;
 import io.termflow.protocol.model.SourcePosition.Log;

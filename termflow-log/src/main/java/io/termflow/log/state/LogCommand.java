@@ -6,7 +6,7 @@ import io.termflow.log.storage.PartitionId;
 import io.termflow.protocol.message.LogMessage.BlockAddress;
 import io.termflow.protocol.message.LogMessage.StatementOutcome;
 import io.termflow.protocol.model.ConnectorPosition;
-import io.termflow.protocol.model.KafkaPosition;
+import io.termflow.protocol.model.LegacyPosition;
 import io.termflow.protocol.model.WriteDigest;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +53,7 @@ public sealed interface LogCommand {
       byte[] lastPiece,
       @Added List<BlockAddress> blocks,
       @Added List<StatementOutcome> outcomes,
-      @Added @Nullable KafkaPosition legacyPosition,
+      @Added @Nullable LegacyPosition legacyPosition,
       @Added @Nullable WriteDigest digest,
       @Added @Nullable ConnectorPosition position)
       implements LogCommand {

@@ -11,7 +11,7 @@ import io.termflow.protocol.message.LogMessage.StatementOutcome;
 import io.termflow.protocol.message.LogMessage.WriteResult;
 import io.termflow.protocol.message.PackedOutcomes;
 import io.termflow.protocol.model.ConnectorPosition;
-import io.termflow.protocol.model.KafkaPosition;
+import io.termflow.protocol.model.LegacyPosition;
 import io.termflow.protocol.model.WriteDigest;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -39,7 +39,7 @@ public final class ProducerTable {
       @Nullable Refusal refusal,
       @Added List<StatementOutcome> outcomes,
       @Added @Nullable ProducerOwner owner,
-      @Added @Nullable KafkaPosition legacyPosition,
+      @Added @Nullable LegacyPosition legacyPosition,
       @Added @Nullable WriteDigest digest,
       @Added @Nullable ConnectorPosition position) {
     public LastWrite {

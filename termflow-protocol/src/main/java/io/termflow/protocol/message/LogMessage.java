@@ -12,7 +12,7 @@ import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.protocol.message.Message.Done;
 import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.ConnectorPosition;
-import io.termflow.protocol.model.KafkaPosition;
+import io.termflow.protocol.model.LegacyPosition;
 import io.termflow.protocol.model.MergeContext;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
@@ -110,7 +110,7 @@ public sealed interface LogMessage extends Message {
       long sequence,
       long rowCount,
       @Added List<StatementOutcome> outcomes,
-      @Added @Nullable KafkaPosition legacyPosition,
+      @Added @Nullable LegacyPosition legacyPosition,
       @Added @Nullable WriteDigest digest,
       @Added @Nullable ConnectorPosition position) {
     public ProducerPosition {

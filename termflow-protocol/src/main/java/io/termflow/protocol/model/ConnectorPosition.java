@@ -10,15 +10,15 @@ import org.jspecify.annotations.Nullable;
  * formatVersion}.
  */
 public record ConnectorPosition(int formatVersion, byte[] bytes) {
-  /** The {@code formatVersion} of an encoded {@link KafkaPosition}. */
+  /** The {@code formatVersion} of an encoded {@link LegacyPosition}. */
   public static final int LEGACY_VERSION = 1;
 
   /** Returns {@code position}, or else the one that release 9ed61b1f stored as {@code legacy}. */
   public static @Nullable ConnectorPosition migrateLegacy(
-      @Nullable KafkaPosition legacy, @Nullable ConnectorPosition position) {
+      @Nullable LegacyPosition legacy, @Nullable ConnectorPosition position) {
     return legacy == null
         ? position
-        : new ConnectorPosition(LEGACY_VERSION, RecordCodec.encode(KafkaPosition.class, legacy));
+        : new ConnectorPosition(LEGACY_VERSION, RecordCodec.encode(LegacyPosition.class, legacy));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.termflow.protocol.model;
 
+import io.termflow.core.batch.Value;
 import io.termflow.core.schema.Added;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * have no lengths, so only this declaration can read past one. Each is converted to a {@link
  * ConnectorPosition} as it is read, and none is written. The layout must never change.
  */
-public record KafkaPosition(
+public record LegacyPosition(
     long offset,
     int leaderEpoch,
     long epochStartOffset,
@@ -57,5 +58,35 @@ public record KafkaPosition(
 
     /** Counts as after every other position. */
     public static final ChangePosition UNKNOWN = new ChangePosition(NO_OFFSET, 0, 0, 0, 0, 0);
+  }
+
+  /**
+   * The keys of a Debezium table that several source rows have recently shared.
+   *
+   * @param version of the snapshots in a table's {@link LegacyPosition}s, the highest one is valid
+   * @param incompleteTransactions those with replaced rows that {@code entries} lacks
+   */
+  public record SharedKeys(
+      long version, List<SharedKey> entries, List<SourceTransaction> incompleteTransactions) {
+    /** A transaction of the source database, as read from one Kafka partition. */
+    public record SourceTransaction(int partition, long hash) {}
+
+    /** {@code identity} is the hash of the record key, or without one of the source's values. */
+    public record SourceRow(long identity, List<Value> values) {}
+
+    /**
+     * @param transaction the one that gave the key a second row
+     * @param replacedRows the source rows that have the key beside the table's row, oldest first
+     * @param identity of the table's row
+     * @param removedIdentity of the row that was last removed from the key
+     * @param canBeRepeat whether an event that added a row may have been read before
+     */
+    public record SharedKey(
+        long keyHash,
+        SourceTransaction transaction,
+        List<SourceRow> replacedRows,
+        long identity,
+        long removedIdentity,
+        boolean canBeRepeat) {}
   }
 }
