@@ -23,12 +23,13 @@ such a value. The class `UNLIKELY` is deleted, and its members went three ways:
 A conversion that accepted invalid text only lacks an error (`MISSING_ERROR`): its rows are exact whenever PostgreSQL has a result. Refusing those would have
 refused every view that casts text to `jsonb`. An interval with 17 nines in a fraction of a day counts as one of them; its earlier value is equal under `=`.
 
-More views are now unreadable, so there are two more ways to continue. `allow_defective_plan` accepts the defects; it stores the planner version, so that a later
-release's defects need a new acceptance. `RetainedWindows` rebuilds a view whose time windows are within the retention. That cannot be proved from the plan:
-retention counts from the write, and `due_at > now() - INTERVAL '1 hour'` can hold for a year. The removed rows are gone, so it requires a window of positive
-length, and checks the newest retained rows for dates that far ahead. It uses the shortest retention that the frontend has seen. It misses a removed row with such
-a date if no recent row has one, and a retention that was raised less than one window before the frontend's start. A proof needs the log to record the latest
-value of each time column among the removed rows, which earlier releases did not.
+More views are now unreadable, so there is another way to continue. `allow_defective_plan` accepts the defects; it stores the planner version, so that a later
+release's defects need a new acceptance.
+
+**Built and removed: rebuilding windows within the retention.** `RetainedWindows` in `5914df4c` did that automatically. It cannot be proved from the plan: retention counts
+from the write, and `due_at > now() - INTERVAL '1 hour'` can hold for a year. The removed rows are gone, so it sampled the newest 10,000 rows of each partition for dates
+that far ahead. A sample size thus selected a result, and one removed row with such a date disappeared from the view without an error. A proof needs the log to record the
+latest value of each time column among the removed rows, which earlier releases did not.
 
 A top-N of groups that either release has planned evaluates a later sort key only for its candidates. If that key fails for another group, the view stays `RUNNING` where a new one
 would be suspended, and its replacement fails on that group. Its rows are right, because the first key already excludes the group; only the error is missing. Switching to the failed

@@ -71,27 +71,20 @@ def test_views_of_the_third_release(start_cluster, third_release):
     assert is_refused(cluster, "two_names")
 
 
-def test_window_within_the_retention_is_rebuilt(start_cluster, third_release):
+def test_window_is_not_rebuilt_without_a_removed_row(start_cluster, third_release):
     cluster = start_cluster(workers=1, release=third_release)
-    for table in ("events", "schedules"):
-        cluster.run_sql(f"CREATE TABLE {table} (n int, t timestamptz) WITH (retention = '1 second')")
-        window = f"{table} WHERE t > now() - interval '1 hour'"
-        cluster.run_sql(f"CREATE MATERIALIZED VIEW recent_{table} AS {ROLLUP.format(window)}")
-        cluster.run_sql(f"INSERT INTO {table} VALUES (1, now() - interval '1 day')")
-        assert wait_until(lambda table=table: cluster.run_sql(f"TABLE {table}") == [], 60)
-        cluster.run_sql(f"ALTER TABLE {table} SET (retention = '2 hours')")
-    cluster.run_sql("CREATE MATERIALIZED VIEW totals AS SELECT count(y) FROM recent_events")
+    cluster.run_sql("CREATE TABLE events (n int, t timestamptz) WITH (retention = '1 second')")
+    query = ROLLUP.format("events WHERE t > now() - interval '1 hour'")
+    cluster.run_sql(f"CREATE MATERIALIZED VIEW recent AS {query}")
+    cluster.run_sql("INSERT INTO events VALUES (1, now() + interval '1 day')")
+    assert wait_until(lambda: cluster.run_sql("TABLE events") == [], 60)
+    cluster.run_sql("ALTER TABLE events SET (retention = '2 hours')")
     cluster.run_sql("INSERT INTO events VALUES (2, now())")
-    cluster.run_sql("INSERT INTO schedules VALUES (2, now() + interval '1 day')")
     cluster.restart()
 
-    rows = wait_until(lambda: cluster.run_sql("SELECT * FROM recent_events ORDER BY 2"), 120)
-    assert rows == [(2, 2, 1), (2, None, 1)]
-    assert cluster.run_sql("TABLE totals") == [(1,)]
-    # Rows that are dated ahead can be in the window after their removal, also of a retention that is then raised.
-    assert is_refused(cluster, "recent_schedules")
-    cluster.run_sql("ALTER TABLE schedules SET (retention = '2 days')")
-    assert is_refused(cluster, "recent_schedules")
+    assert is_refused(cluster, "recent")
+    cluster.run_sql(f"CREATE OR REPLACE MATERIALIZED VIEW recent WITH (allow_removed_rows = true) AS {query}")
+    assert cluster.run_sql("SELECT * FROM recent ORDER BY 2") == [(2, 2, 1), (2, None, 1)]
 
 
 def test_offset_of_the_second_release_is_refused_if_rows_depend_on_it(start_cluster, second_release):

@@ -85,9 +85,6 @@ public final class ViewReplacement {
   /** The unreadable views whose copies have failed. Waiting for those would protect no reader. */
   private final Set<Long> unreadableViewIds = new TreeSet<>();
 
-  /** Whether rows may be missing that are older than the time windows of the unchanged queries. */
-  private boolean trustsWindows;
-
   /** The views whose time is wrong, which their replacements need not reach. */
   private List<Long> aheadViewIds = List.of();
 
@@ -153,7 +150,6 @@ public final class ViewReplacement {
 
   /** Replaces {@code view} with a new plan of its own query. */
   void replanView(Relation.View view) {
-    trustsWindows = defectiveViews.findDefect(oldCatalog, view.id()) != null;
     replanViews(List.of(view));
   }
 
@@ -167,7 +163,6 @@ public final class ViewReplacement {
 
   /** Throws if {@link #replanView} would fail for a reason that does not go away by itself. */
   void checkReplannable(Relation.View view) {
-    trustsWindows = true;
     List<Relation> oldViews = listWithDependents(List.of(view));
     oldViews.forEach(this::checkTimeZone);
     checkInputIsRetained(oldViews, view);
@@ -590,23 +585,15 @@ public final class ViewReplacement {
     if (allowsRemovedRows || epoch == null || epoch.committed() == null) {
       return;
     }
-    Set<Long> coveredTableIds = new HashSet<>();
     for (PartitionRange old : epoch.committed().offsets()) {
       Relation input = oldCatalog.getCommitted().getRelation(old.relationId());
       if (isStream(input)
-          && !coveredTableIds.contains(input.id())
           && newRanges.stream()
               .anyMatch(
                   range ->
                       range.relationId() == old.relationId()
                           && range.partition() == old.partition()
                           && range.startOffset() > old.startOffset())) {
-        if (trustsWindows
-            && new RetainedWindows(cluster, oldCatalog, defectiveViews, cancellation)
-                .coversView((Relation.View) replaced, (Relation.Table) input)) {
-          coveredTableIds.add(input.id());
-          continue;
-        }
         throw new TermflowException(
             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
             "retention has removed rows of table \""

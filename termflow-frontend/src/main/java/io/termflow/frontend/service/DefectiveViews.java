@@ -39,9 +39,6 @@ public final class DefectiveViews {
   /** The latest report of each of those views. */
   private final Map<Long, RowErrors> errorsByViewId = new ConcurrentHashMap<>();
 
-  /** Has only the tables that such views read. */
-  private final Map<Long, Long> shortestRetentionByTableId = new ConcurrentHashMap<>();
-
   private volatile @Nullable Suspects cachedSuspects;
 
   /** Returns the defect of the view, or of one of its inputs, that prevents reads of it. */
@@ -86,16 +83,6 @@ public final class DefectiveViews {
         errorsByViewId.put(viewId, classifyErrors(view.failedRows()));
       }
     }
-  }
-
-  /**
-   * Returns the shortest retention in ms since this frontend started; a longer one restores no row.
-   */
-  public long recordRetention(Relation.Table table) {
-    return shortestRetentionByTableId.merge(
-        table.id(),
-        table.retentionMillis() < 0 ? Long.MAX_VALUE : table.retentionMillis(),
-        Math::min);
   }
 
   public boolean hasReportedErrors(Relation.View view) {
@@ -169,12 +156,6 @@ public final class DefectiveViews {
               .forEach(input -> suspects.put(input.id(), input));
         }
         suspectsByViewId.put(view.id(), List.copyOf(suspects.values()));
-        for (DataflowPlan.Source source : view.plan().sources()) {
-          if (!suspects.isEmpty()
-              && catalog.findRelation(source.relationId()) instanceof Relation.Table table) {
-            recordRetention(table);
-          }
-        }
       }
     }
     return suspectsByViewId;

@@ -127,20 +127,6 @@ public record TemporalBounds(@Nullable Expression validFrom, @Nullable Expressio
         && isMonotonic(arguments.getFirst(), key);
   }
 
-  /** Returns whether {@code time} only shifts, casts and truncates one time column. */
-  public static boolean risesWithColumn(Expression time) {
-    List<Expression> variables =
-        Expressions.getArguments(time).stream()
-            .filter(argument -> !(argument instanceof Literal))
-            .toList();
-    return isTime(time.type())
-        && (time instanceof Expression.Column
-            || (time instanceof Call call
-                && TIME_STEPS.contains(call.name())
-                && variables.size() == 1
-                && risesWithColumn(variables.getFirst())));
-  }
-
   /** Returns the least now() for which {@code clock >= value}, or null if it is not known. */
   private static @Nullable Expression findFirstTime(
       Expression clock, Expression value, PlannerContext context) {

@@ -8,7 +8,6 @@ import io.termflow.sql.analysis.PlanDefect;
 import io.termflow.sql.ast.QualifiedName;
 import io.termflow.sql.ast.StatementNode;
 import io.termflow.sql.parser.SqlParser;
-import io.termflow.sql.planner.InputWindow;
 import io.termflow.sql.planner.Planner;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -144,12 +143,6 @@ public record ViewDefinition(
   private ViewDefinition withTimeZone(ZoneId zone) {
     return new ViewDefinition(
         name, columns, query, zone.getId(), isMaterialized, inputBindings, dependencyIds);
-  }
-
-  public static List<InputWindow> listInputWindows(Relation.View view, Catalog catalog) {
-    Binding binding = fromView(view).bindMaterializedView(catalog, /* hasTextShifts= */ false);
-    return InputWindow.listWindows(
-        ((BoundStatement.CreateView) binding.statement()).query().plan(), view.plan().timeZone());
   }
 
   /** Returns whether the query of {@code view} fails, or means something else, without a column. */
