@@ -189,3 +189,44 @@ def test_registry_contexts_deleted_references_and_ids_in_headers(cluster, kafka,
     create_avro_table(cluster, kafka, topic, url, "id int PRIMARY KEY, price int")
     wait_for_rows(cluster, "TABLE t ORDER BY id", [(0, 2**30), (1, 5), (7, 100)])
     assert list_errors(cluster) == []
+
+
+@pytest.mark.parametrize("record_format", ["json", "avro"])
+def test_tombstone_of_another_record_key_deletes_no_row(cluster, kafka, create_topic, record_format):
+    topic, options = create_topic(), ""
+    records = [("1", '{"id": 1, "code": 2}'), ("2", '{"id": 2, "code": 1}')]
+    if record_format == "avro":
+        options = f"schema_registry_url = '{SchemaRegistry({1: create_schema(id='int', code='int'), 2: 'int'}).url}'"
+        records = [(encode_avro(2, n), encode_avro(1, n, 3 - n)) for n in (1, 2)]
+    kafka.send_records(topic, records)
+    create_table(cluster, kafka, topic, "id int, code int PRIMARY KEY", options, record_format=record_format)
+    create_table(cluster, kafka, topic, "id int PRIMARY KEY", options, "matching", record_format)
+    wait_for_ids(cluster, [1, 2])
+    cluster.run_sql("ALTER TABLE t RESUME")  # The next session knows the keys from the stored position.
+    kafka.send_records(topic, [(records[0][0], None)])
+    assert "the tombstone does not identify a row" in wait_for_stop(cluster, "t")
+    wait_for_ids(cluster, [1, 2])
+    wait_for_ids(cluster, [2], "matching")
+
+
+def test_binary_keys_of_avro_values_need_no_schema(cluster, kafka, create_topic):
+    topic = create_topic()
+    kafka.send_records(topic, [((n << 30).to_bytes(8, "big"), encode_avro(1, n)) for n in range(100)])
+    create_avro_table(cluster, kafka, topic, SchemaRegistry({1: create_schema(id="int")}).url, "id int PRIMARY KEY")
+    wait_for_ids(cluster, range(100))
+
+
+@pytest.mark.open_bug("WRONG-90")
+def test_upsert_key_in_an_added_partition_has_its_latest_row(cluster, kafka, create_topic):
+    topic = create_topic()
+    kafka.send_records(topic, [(str(n), json.dumps({"id": n, "v": "old"})) for n in range(2)])
+    kafka.send_records(topic, ['{"id": "stops this partition until the other is read"}'])
+    kafka.send_records(topic, [("2", '{"id": 2, "v": "old"}')])
+    kafka.run_command("grow", topic, 2)
+    kafka.send_records(topic, [("2", '{"id": 2, "v": "new"}')], 1)
+    create_table(cluster, kafka, topic, "id int PRIMARY KEY, v text")
+    query = "SELECT sum(next_offset), count(stop_error) FROM termflow.kafka_partitions"
+    wait_for_rows(cluster, query, [(3, 1)])
+    cluster.run_sql("ALTER TABLE t RESUME PARTITION 0 AT OFFSET 3")
+    wait_for_rows(cluster, query, [(5, 0)])
+    assert cluster.run_sql("SELECT v FROM t WHERE id = 2") == [("new",)]

@@ -1,5 +1,7 @@
 package io.termflow.formats;
 
+import java.util.List;
+import io.termflow.core.batch.Value;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.TermflowException;
@@ -15,11 +17,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Interprets a topic's records as appended rows, or as upserts with tombstones. */
 public final class ChangeDecoder {
+  /** Bounds the requests to a schema registry for binary keys that only resemble its framing. */
+  private static final int UNCHECKED_RECORD_COUNT = 10_000;
+
+  /** {@code json} is an object with the key columns. {@code isScalar} unless the key names them. */
+  private record RecordKey(byte[] json, boolean isScalar) {}
 
   private final Relation.Table table;
   private final RecordDecoder rows;
   private final @Nullable JsonConverter jsonConverter;
+  private final RecordDecoder keys;
   private boolean hasTextKeys;
+  private boolean hasOtherScalarKeys;
+  private int uncheckedRecordCount;
 
   /** {@code jsonConverter} is for the keys and values of a binary format. */
   public ChangeDecoder(
@@ -27,6 +37,7 @@ public final class ChangeDecoder {
     this.table = table;
     this.rows = rows;
     this.jsonConverter = jsonConverter;
+    keys = new RecordDecoder(table, requireNonNull(table.kafka()));
   }
 
   /** Returns whether the latest key that could be JSON was the text of its row's key column. */
@@ -34,9 +45,15 @@ public final class ChangeDecoder {
     return hasTextKeys;
   }
 
-  /** Sets {@link #hasTextKeys} to what the partition's earlier records have shown. */
-  public void setTextKeys(boolean areText) {
+  /** Returns whether a record key has been a single value other than the key of its row. */
+  public boolean hasOtherScalarKeys() {
+    return hasOtherScalarKeys;
+  }
+
+  /** Sets what the partition's earlier records have shown. */
+  public void setKeyFormat(boolean areText, boolean areOtherScalars) {
     hasTextKeys = areText;
+    hasOtherScalarKeys = areOtherScalars;
   }
 
   /**
@@ -55,8 +72,55 @@ public final class ChangeDecoder {
         text.array(), text.arrayOffset() + text.position(), text.arrayOffset() + text.limit());
     if (key != null && table.primaryKey().size() == 1) {
       recordKeyFormat(key, table.primaryKey().getFirst());
+      hasOtherScalarKeys = hasOtherScalarKeys || isOtherScalar(key, text);
     }
     return MergeRows.STORE;
+  }
+
+  /** Returns whether a tombstone with {@code key} would name one value, and miss the latest {@code row}. */
+  private boolean isOtherScalar(ByteBuffer key, ByteBuffer row) {
+    ByteBuffer field = rows.getLatestField(table.primaryKey().getFirst());
+    ByteBuffer json = key;
+    if (jsonConverter != null && jsonConverter.isEncoded(key)) {
+      json = convertScalarKey(jsonConverter, key);
+    }
+    if (json == null || json.equals(field) || isQuoted(json, field) || startsWithMember(json)) {
+      return false;
+    }
+    try {
+      RecordKey parsed = parseKey(key);
+      return parsed.isScalar() && !decodeKey(parsed.json()).equals(decodeKey(copyBytes(row)));
+    } catch (TermflowException _) {
+      return true;
+    }
+  }
+
+  /** Returns null for an object, and for a key whose schema is unavailable: its row needs none. */
+  private @Nullable ByteBuffer convertScalarKey(JsonConverter converter, ByteBuffer key) {
+    if (uncheckedRecordCount > 0) {
+      uncheckedRecordCount--;
+      return null;
+    }
+    try {
+      return converter.isObjectKey(key) ? null : ByteBuffer.wrap(converter.convertKey(copyBytes(key)));
+    } catch (RuntimeException _) {
+      uncheckedRecordCount = UNCHECKED_RECORD_COUNT;
+      return null;
+    }
+  }
+
+  private List<Value> decodeKey(byte[] json) {
+    keys.beginBatch(1);
+    keys.appendKey(json);
+    return keys.finishBatch().selectColumns(table.primaryKey()).getRow(0);
+  }
+
+  private static boolean isQuoted(ByteBuffer json, @Nullable ByteBuffer text) {
+    return text != null && json.remaining() == text.remaining() + 2 && json.get(json.position()) == '"' && json.get(json.limit() - 1) == '"' && json.slice(json.position() + 1, text.remaining()).equals(text);
+  }
+
+  private static boolean startsWithMember(ByteBuffer json) {
+    return json.remaining() > 2 && json.get(json.position()) == '{' && json.get(json.position() + 1) == '"';
   }
 
   /** Compares {@code key} with {@code column} of the latest row, if the key is ambiguous. */
@@ -89,14 +153,23 @@ public final class ChangeDecoder {
     return JsonRecordSplitter.isDocumentType(table.columns().get(column).type());
   }
 
-  /**
-   * A key such as "a" is both JSON and text, with different meanings. A row that it can delete came
-   * from a record with the same key, and that record has shown which one the producer uses.
-   */
   private MergeRows appendTombstone(@Nullable ByteBuffer key) {
     if (key == null) {
       throw RowSplitter.createFormatError("the tombstone has no key");
     }
+    RecordKey parsed = parseKey(key);
+    if (parsed.isScalar() && hasOtherScalarKeys) {
+      throw RowSplitter.createFormatError("the tombstone does not identify a row, because the partition's record keys are not the values of column \"" + table.columns().get(table.primaryKey().getFirst()).name() + "\"; create the table with the record key's column as its primary key");
+    }
+    rows.appendKey(parsed.json());
+    return MergeRows.DELETE;
+  }
+
+  /**
+   * A key such as "a" is both JSON and text, with different meanings. A row that it can delete came
+   * from a record with the same key, and that record has shown which one the producer uses.
+   */
+  private RecordKey parseKey(ByteBuffer key) {
     boolean isAvro = jsonConverter != null && jsonConverter.isEncoded(key);
     byte[] bytes =
         isAvro ? requireNonNull(jsonConverter).convertKey(copyBytes(key)) : copyBytes(key);
@@ -104,15 +177,12 @@ public final class ChangeDecoder {
     String text = Utf8.decode(bytes, 0, bytes.length);
     boolean isJson = isAvro || (!hasTextKeys && canBeJson(key) && isValidJson(text));
     if (isJson && JsonText.getTypeName(text).equals("object")) {
-      rows.appendKey(bytes);
-    } else {
-      int column = table.primaryKey().getFirst();
-      String name = table.columns().get(column).name();
-      isJson |= isValidJson(text) && isMemberJson(text, column);
-      rows.appendKey(
-          Utf8.encode("{" + quoteString(name) + ":" + (isJson ? text : quoteString(text)) + "}"));
+      return new RecordKey(bytes, false);
     }
-    return MergeRows.DELETE;
+    int column = table.primaryKey().getFirst();
+    String name = table.columns().get(column).name();
+    isJson |= isValidJson(text) && isMemberJson(text, column);
+    return new RecordKey(Utf8.encode("{" + quoteString(name) + ":" + (isJson ? text : quoteString(text)) + "}"), true);
   }
 
   /** Returns whether {@code json} is a document, or a number that {@code column} converts. */

@@ -10,4 +10,7 @@ public interface JsonConverter extends UnaryOperator<byte[]> {
 
   /** Returns whether {@code key} is in this format, and not JSON or text. */
   boolean isEncoded(ByteBuffer key);
+
+  /** Returns whether the schema of the encoded {@code key} has named fields. */
+  boolean isObjectKey(ByteBuffer key);
 }

@@ -57,6 +57,11 @@ final class AvroConverter implements JsonConverter {
     return SchemaId.parsePrefix(key, true) != null;
   }
 
+  @Override
+  public boolean isObjectKey(ByteBuffer key) {
+    return !listFields(schemas.apply(Objects.requireNonNull(SchemaId.parsePrefix(key, true)))).isEmpty();
+  }
+
   private void recordColumns(SchemaId id, Schema row) {
     BitSet columns = new BitSet();
     listFields(row).stream()

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param acceptedGapEndOffset RESUME has accepted that compaction removed unread records below it
  * @param members of the rows in all partitions of the reader
  * @param hasTextKeys whether record keys that are valid JSON are the text of the key column
+ * @param hasOtherScalarKeys whether a record key was a single value other than the key of its row
  * @param compactedEndOffset a record below it can have superseded one that was never read
  * @param untracked null unless an earlier release has read the partition
  */
@@ -35,6 +36,7 @@ public record PartitionPosition(
     long acceptedGapEndOffset,
     MemberHistory.Snapshot members,
     boolean hasTextKeys,
+ boolean hasOtherScalarKeys,
     long compactedEndOffset,
     @Nullable Untracked untracked) {
   /**
@@ -93,6 +95,7 @@ public record PartitionPosition(
         0,
         MemberHistory.Snapshot.EMPTY,
         legacy.hasTextKeys(),
+ false,
         legacy.compactedEndOffset(),
         new Untracked(
             legacy.latestChange(),

@@ -23,6 +23,7 @@ final class ReadPosition {
   Supplier<MemberHistory.Snapshot> members = () -> MemberHistory.Snapshot.EMPTY;
 
   boolean hasTextKeys;
+  boolean hasOtherScalarKeys;
   long compactedEndOffset;
   @Nullable Untracked untracked;
 
@@ -38,6 +39,7 @@ final class ReadPosition {
       acceptedGapEndOffset = position.acceptedGapEndOffset();
       members = position::members;
       hasTextKeys = position.hasTextKeys();
+ hasOtherScalarKeys = position.hasOtherScalarKeys();
       compactedEndOffset = position.compactedEndOffset();
       untracked = position.untracked();
     } else if (stored != null && stored.sequence() > 0) {
@@ -59,6 +61,7 @@ final class ReadPosition {
         acceptedGapEndOffset,
         members.get(),
         hasTextKeys,
+ hasOtherScalarKeys,
         compactedEndOffset,
         untracked);
   }

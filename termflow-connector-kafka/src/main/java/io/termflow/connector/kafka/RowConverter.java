@@ -61,7 +61,7 @@ final class RowConverter implements RecordConverter {
     }
     ReadPosition position = writer.position;
     decoder.beginBatch(records.size());
-    changeDecoder.setTextKeys(position.hasTextKeys);
+    changeDecoder.setKeyFormat(position.hasTextKeys, position.hasOtherScalarKeys);
     long expectedOffset = position.offset;
     for (int index = 0; index < records.size(); index++) {
       ConsumerRecord<ByteBuffer, ByteBuffer> record = records.get(index);
@@ -86,6 +86,7 @@ final class RowConverter implements RecordConverter {
         continue;
       }
       position.hasTextKeys = changeDecoder.hasTextKeys();
+ position.hasOtherScalarKeys = changeDecoder.hasOtherScalarKeys();
       if (change != null && !table.primaryKey().isEmpty()) {
         writer.addChange(change);
       }
