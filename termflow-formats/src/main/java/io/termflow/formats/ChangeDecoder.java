@@ -1,10 +1,9 @@
 package io.termflow.formats;
 
-import java.util.List;
-import io.termflow.core.batch.Value;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.TermflowException;
+import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.value.Json;
 import io.termflow.dataflow.value.JsonText;
@@ -12,6 +11,7 @@ import io.termflow.dataflow.value.Utf8;
 import io.termflow.protocol.message.LogMessage.MergeRows;
 import io.termflow.protocol.model.Relation;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -77,7 +77,10 @@ public final class ChangeDecoder {
     return MergeRows.STORE;
   }
 
-  /** Returns whether a tombstone with {@code key} would name one value, and miss the latest {@code row}. */
+  /**
+   * Returns whether a tombstone with {@code key} would name one value, and miss the latest {@code
+   * row}.
+   */
   private boolean isOtherScalar(ByteBuffer key, ByteBuffer row) {
     ByteBuffer field = rows.getLatestField(table.primaryKey().getFirst());
     ByteBuffer json = key;
@@ -102,7 +105,9 @@ public final class ChangeDecoder {
       return null;
     }
     try {
-      return converter.isObjectKey(key) ? null : ByteBuffer.wrap(converter.convertKey(copyBytes(key)));
+      return converter.isObjectKey(key)
+          ? null
+          : ByteBuffer.wrap(converter.convertKey(copyBytes(key)));
     } catch (RuntimeException _) {
       uncheckedRecordCount = UNCHECKED_RECORD_COUNT;
       return null;
@@ -116,11 +121,17 @@ public final class ChangeDecoder {
   }
 
   private static boolean isQuoted(ByteBuffer json, @Nullable ByteBuffer text) {
-    return text != null && json.remaining() == text.remaining() + 2 && json.get(json.position()) == '"' && json.get(json.limit() - 1) == '"' && json.slice(json.position() + 1, text.remaining()).equals(text);
+    return text != null
+        && json.remaining() == text.remaining() + 2
+        && json.get(json.position()) == '"'
+        && json.get(json.limit() - 1) == '"'
+        && json.slice(json.position() + 1, text.remaining()).equals(text);
   }
 
   private static boolean startsWithMember(ByteBuffer json) {
-    return json.remaining() > 2 && json.get(json.position()) == '{' && json.get(json.position() + 1) == '"';
+    return json.remaining() > 2
+        && json.get(json.position()) == '{'
+        && json.get(json.position() + 1) == '"';
   }
 
   /** Compares {@code key} with {@code column} of the latest row, if the key is ambiguous. */
@@ -159,7 +170,10 @@ public final class ChangeDecoder {
     }
     RecordKey parsed = parseKey(key);
     if (parsed.isScalar() && hasOtherScalarKeys) {
-      throw RowSplitter.createFormatError("the tombstone does not identify a row, because the partition's record keys are not the values of column \"" + table.columns().get(table.primaryKey().getFirst()).name() + "\"; create the table with the record key's column as its primary key");
+      throw RowSplitter.createFormatError(
+          "the tombstone does not identify a row, because the partition's record keys are not the values of column \""
+              + table.columns().get(table.primaryKey().getFirst()).name()
+              + "\"; create the table with the record key's column as its primary key");
     }
     rows.appendKey(parsed.json());
     return MergeRows.DELETE;
@@ -182,7 +196,9 @@ public final class ChangeDecoder {
     int column = table.primaryKey().getFirst();
     String name = table.columns().get(column).name();
     isJson |= isValidJson(text) && isMemberJson(text, column);
-    return new RecordKey(Utf8.encode("{" + quoteString(name) + ":" + (isJson ? text : quoteString(text)) + "}"), true);
+    return new RecordKey(
+        Utf8.encode("{" + quoteString(name) + ":" + (isJson ? text : quoteString(text)) + "}"),
+        true);
   }
 
   /** Returns whether {@code json} is a document, or a number that {@code column} converts. */

@@ -59,7 +59,8 @@ final class AvroConverter implements JsonConverter {
 
   @Override
   public boolean isObjectKey(ByteBuffer key) {
-    return !listFields(schemas.apply(Objects.requireNonNull(SchemaId.parsePrefix(key, true)))).isEmpty();
+    return !listFields(schemas.apply(Objects.requireNonNull(SchemaId.parsePrefix(key, true))))
+        .isEmpty();
   }
 
   private void recordColumns(SchemaId id, Schema row) {

@@ -36,7 +36,7 @@ public record PartitionPosition(
     long acceptedGapEndOffset,
     MemberHistory.Snapshot members,
     boolean hasTextKeys,
- boolean hasOtherScalarKeys,
+    boolean hasOtherScalarKeys,
     long compactedEndOffset,
     @Nullable Untracked untracked) {
   /**
@@ -95,7 +95,7 @@ public record PartitionPosition(
         0,
         MemberHistory.Snapshot.EMPTY,
         legacy.hasTextKeys(),
- false,
+        false,
         legacy.compactedEndOffset(),
         new Untracked(
             legacy.latestChange(),

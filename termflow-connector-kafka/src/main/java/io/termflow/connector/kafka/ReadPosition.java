@@ -39,7 +39,7 @@ final class ReadPosition {
       acceptedGapEndOffset = position.acceptedGapEndOffset();
       members = position::members;
       hasTextKeys = position.hasTextKeys();
- hasOtherScalarKeys = position.hasOtherScalarKeys();
+      hasOtherScalarKeys = position.hasOtherScalarKeys();
       compactedEndOffset = position.compactedEndOffset();
       untracked = position.untracked();
     } else if (stored != null && stored.sequence() > 0) {
@@ -61,7 +61,7 @@ final class ReadPosition {
         acceptedGapEndOffset,
         members.get(),
         hasTextKeys,
- hasOtherScalarKeys,
+        hasOtherScalarKeys,
         compactedEndOffset,
         untracked);
   }

@@ -86,7 +86,7 @@ final class RowConverter implements RecordConverter {
         continue;
       }
       position.hasTextKeys = changeDecoder.hasTextKeys();
- position.hasOtherScalarKeys = changeDecoder.hasOtherScalarKeys();
+      position.hasOtherScalarKeys = changeDecoder.hasOtherScalarKeys();
       if (change != null && !table.primaryKey().isEmpty()) {
         writer.addChange(change);
       }
