@@ -17,6 +17,8 @@ DEFAULT_SHARED_SECONDS = 2
 SHARED_JOB_SECONDS = 45
 # A job of this duration would prolong the run if it waited for the timing tests.
 LONG_JOB_SECONDS = 280
+# The static checks take less, and their failures should show at once.
+SHORT_JOB_SECONDS = 2
 
 
 @dataclass
@@ -81,5 +83,6 @@ def create_jobs(items: list[pytest.Item], recorded_seconds: dict[str, float]) ->
 
 def get_start_order(job: Job) -> tuple[int, float]:
     """Timing and disk-heavy jobs exclude each other, so each kind starts together, the longest job first."""
-    kinds = [job.expected_seconds >= LONG_JOB_SECONDS, job.demand.is_timing, job.demand.is_disk_heavy, True]
-    return kinds.index(True), -job.expected_seconds
+    seconds, demand = job.expected_seconds, job.demand
+    kinds = [seconds >= LONG_JOB_SECONDS, seconds < SHORT_JOB_SECONDS, demand.is_timing, demand.is_disk_heavy, True]
+    return kinds.index(True), -seconds
