@@ -29,11 +29,16 @@ class VerdictWriter:
         self.path = config.rootpath / VERDICTS_PATH
         self.path.parent.mkdir(parents=True, exist_ok=True)
         self.path.write_text("")
+        self.failures_path = self.path.with_name("failures.txt")
+        self.failures_path.write_text("")
         self.reports: list[pytest.TestReport] = []
         self.durations: dict[str, float] = {}
 
     def pytest_runtest_logreport(self, report: pytest.TestReport) -> None:
         self.reports.append(report)
+        if report.failed:  # pytest prints the reasons only at the end of the run.
+            with self.failures_path.open("a") as file:
+                print(f"== {report.nodeid}", report.longreprtext, report.capstdout, sep="\n", file=file)
 
     def pytest_runtest_logfinish(self, nodeid: str) -> None:
         reports, self.reports = self.reports, []
