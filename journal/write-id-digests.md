@@ -24,8 +24,12 @@ row. Five alternating runs of 4 million rows, on four cores of a busy machine, t
 
 Writes to the id's table share its log entry, so the digest covers them. Writes to other tables, and those after a `FLUSH`, are
 other entries. Giving them the client's id was rejected: ids belong to a table, so the producer can have any sequence there.
-`WriteIdScope` derives a producer name from the id, its table's id and the number of early commits. The table's name would not do: a job that
+`WriteIdScope` derives a producer name from the id, its table's id and the number of earlier writes to the target table. The table's name would not do: a job that
 recreates its table and loads it with a fixed id would lose the row that it adds to another table.
+That holds only if the table is created by another query. A batch that creates its own first table gives it a new id in each attempt, and its retry
+duplicated the later writes; such a table is identified by its name. An early commit that depends on the catalog, as for the read of a view from
+`CREATE ... IF NOT EXISTS`, can be missing in the retry, so counting all early commits duplicated writes too. Parts are now counted per table.
+Such a commit marks its writes as incomplete, so that a retry which divides one table's writes differently is refused.
 
 Refusing every query whose later writes differ from the original's would be simpler. But [LOSS-28](loss-28-write-after-repeat.md)
 made such queries work, and working batches must keep working. The log therefore stores two values, for the first statement and for all.

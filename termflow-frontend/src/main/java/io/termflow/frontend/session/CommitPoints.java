@@ -62,7 +62,8 @@ final class CommitPoints {
       commitWithoutDrops();
     }
     if (!definitions.isEmpty()) {
-      prepareForStagedDefinitions(statement, execution);
+      transaction.runWithUnrepeatableCommits(
+          () -> prepareForStagedDefinitions(statement, execution));
     }
     return hadDefinitions && definitions.isEmpty();
   }
@@ -88,7 +89,8 @@ final class CommitPoints {
         || !plan.readsStagedView()) {
       return false;
     }
-    transaction.commitEarly(/* publishesDefinitions= */ true);
+    transaction.runWithUnrepeatableCommits(
+        () -> transaction.commitEarly(/* publishesDefinitions= */ true));
     return true;
   }
 

@@ -43,6 +43,7 @@ public final class Transaction {
   private @Nullable Long startMicros;
   private boolean hasCommittedEarly;
   private boolean hasDependentStatement;
+  private boolean isCommitUnrepeatable;
 
   Transaction(Session session) {
     this.session = session;
@@ -137,13 +138,17 @@ public final class Transaction {
     recordStart(writeId);
     PendingWrites pending = writes.openWrites(table, block == null);
     if (block == null && writeId == null && scope != null && pending.getTable() == null) {
-      pending.beginWithDerivedId(table, scope.deriveId());
+      long tableId = definitions.prepareWrite(table).id();
+      pending.beginWithDerivedId(table, scope.deriveId(tableId));
+      scope = scope.countPart(tableId);
     } else {
       pending.beginStatement(table, writeId);
     }
     if (block == null && writeId != null) {
-      // A retry finds a table that this transaction creates under its final id.
-      scope = new WriteIdScope(writeId, definitions.prepareWrite(table).id(), 0);
+      scope =
+          session.getCreatedTables().hasStatement(table.name())
+              ? WriteIdScope.fromTableName(writeId, table.name())
+              : WriteIdScope.fromTableId(writeId, definitions.prepareWrite(table).id());
     }
     return pending;
   }
@@ -167,6 +172,19 @@ public final class Transaction {
   /** Precedes a commit that a limit forces, and that a retry can reach at another statement. */
   public void markIncomplete() {
     writes.listWrites().forEach(PendingWrites::markIncomplete);
+  }
+
+  /**
+   * Runs {@code action}, whose commits depend on the catalog. A retry of the batch can lack them,
+   * and would then divide a table's writes differently, so the log must refuse it.
+   */
+  void runWithUnrepeatableCommits(Runnable action) {
+    isCommitUnrepeatable = true;
+    try {
+      action.run();
+    } finally {
+      isCommitUnrepeatable = false;
+    }
   }
 
   public void prepareRead(List<Relation> relations) {
@@ -221,6 +239,9 @@ public final class Transaction {
 
   /** Returns whether other sessions can see a change. */
   private boolean commitChanges(boolean publishesDefinitions) {
+    if (isCommitUnrepeatable) {
+      markIncomplete();
+    }
     boolean hasWrites = !writes.listWrites().isEmpty();
     boolean hasVisibleEffect = false;
     if (hasWrites || (publishesDefinitions && !definitions.isEmpty())) {
@@ -230,9 +251,6 @@ public final class Transaction {
     }
     if (publishesDefinitions) {
       definitions.clear();
-    }
-    if (scope != null && hasWrites) {
-      scope = scope.countCommit();
     }
     if (block != null) {
       writes.clear();

@@ -46,6 +46,14 @@ public final class CreatedTables {
     previousIdsByName.clear();
   }
 
+  /**
+   * Returns whether the running transaction has a CREATE TABLE for {@code name}, even a skipped
+   * one.
+   */
+  public boolean hasStatement(String name) {
+    return previousIdsByName.containsKey(name);
+  }
+
   public boolean containsTable(Relation.Table table) {
     return tableIds.contains(table.id())
         || previousIdsByName.getOrDefault(table.name(), table.id()) != table.id();
