@@ -1,4 +1,3 @@
-# Expected failure: LOSS-22
 """Exits 1 if a key change that omits a value loses its row, because a backup has its deletion and not its late creation.
 
 With --control the creation is in the backup too.
