@@ -36,6 +36,7 @@ All are single runs on a machine with other load.
 |---|---|
 | 133 scripts and `.sql` files on shared servers, four cores | 167 s, each with its expected verdict |
 | 27 scripts with clusters of their own, two or three at a time on four cores | 418 s, each with its expected verdict |
+| The first whole run, on 32 cores that other work kept at a load average of 65 to 165 | 606 of 751 tests after 26 minutes. The 20 minutes are unverified on an idle machine |
 
 `dimension_update_exhausts_heap` took 120 s on shared cores, too near its timeouts, so it has cores of its own.
 
