@@ -52,6 +52,9 @@ convert it as they are read.
 - The check of an earlier release's position searched only the last million rows. The row of an idle Kafka partition can be older, so an
   intact table stopped, with a proposal that would have repeated records. It now searches all rows.
 - A record at which the table stopped counted as having been ignored, so the remedy for a renamed field, `ADD COLUMN`, was refused.
+- A tester with a real connector showed that both remedies for a renamed column left NULL in the earlier rows, and that a source column with
+  a default did too. `field_aliases` now gives a column several names, and `MemberHistory` stops at a field that replaces another, or arrives with a default.
+- The default start `'earliest'` hid a Debezium snapshot that retention had removed. Such a table starts at offset 0 again, unless its topic is only compacted.
 - `RESUME; SELECT 1/0` reported an error that means "nothing has changed". It is now a commit point, like `FLUSH`.
 
 ## Limits

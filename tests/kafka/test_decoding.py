@@ -103,11 +103,73 @@ def test_renamed_source_column_stops_the_table(cluster, kafka, create_topic):
     # The other partition lags behind the addition of note. The new session knows the stored members.
     cluster.run_sql("ALTER TABLE t RESUME")
     kafka.send_records(topic, [format_event(10, id=1, price=10), format_event(30, id=3, cost=30, note="renamed")], 1)
-    assert 'no field for column "price"' in wait_for_stop(cluster, "t")
+    assert 'column "price" would be NULL' in wait_for_stop(cluster, "t")
     wait_for_ids(cluster, [1, 2])
-    cluster.run_sql("ALTER TABLE t DROP price, ADD cost int")
-    wait_for_rows(cluster, "SELECT cost FROM t WHERE id = 3", [(30,)])
+    cluster.run_sql("ALTER TABLE t SET (field_aliases = 'price = cost')")
+    wait_for_rows(cluster, "SELECT price FROM t ORDER BY id", [(10,), (20,), (30,)])
     wait_until_running(cluster)
+
+
+@pytest.mark.parametrize("is_reversed", [False, True])
+def test_new_table_needs_both_names_of_a_renamed_column(cluster, kafka, create_topic, is_reversed):
+    """In the reversed order, the partition with the earlier row lags."""
+    topic, events = create_topic(2), [format_event(10, id=1, price=10), format_event(20, id=2, cost=20)]
+    first, second = reversed(events) if is_reversed else events
+    kafka.send_records(topic, [first], 0)
+    create_table(cluster, kafka, topic, "id int PRIMARY KEY, cost int", DEBEZIUM)
+    wait_for_rows(cluster, "SELECT count(*) FROM t", [(1,)])
+    kafka.send_records(topic, [second], 1)
+    assert "can be a rename" in wait_for_stop(cluster, "t")
+    for aliases in ("price = cost", "cost", "cost = price, id = price"):
+        with pytest.raises(psycopg.errors.InvalidParameterValue):
+            cluster.run_sql(f"ALTER TABLE t SET (field_aliases = '{aliases}')")
+    cluster.run_sql("DROP TABLE t")
+    create_table(cluster, kafka, topic, "id int PRIMARY KEY, cost int", f"{DEBEZIUM}, field_aliases = 'cost = price'")
+    wait_for_rows(cluster, "TABLE t ORDER BY id", [(1, 10), (2, 20)])
+
+
+@pytest.mark.parametrize("record_format", ["json", "avro"])
+@pytest.mark.parametrize("is_reversed", [False, True])
+def test_source_column_with_a_default_stops_the_table(cluster, kafka, create_topic, record_format, is_reversed):
+    rows = [{"id": 1}, {"id": 2, "note": "optional", "status": "new"}]
+    fields = [{"field": "note", "optional": True}, {"field": "status", "optional": True, "default": "new"}]
+    schema = {"fields": [{"field": "after", "fields": fields}]}
+    events = [
+        json.dumps({"schema": schema, "payload": {"op": "c", "after": row, "source": {"lsn": row["id"]}}})
+        for row in rows
+    ]
+    options = DEBEZIUM
+    if record_format == "avro":
+        new_row = create_schema(id="int", note=["null", "string"], status=["string", "null"])
+        new_row["fields"][2]["default"] = "new"
+        schemas = {
+            schema_id: create_schema("Envelope", op="string", after=row, source=create_schema("Source", lsn="long"))
+            for schema_id, row in ((1, create_schema(id="int")), (2, new_row))
+        }
+        options += f", schema_registry_url = '{SchemaRegistry(schemas).url}'"
+        events = [encode_avro(1, "c", 1, 1), encode_avro(2, "c", 2, 1, "optional", 0, "new", 2)]
+    topic = create_topic(2)
+    first, second = reversed(events) if is_reversed else events
+    kafka.send_records(topic, [first], 0)
+    create_table(cluster, kafka, topic, "id int PRIMARY KEY, status text", options, record_format=record_format)
+    create_table(cluster, kafka, topic, "id int PRIMARY KEY, note text", options, "optional", record_format)
+    wait_for_rows(cluster, "SELECT sum(next_offset) FROM termflow.kafka_partitions", [(2,)])
+    kafka.send_records(topic, [second], 1)
+    assert "added it with a default" in wait_for_stop(cluster, "t")
+    wait_for_rows(cluster, "TABLE optional ORDER BY id", [(1, None), (2, "optional")])
+
+
+def test_debezium_table_stops_if_retention_removed_its_snapshot(cluster, kafka, create_topic):
+    topic = create_topic()
+    kafka.send_records(topic, [format_event(n, id=n) for n in (1, 2)])
+    kafka.run_command("trim", topic, 0, 1)
+    create_table(cluster, kafka, topic, "id int PRIMARY KEY", DEBEZIUM)
+    create_table(cluster, kafka, topic, "id int PRIMARY KEY", f"{DEBEZIUM}, start_offset = 'earliest'", "explicit")
+    assert "takes a new snapshot" in wait_for_stop(cluster, "t")
+    wait_for_ids(cluster, [2], "explicit")
+    cluster.run_sql("ALTER TABLE t RESUME")
+    wait_for_ids(cluster, [2])
+    assert list_errors(cluster) == [("GAP", 0, 1)]
 
 
 def test_column_is_not_added_after_its_values_were_ignored(cluster, kafka, create_topic):
@@ -143,8 +205,8 @@ def test_avro_field_is_followed_by_its_alias_and_otherwise_missed(cluster, kafka
     kafka.send_records(topic, [encode_avro(*record) for record in records])
     create_avro_table(cluster, kafka, topic, SchemaRegistry(schemas).url, "id int, price int")
     assert 'at offset 4 (MALFORMED): the record has no field for column "price"' in wait_for_stop(cluster, "t")
-    cluster.run_sql("ALTER TABLE t SET (allow_missing_values = true)")
-    wait_for_rows(cluster, "TABLE t ORDER BY id", [(1, 10), (2, None), (3, 30), (4, None), (5, None)])
+    cluster.run_sql("ALTER TABLE t SET (field_aliases = 'price = cost')")
+    wait_for_rows(cluster, "TABLE t ORDER BY id", [(1, 10), (2, None), (3, 30), (4, None), (5, 50)])
 
 
 def test_invalid_avro_value_only_matters_in_a_column(cluster, kafka, create_topic):

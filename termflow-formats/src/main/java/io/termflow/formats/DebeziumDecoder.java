@@ -115,15 +115,11 @@ final class DebeziumDecoder {
   byte[] convertMember(Event event, String member, boolean isKeyOnly, List<Integer> unavailable) {
     JsonNode row = getMember(event.payload(), member);
     JsonNode source = event.payload().path("source");
+    JsonNode schema = mapFields(event.schema()).getOrDefault(member, MissingNode.getInstance());
     if (member.equals("after") && !isKeyOnly) {
-      rows.getMemberHistory().recordDebeziumRow(row, source);
+      rows.getMemberHistory().recordDebeziumRow(row, schema, source);
     }
-    return convertRow(
-        row,
-        mapFields(event.schema()).getOrDefault(member, MissingNode.getInstance()),
-        source,
-        isKeyOnly,
-        unavailable);
+    return convertRow(row, schema, source, isKeyOnly, unavailable);
   }
 
   byte[] convertKey(byte[] text) {
@@ -160,7 +156,7 @@ final class DebeziumDecoder {
       } else {
         try {
           converted.set(
-              name,
+              rows.getMemberHistory().resolveAlias(name),
               values.convertValue(
                   member.getValue(),
                   fields.getOrDefault(name, MissingNode.getInstance()),

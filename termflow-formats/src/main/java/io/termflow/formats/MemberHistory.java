@@ -11,8 +11,11 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +26,11 @@ import org.jspecify.annotations.Nullable;
 public final class MemberHistory {
   private static final int MAX_MEMBER_COUNT = 4096;
   private static final int MAX_NAME_LENGTH = 256;
+  private static final String DEFAULT_CAUSE =
+      "the source has added it with a default, which changes rows without an event; drop the column";
+
+  /** In place of a column, for a member that has only been null. */
+  private static final int NO_VALUE = Integer.MAX_VALUE;
 
   /**
    * Orders the rows of different schemas.
@@ -43,17 +51,25 @@ public final class MemberHistory {
   public record Appearance(String recordName, List<Integer> columns, SchemaVersion version) {}
 
   /**
-   * What a position stores.
+   * What a position stores. All but {@code appearances} is about the members of Debezium's rows.
    *
-   * @param filledColumns for each member of a Debezium row that had a value, the column that its
-   *     first value filled, or -1
+   * @param filledColumns for each member, the column that its first value filled: -1 for none, or
+   *     {@link #NO_VALUE}
+   * @param retiredMembers those that the latest row with a new member lacks
+   * @param defaultMembers those that have a value also in the source's rows from before their
+   *     addition
    */
-  public record Snapshot(List<Appearance> appearances, Map<String, Integer> filledColumns) {
-    public static final Snapshot EMPTY = new Snapshot(List.of(), Map.of());
+  public record Snapshot(
+      List<Appearance> appearances,
+      Map<String, Integer> filledColumns,
+      List<String> retiredMembers,
+      List<String> defaultMembers) {
+    public static final Snapshot EMPTY = new Snapshot(List.of(), Map.of(), List.of(), List.of());
   }
 
   private final Relation.Table table;
   private final boolean allowsMissingValues;
+  private final Map<String, String> fieldAliases;
   private final Map<String, Integer> columnsByName = new HashMap<>();
 
   /** Caches {@link #findColumn}, which is slow for a member without a column. */
@@ -62,16 +78,18 @@ public final class MemberHistory {
   private final Set<Appearance> appearances = new LinkedHashSet<>();
   private final Map<String, BitSet> seenColumns = new HashMap<>();
   private final Map<String, Integer> filledColumns = new TreeMap<>();
+  private final Set<String> defaultMembers = new TreeSet<>();
+  private Set<String> retiredMembers = Set.of();
+  private Set<String> avroDefaultMembers = Set.of();
 
-  /**
-   * The new {@link #filledColumns} of the latest row. They do not count if the table stops there.
-   */
-  private final Map<String, Integer> pendingColumns = new HashMap<>();
+  /** Records the new members of the latest row. They do not count if the table stops there. */
+  private @Nullable Runnable pendingUpdate;
 
   private @Nullable Snapshot snapshot = Snapshot.EMPTY;
 
   public MemberHistory(Relation.Table table) {
     this.table = table;
+    fieldAliases = table.kafka() == null ? Map.of() : table.kafka().parseFieldAliases();
     allowsMissingValues =
         table.kafka() != null && table.kafka().isEnabled(KafkaSource.ALLOW_MISSING_VALUES);
     table
@@ -85,22 +103,47 @@ public final class MemberHistory {
     if (cached != null) {
       return cached;
     }
-    int column = JsonRecordSplitter.findColumn(columnsByName, member);
+    int column = JsonRecordSplitter.findColumn(columnsByName, resolveAlias(member));
     if (columnsByMember.size() < MAX_MEMBER_COUNT && member.length() <= MAX_NAME_LENGTH) {
       columnsByMember.put(member, column);
     }
     return column;
   }
 
+  /**
+   * Returns the column that the setting field_aliases assigns to {@code member}, or else {@code
+   * member}.
+   */
+  public String resolveAlias(String member) {
+    return fieldAliases.getOrDefault(member, member);
+  }
+
+  /**
+   * Precedes Debezium rows in Avro. {@code members} are those that have a default, or cannot be
+   * null.
+   */
+  public void setAvroDefaultMembers(Set<String> members) {
+    avroDefaultMembers = members;
+  }
+
   public Snapshot getSnapshot() {
     if (snapshot == null) {
-      snapshot = new Snapshot(List.copyOf(appearances), new LinkedHashMap<>(filledColumns));
+      snapshot =
+          new Snapshot(
+              List.copyOf(appearances),
+              new LinkedHashMap<>(filledColumns),
+              retiredMembers.stream().sorted().toList(),
+              List.copyOf(defaultMembers));
     }
     return snapshot;
   }
 
   public void addSnapshot(Snapshot stored) {
     stored.appearances().forEach(this::addAppearance);
+    defaultMembers.addAll(stored.defaultMembers());
+    if (stored.filledColumns().size() > filledColumns.size()) {
+      retiredMembers = Set.copyOf(stored.retiredMembers());
+    }
     // The lower column is the earlier one.
     stored
         .filledColumns()
@@ -112,10 +155,13 @@ public final class MemberHistory {
   public @Nullable String findUnfilledColumn() {
     for (Map.Entry<String, Integer> filled : filledColumns.entrySet()) {
       int column = findColumn(filled.getKey());
-      if (column >= 0 && column != filled.getValue() && !allowsMissingValues) {
+      if (column >= 0
+          && column != filled.getValue()
+          && filled.getValue() != NO_VALUE
+          && !allowsMissingValues) {
         return "column \""
             + table.columns().get(column).name()
-            + "\" would be NULL in rows for which the topic had a value before the table had that column; create the table again, which reads the topic again, or set allow_missing_values = true";
+            + "\" would be NULL in rows for which the source had a value before the table had that column; create the table again, which reads the topic again, or set allow_missing_values = true";
       }
     }
     return null;
@@ -136,7 +182,7 @@ public final class MemberHistory {
             throw RowSplitter.createFormatError(
                 "the record has no field for column \""
                     + table.columns().get(column).name()
-                    + "\", which an earlier schema had, so the source has renamed or dropped it; drop the column, or set allow_missing_values = true to make it NULL");
+                    + "\", which an earlier schema had, so the source has renamed or dropped it; name its new field with field_aliases = 'COLUMN = FIELD', drop the column, or set allow_missing_values = true to make it NULL");
           }
         }
       }
@@ -147,42 +193,124 @@ public final class MemberHistory {
     }
   }
 
-  /** {@code row} and {@code source} are the members "after" and "source" of an event. */
-  void recordDebeziumRow(JsonNode row, JsonNode source) {
+  /**
+   * {@code row} and {@code source} are the members "after" and "source" of an event. {@code schema}
+   * is that of {@code row}, and is missing unless the record is JSON with its schema.
+   */
+  void recordDebeziumRow(JsonNode row, JsonNode schema, JsonNode source) {
+    pendingUpdate = null;
     BitSet columns = new BitSet();
-    pendingColumns.clear();
+    Map<String, Integer> newColumns = new HashMap<>();
     for (Map.Entry<String, JsonNode> member : row.properties()) {
       int column = findColumn(member.getKey());
       if (column >= 0) {
         columns.set(column);
       }
-      if (!member.getValue().isNull() && !filledColumns.containsKey(member.getKey())) {
-        if (filledColumns.size() + pendingColumns.size() >= MAX_MEMBER_COUNT
-            || member.getKey().length() > MAX_NAME_LENGTH) {
-          throw new TermflowException(
-              SqlState.PROGRAM_LIMIT_EXCEEDED,
-              "the topic's rows have more than "
-                  + MAX_MEMBER_COUNT
-                  + " different members, or one with a name of more than "
-                  + MAX_NAME_LENGTH
-                  + " characters");
-        }
-        pendingColumns.put(member.getKey(), column);
+      Integer filled = filledColumns.get(member.getKey());
+      boolean isNull = member.getValue().isNull();
+      if (filled == null || (filled == NO_VALUE && !isNull)) {
+        newColumns.put(member.getKey(), isNull ? NO_VALUE : column);
       }
     }
+    if (!newColumns.isEmpty()) {
+      addMembers(row, schema, columns, newColumns);
+    }
     // The lock of ALTER TABLE separates the log positions of its table's earlier and later changes.
-    recordColumns(
-        "",
-        columns,
-        new SchemaVersion(source.path("lsn").asLong(-1), source.path("ts_ms").asLong()));
+    var version = new SchemaVersion(source.path("lsn").asLong(-1), source.path("ts_ms").asLong());
+    recordColumns("", columns, version);
+    if (!columns.equals(seenColumns.get(""))) {
+      // Another partition can deliver the rows from before a member's addition later.
+      for (String member : defaultMembers) {
+        checkColumn(member, columns, DEFAULT_CAUSE);
+      }
+    }
+  }
+
+  /** Fails if the row changes the members in a way that gives values to rows without an event. */
+  private void addMembers(
+      JsonNode row, JsonNode schema, BitSet columns, Map<String, Integer> newColumns) {
+    List<String> added =
+        newColumns.keySet().stream()
+            .filter(member -> !filledColumns.containsKey(member))
+            .sorted()
+            .toList();
+    if (filledColumns.size() + added.size() > MAX_MEMBER_COUNT
+        || added.stream().anyMatch(member -> member.length() > MAX_NAME_LENGTH)) {
+      throw new TermflowException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the topic's rows have more than "
+              + MAX_MEMBER_COUNT
+              + " different members, or one with a name of more than "
+              + MAX_NAME_LENGTH
+              + " characters");
+    }
+    Set<String> absent =
+        filledColumns.keySet().stream()
+            .filter(member -> !row.has(member))
+            .collect(Collectors.toSet());
+    List<String> removed =
+        added.isEmpty()
+            ? List.of()
+            : absent.stream()
+                .filter(
+                    member ->
+                        !retiredMembers.contains(member)
+                            && !Objects.equals(filledColumns.get(member), NO_VALUE))
+                .sorted()
+                .toList();
+    List<String> withDefault = added.stream().filter(member -> hasDefault(member, schema)).toList();
+    String renameCause =
+        "the source has replaced the fields "
+            + removed
+            + " by "
+            + added
+            + ", which can be a rename; assign both fields to the column with field_aliases = 'COLUMN = FIELD'";
+    removed.forEach(member -> checkColumn(member, columns, renameCause));
+    for (String member :
+        filledColumns.isEmpty() ? List.<String>of() : removed.isEmpty() ? withDefault : added) {
+      checkColumn(
+          member,
+          seenColumns.getOrDefault("", new BitSet()),
+          removed.isEmpty() ? DEFAULT_CAUSE : renameCause);
+      // A later ADD COLUMN would lack the values of the earlier rows too.
+      newColumns.put(member, findColumn(member));
+    }
+    pendingUpdate =
+        () -> {
+          filledColumns.putAll(newColumns);
+          defaultMembers.addAll(withDefault);
+          retiredMembers = added.isEmpty() ? retiredMembers : absent;
+          snapshot = null;
+        };
+  }
+
+  private boolean hasDefault(String member, JsonNode schema) {
+    for (JsonNode field : schema.path("fields")) {
+      if (field.path("field").asText().equals(member)) {
+        return field.hasNonNull("default") || !field.path("optional").asBoolean(true);
+      }
+    }
+    return avroDefaultMembers.contains(member);
+  }
+
+  /** Fails if {@code member} fills a column that rows with {@code columns} lack. */
+  private void checkColumn(String member, BitSet columns, String cause) {
+    int column = findColumn(member);
+    if (column >= 0 && !columns.get(column) && !allowsMissingValues) {
+      throw RowSplitter.createFormatError(
+          "column \""
+              + table.columns().get(column).name()
+              + "\" would be NULL in rows that can have a value in the source, because "
+              + cause
+              + ", or set allow_missing_values = true and take a new snapshot");
+    }
   }
 
   /** Follows the decoding of a valid row. */
   void acceptRow() {
-    if (!pendingColumns.isEmpty()) {
-      filledColumns.putAll(pendingColumns);
-      pendingColumns.clear();
-      snapshot = null;
+    if (pendingUpdate != null) {
+      pendingUpdate.run();
+      pendingUpdate = null;
     }
   }
 

@@ -8,12 +8,15 @@ import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.apache.avro.JsonProperties;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the keys and values of one table from Avro in Confluent's framing to JSON. */
-final class AvroConverter implements JsonConverter {
+final class AvroConverter implements JsonConverter, AvroTranscoder.Columns {
   private final Relation.Table table;
   private final boolean isDebezium;
   private final Function<SchemaId, Schema> schemas;
@@ -35,11 +38,13 @@ final class AvroConverter implements JsonConverter {
     SchemaId id = parseSchemaId(record, false);
     Schema schema = schemas.apply(id);
     byte[] json =
-        AvroTranscoder.convertRecord(
-            record, id.getPrefixLength(), schema, isDebezium, this::findColumnType);
-    // A Debezium row is checked by its position in the source.
-    if (!isDebezium && schema != checkedSchema) {
-      recordColumns(id, unwrapOptional(schema));
+        AvroTranscoder.convertRecord(record, id.getPrefixLength(), schema, isDebezium, this);
+    if (schema != checkedSchema) {
+      if (isDebezium) {
+        memberHistory.setAvroDefaultMembers(listDefaultMembers(schema));
+      } else {
+        recordColumns(id, unwrapOptional(schema));
+      }
       checkedSchema = schema;
     }
     return json;
@@ -49,7 +54,7 @@ final class AvroConverter implements JsonConverter {
   public byte[] convertKey(byte[] key) {
     SchemaId id = parseSchemaId(key, true);
     return AvroTranscoder.convertRecord(
-        key, id.getPrefixLength(), schemas.apply(id), isDebezium, this::findColumnType);
+        key, id.getPrefixLength(), schemas.apply(id), isDebezium, this);
   }
 
   @Override
@@ -63,13 +68,23 @@ final class AvroConverter implements JsonConverter {
         .isEmpty();
   }
 
+  private Set<String> listDefaultMembers(Schema envelope) {
+    return listFields(envelope).stream()
+        .filter(row -> row.name().equals("after"))
+        .flatMap(row -> listFields(row.schema()).stream())
+        .filter(
+            field ->
+                !field.schema().isNullable()
+                    || unwrapOptional(field.schema()).getObjectProp("connect.default") != null
+                    || (field.hasDefaultValue() && field.defaultVal() != JsonProperties.NULL_VALUE))
+        .map(field -> resolveAlias(field.name()))
+        .collect(Collectors.toSet());
+  }
+
   private void recordColumns(SchemaId id, Schema row) {
     BitSet columns = new BitSet();
     listFields(row).stream()
-        .mapToInt(
-            field ->
-                memberHistory.findColumn(
-                    AvroTranscoder.getMemberName(field, row, this::findColumnType)))
+        .mapToInt(field -> memberHistory.findColumn(AvroTranscoder.getMemberName(field, row, this)))
         .filter(column -> column >= 0)
         .forEach(columns::set);
     memberHistory.recordColumns(
@@ -79,7 +94,13 @@ final class AvroConverter implements JsonConverter {
             id.guid() == null ? id.number() : -1, SchemaRegistry.getRegistrationMillis(row)));
   }
 
-  private @Nullable DataType findColumnType(String member) {
+  @Override
+  public String resolveAlias(String field) {
+    return memberHistory.resolveAlias(field);
+  }
+
+  @Override
+  public @Nullable DataType findType(String member) {
     int column = memberHistory.findColumn(member);
     return column < 0 ? null : table.columns().get(column).type();
   }

@@ -16,7 +16,6 @@ import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
 import java.util.HexFormat;
 import java.util.Objects;
-import java.util.function.Function;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
@@ -32,43 +31,42 @@ final class AvroTranscoder {
   private static final int MAX_JSON_BYTES = 16 << 20;
   private static final JsonFactory JSON = new JsonFactory();
 
+  /** The table's columns, by the names of a row's fields. */
+  interface Columns {
+    /** Returns null for a field without a column. */
+    @Nullable DataType findType(String field);
+
+    /** Returns the name under which the table knows {@code field}. */
+    default String resolveAlias(String field) {
+      return field;
+    }
+  }
+
   private final BinaryDecoder input;
   private final int recordBytes;
   private final boolean isDebezium;
-  private final Function<String, @Nullable DataType> columnTypes;
+  private final Columns columns;
   private final ByteArrayOutputStream output = new ByteArrayOutputStream();
 
-  private AvroTranscoder(
-      byte[] record,
-      int start,
-      boolean isDebezium,
-      Function<String, @Nullable DataType> columnTypes) {
+  private AvroTranscoder(byte[] record, int start, boolean isDebezium, Columns columns) {
     this.isDebezium = isDebezium;
-    this.columnTypes = columnTypes;
+    this.columns = columns;
     recordBytes = record.length;
     input = DecoderFactory.get().binaryDecoder(record, start, record.length - start, null);
   }
 
-  /**
-   * Converts the data from {@code start} on. {@code columnTypes} returns null for a row's member
-   * without a column.
-   */
+  /** Converts the data from {@code start} on. */
   static byte[] convertRecord(
-      byte[] record,
-      int start,
-      Schema schema,
-      boolean isDebezium,
-      Function<String, @Nullable DataType> columnTypes) {
-    return new AvroTranscoder(record, start, isDebezium, columnTypes).convertToJson(schema);
+      byte[] record, int start, Schema schema, boolean isDebezium, Columns columns) {
+    return new AvroTranscoder(record, start, isDebezium, columns).convertToJson(schema);
   }
 
   /** Returns the name of {@code field} in a row, which is an alias if only that names a column. */
-  static String getMemberName(
-      Schema.Field field, Schema row, Function<String, @Nullable DataType> columnTypes) {
-    return field.aliases().isEmpty() || columnTypes.apply(field.name()) != null
-        ? field.name()
+  static String getMemberName(Schema.Field field, Schema row, Columns columns) {
+    return field.aliases().isEmpty() || columns.findType(field.name()) != null
+        ? columns.resolveAlias(field.name())
         : field.aliases().stream()
-            .filter(alias -> row.getField(alias) == null && columnTypes.apply(alias) != null)
+            .filter(alias -> row.getField(alias) == null && columns.findType(alias) != null)
             .findFirst()
             .orElse(field.name());
   }
@@ -113,7 +111,7 @@ final class AvroTranscoder {
         json.writeStartObject();
         boolean isRow = isRow(json.getOutputContext());
         for (Schema.Field field : schema.getFields()) {
-          json.writeFieldName(isRow ? getMemberName(field, schema, columnTypes) : field.name());
+          json.writeFieldName(isRow ? getMemberName(field, schema, columns) : field.name());
           writeValue(field.schema(), json);
         }
         json.writeEndObject();
@@ -168,7 +166,7 @@ final class AvroTranscoder {
     while (!context.inRoot() && !isRow(context)) {
       context = context.getParent();
     }
-    if (context.inRoot() || columnTypes.apply(context.getCurrentName()) != null) {
+    if (context.inRoot() || columns.findType(context.getCurrentName()) != null) {
       throw createError(
           (context.inRoot() ? "" : "field \"" + context.getCurrentName() + "\": ") + problem);
     }
@@ -194,7 +192,7 @@ final class AvroTranscoder {
       return isIntegerValue(context.getParent());
     }
     return isRow(context)
-        && columnTypes.apply(context.getCurrentName()) instanceof DataType type
+        && columns.findType(context.getCurrentName()) instanceof DataType type
         && JsonNumbers.isInteger(type.kind().isArray() ? type.getElementType() : type);
   }
 

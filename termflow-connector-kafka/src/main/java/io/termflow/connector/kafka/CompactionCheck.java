@@ -194,24 +194,38 @@ final class CompactionCheck {
   /** Returns null without the permission. */
   private @Nullable Config getConfig(long maxAgeNanos) {
     if (System.nanoTime() - configNanos >= maxAgeNanos) {
-      try {
-        config =
-            admin
-                .describeConfigs(
-                    List.of(topic), new DescribeConfigsOptions().timeoutMs(TIMEOUT_MILLIS))
-                .all()
-                .toCompletionStage()
-                .toCompletableFuture()
-                .join()
-                .get(topic);
-      } catch (CompletionException failure) {
-        if (!(failure.getCause() instanceof AuthorizationException)) {
-          throw failure;
-        }
-        config = null;
-      }
+      config = fetchConfig(admin, topic);
       configNanos = System.nanoTime();
     }
     return config;
+  }
+
+  /**
+   * Returns whether only compaction removes records, so that the topic's start follows no lost key.
+   */
+  static boolean keepsEveryKey(Admin admin, KafkaSource source) {
+    return fetchConfig(admin, new ConfigResource(ConfigResource.Type.TOPIC, source.topic()))
+            instanceof Config current
+        && current
+            .get(TopicConfig.CLEANUP_POLICY_CONFIG)
+            .value()
+            .equals(TopicConfig.CLEANUP_POLICY_COMPACT);
+  }
+
+  private static @Nullable Config fetchConfig(Admin admin, ConfigResource topic) {
+    try {
+      return admin
+          .describeConfigs(List.of(topic), new DescribeConfigsOptions().timeoutMs(TIMEOUT_MILLIS))
+          .all()
+          .toCompletionStage()
+          .toCompletableFuture()
+          .join()
+          .get(topic);
+    } catch (CompletionException failure) {
+      if (!(failure.getCause() instanceof AuthorizationException)) {
+        throw failure;
+      }
+      return null;
+    }
   }
 }

@@ -79,19 +79,24 @@ public final class KafkaService implements Connection.Handler {
    * topic.
    */
   public static KafkaSource resolveSource(ConnectorContext cluster, KafkaSource source) {
-    KafkaSource.Start start = Objects.requireNonNull(source.start());
     return callBrokers(
         cluster,
         source,
         (connection, admin) -> {
           TopicDescription topic = connection.describeTopic(admin).join();
+          KafkaSource.Start start = source.start();
+          if (start == null && CompactionCheck.keepsEveryKey(admin, source)) {
+            start = new KafkaSource.Start(0L, 0);
+          }
           return source.withResolvedStart(
               topic.topicId().toString(),
-              StartOffsets.listOffsets(
-                  admin,
-                  source.topic(),
-                  IntStream.range(0, topic.partitions().size()).boxed().toList(),
-                  start));
+              start == null
+                  ? List.of()
+                  : StartOffsets.listOffsets(
+                      admin,
+                      source.topic(),
+                      IntStream.range(0, topic.partitions().size()).boxed().toList(),
+                      start));
         });
   }
 

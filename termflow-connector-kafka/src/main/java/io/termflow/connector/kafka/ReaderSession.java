@@ -412,7 +412,12 @@ final class ReaderSession implements AutoCloseable {
                 KafkaError.Kind.GAP,
                 offset,
                 startOffset,
-                "Kafka deleted " + (startOffset - offset) + " offsets before the table read them"));
+                "Kafka deleted "
+                    + (startOffset - offset)
+                    + " offsets before the table read them"
+                    + (offset == 0 && source.isDebezium()
+                        ? ", so the table lacks rows of its source until the connector takes a new snapshot"
+                        : "")));
       } else {
         OffsetAndMetadata divergence =
             failure instanceof LogTruncationException truncation

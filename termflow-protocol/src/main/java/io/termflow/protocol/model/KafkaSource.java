@@ -1,6 +1,9 @@
 package io.termflow.protocol.model;
 
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
 import io.termflow.core.schema.Added;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -46,6 +49,7 @@ public record KafkaSource(
   public static final String ALLOW_MISSING_VALUES = "allow_missing_values";
   public static final String ALLOW_ROUNDING = "allow_rounding";
   public static final String DECIMAL_MODE = "decimal_mode";
+  public static final String FIELD_ALIASES = "field_aliases";
   public static final String TIMESTAMP_UNIT = "timestamp_unit";
 
   /** What a Debezium table does with the rows that a new snapshot omits. */
@@ -93,6 +97,25 @@ public record KafkaSource(
   /** Returns the value of the Boolean setting {@code name}, which is false by default. */
   public boolean isEnabled(String name) {
     return "true".equals(settings.get(name));
+  }
+
+  /**
+   * Returns, by field, the column that the setting field_aliases assigns as {@code COLUMN = FIELD}.
+   */
+  public Map<String, String> parseFieldAliases() {
+    String option = settings.get(FIELD_ALIASES);
+    Map<String, String> columns = new HashMap<>();
+    for (String entry : option == null ? new String[0] : option.split(",", -1)) {
+      String[] names = entry.split("=", -1);
+      if (names.length != 2
+          || names[1].isBlank()
+          || columns.put(names[1].strip(), names[0].strip()) != null) {
+        throw new TermflowException(
+            SqlState.INVALID_PARAMETER_VALUE,
+            "invalid value for option \"field_aliases\": expected COLUMN = FIELD, separated by commas and with each field once");
+      }
+    }
+    return columns;
   }
 
   public @Nullable InputStop findStop(int partition) {

@@ -34,6 +34,8 @@ final class KafkaOptions {
               List.of("stop", "skip"),
               KafkaSource.DECIMAL_MODE,
               List.of("string"),
+              KafkaSource.FIELD_ALIASES,
+              List.of(),
               KafkaSource.TIMESTAMP_UNIT,
               List.of(),
               KafkaSource.ALLOW_MISSING_VALUES,
@@ -65,6 +67,11 @@ final class KafkaOptions {
     options.checkAllTaken();
     if (settings.containsKey(KafkaSource.TIMESTAMP_UNIT)) {
       checkTimestampUnits(
+          Objects.requireNonNull(table.kafka()).withSettings(settings, removedNames),
+          table.columns());
+    }
+    if (settings.containsKey(KafkaSource.FIELD_ALIASES)) {
+      checkFieldAliases(
           Objects.requireNonNull(table.kafka()).withSettings(settings, removedNames),
           table.columns());
     }
@@ -194,11 +201,35 @@ final class KafkaOptions {
                 registryUrl,
                 List.of(),
                 TimestampUnit.MILLISECOND_NANOS,
-                takeStart(options, zone),
+                takeStart(options, zone, "debezium".equalsIgnoreCase(envelope)),
                 null)
             .withSettings(takeSettings(options), List.of());
     checkTimestampUnits(source, columns);
+    checkFieldAliases(source, columns);
     return source;
+  }
+
+  private static void checkFieldAliases(
+      KafkaSource source, List<Relation.ColumnDefinition> columns) {
+    source
+        .parseFieldAliases()
+        .forEach(
+            (field, name) -> {
+              if (!source.isDebezium() && source.format() != KafkaSource.Format.AVRO) {
+                throw new TermflowException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "option \"field_aliases\" needs format avro or envelope debezium");
+              } else if (columns.stream()
+                  .noneMatch(column -> !column.isDropped() && column.name().equals(name))) {
+                throw new TermflowException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "option \"field_aliases\" assigns field "
+                        + Errors.quoteName(field)
+                        + " to "
+                        + Errors.quoteName(name)
+                        + ", which is not a column of the table");
+              }
+            });
   }
 
   private static void checkTimestampUnits(
@@ -241,7 +272,12 @@ final class KafkaOptions {
     }
   }
 
-  private static KafkaSource.Start takeStart(Options options, ZoneId zone) {
+  /**
+   * Returns null for offset 0: by default a Debezium table needs all events, which begin with its
+   * snapshot.
+   */
+  private static KafkaSource.@Nullable Start takeStart(
+      Options options, ZoneId zone, boolean isDebezium) {
     String offset =
         takeMatching(
             options, "start_offset", "earliest|latest|\\d{1,18}", "earliest, latest or an offset");
@@ -257,6 +293,9 @@ final class KafkaOptions {
               .parseValue(Utf8.encode(time), false)
               .getLong();
       return new KafkaSource.Start(null, Math.max(0, Math.ceilDiv(micros, 1000)));
+    }
+    if (offset == null && isDebezium) {
+      return null;
     }
     return new KafkaSource.Start(
         switch (Objects.requireNonNullElse(offset, "earliest")) {
