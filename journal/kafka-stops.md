@@ -57,6 +57,16 @@ convert it as they are read.
 - The default start `'earliest'` hid a Debezium snapshot that retention had removed. Such a table starts at offset 0 again, unless its topic is only compacted.
 - `RESUME; SELECT 1/0` reported an error that means "nothing has changed". It is now a commit point, like `FLUSH`.
 
+## Cost
+
+Frontend CPU seconds to read a backlog, in the last three of five alternating runs on a shared machine, before Debezium's merge moved to the log:
+
+| Backlog | `9ed61b1f` | With stops and checks |
+|---|---|---|
+| 2,000,000 JSON records | 3.40, 2.07, 2.02 | 2.41, 1.93, 2.05 |
+| 600,000 Avro records | 1.05, 1.26, 1.06 | 1.78, 1.13, 1.49 |
+| 200,000 Debezium events | 1.63, 1.40, 1.43 | 1.94, 1.92, 1.77 |
+
 ## Limits
 
 - A position of a release before `9ed61b1f` continues if retention can have removed the row of its last record. A broker that lost its tail

@@ -292,3 +292,22 @@ def test_upsert_key_in_an_added_partition_has_its_latest_row(cluster, kafka, cre
     cluster.run_sql("ALTER TABLE t RESUME PARTITION 0 AT OFFSET 3")
     wait_for_rows(cluster, query, [(5, 0)])
     assert cluster.run_sql("SELECT v FROM t WHERE id = 2") == [("new",)]
+
+
+@pytest.mark.open_bug("WRONG-91")
+def test_column_that_no_event_has_stops_the_table(cluster, kafka, create_topic):
+    topic = create_topic()
+    kafka.send_records(topic, [format_event(1, id=1, price=10)])
+    create_table(cluster, kafka, topic, "id int PRIMARY KEY, price int, generated_total int", DEBEZIUM)
+    assert "generated_total" in wait_for_stop(cluster, "t", timeout_seconds=10)
+
+
+@pytest.mark.open_bug("WRONG-92")
+def test_source_column_that_is_added_again_stops_the_table(cluster, kafka, create_topic):
+    topic = create_topic()
+    for row_id, field_type, value in ((1, "int32", 10), (2, "string", "ten")):
+        schema = {"fields": [{"field": "after", "fields": [{"field": "note", "type": field_type, "optional": True}]}]}
+        payload = {"op": "c", "after": {"id": row_id, "note": value}, "source": {"lsn": row_id}}
+        kafka.send_records(topic, [json.dumps({"schema": schema, "payload": payload})])
+    create_table(cluster, kafka, topic, "id int PRIMARY KEY, note text", DEBEZIUM)
+    assert "note" in wait_for_stop(cluster, "t", timeout_seconds=10)
