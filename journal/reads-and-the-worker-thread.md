@@ -19,6 +19,9 @@ canceled, but their scans kept running on the workers, each with the share of a 
 
 The rejected options were not built.
 
+**A wrong first version** also gave background jobs three quarters of the time. A holder that was still loading a standby then needed over 2 s
+for the checkpoint of a frozen owner, instead of 0.6 to 0.9 s, and `reads_fail_during_long_reset` failed. Background jobs keep their eighth.
+
 ## Measurements
 
 One run each, on a busy 32-core machine, with 20,000 changes/s to the view.

@@ -15,7 +15,7 @@ import java.util.Map;
  * ones there are, and those share the rest equally.
  *
  * <p>Reads have a queue of their own, because clients choose their number. All reads together get a
- * quarter of the time while other jobs are ready.
+ * quarter of the time while other jobs, except background ones, are ready.
  */
 public final class Scheduler {
   private static final long SLICE_MICROS = 2000;
@@ -115,12 +115,8 @@ public final class Scheduler {
     }
   }
 
-  private boolean hasOtherJobs() {
-    return !readyJobs.isEmpty() || !backgroundJobs.isEmpty();
-  }
-
   private boolean canRunRead() {
-    return !hasOtherJobs() || readDebtMicros < SLICE_MICROS;
+    return readyJobs.isEmpty() || readDebtMicros < SLICE_MICROS;
   }
 
   private void runSlice(Job job) {
@@ -146,7 +142,7 @@ public final class Scheduler {
       readDebtMicros = Math.max(0, readDebtMicros - chargedMicros);
     } else {
       readDebtMicros =
-          hasOtherJobs() ? readDebtMicros + OTHER_TIME_PER_READ_TIME * chargedMicros : 0;
+          readyJobs.isEmpty() ? 0 : readDebtMicros + OTHER_TIME_PER_READ_TIME * chargedMicros;
     }
     if (hasWork) {
       enqueueJob(job, usage);
@@ -154,7 +150,7 @@ public final class Scheduler {
   }
 
   private void scheduleSlice() {
-    if (isScheduled || (!hasOtherJobs() && reads.isEmpty())) {
+    if (isScheduled || (readyJobs.isEmpty() && backgroundJobs.isEmpty() && reads.isEmpty())) {
       return;
     }
     isScheduled = true;
@@ -179,13 +175,19 @@ public final class Scheduler {
   }
 
   private void runNextSlice() {
-    if (!reads.isEmpty() && canRunRead()) {
+    if (!reads.isEmpty() && canRunRead() && !isBackgroundDue()) {
+      sliceCount += readyJobs.isEmpty() ? 1 : 0;
       runSlice(reads.removeNextRead());
     } else {
       runOtherSlice();
     }
     isScheduled = false;
     scheduleSlice();
+  }
+
+  /** While only reads and background jobs are ready, the reads take the place of other jobs. */
+  private boolean isBackgroundDue() {
+    return readyJobs.isEmpty() && !backgroundJobs.isEmpty() && (sliceCount + 1) % 8 == 0;
   }
 
   private void runOtherSlice() {

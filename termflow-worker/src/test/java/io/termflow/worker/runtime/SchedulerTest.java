@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 
 class SchedulerTest {
   private static final int URGENT_INDEX = 21;
+  private static final int BACKGROUND_INDEX = 22;
   private static final int FIRST_READ_INDEX = 100;
 
   private final SimulatedCluster cluster = new SimulatedCluster(1, 1, 1);
@@ -76,6 +77,19 @@ class SchedulerTest {
     assertTrue(slices.subList(0, 8).contains(1000), slices::toString);
   }
 
+  @Test
+  void readsLeaveBackgroundJobsOnlyTheirEighth() {
+    Scheduler idle =
+        new Scheduler(cluster.addMachine("worker-1", Role.WORKER, "host-1").startProcess());
+    idle.wakeJob(new TestJob(BACKGROUND_INDEX, true));
+    idle.startJob(new TestJob(FIRST_READ_INDEX, true));
+    cluster.runFor(1000);
+    assertEquals(
+        Collections.frequency(slices, FIRST_READ_INDEX) / 7.0,
+        Collections.frequency(slices, BACKGROUND_INDEX),
+        2);
+  }
+
   private void startScans() {
     for (int index = 0; index < 100; index++) {
       scheduler.startJob(new TestJob(FIRST_READ_INDEX + index, true));
@@ -98,7 +112,7 @@ class SchedulerTest {
 
     @Override
     public boolean isBackground() {
-      return index == 0;
+      return index == 0 || index == BACKGROUND_INDEX;
     }
 
     @Override
