@@ -8,6 +8,7 @@ import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.protocol.runtime.SlotFile;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -24,6 +25,9 @@ import org.slf4j.LoggerFactory;
  */
 final class ReplicationStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicationStore.class);
+
+  /** Fits every position in one sector. The size is fixed, because a power loss can revert it. */
+  private static final int COMMIT_FILE_BYTES = 32;
 
   /** {@code committedEntry} was committed in its own term. */
   record State(ReplicationRecord replication, LogPosition committedEntry) {
@@ -97,7 +101,9 @@ final class ReplicationStore {
   }
 
   private static byte[] encodeEntry(LogPosition entry) {
-    return DiskFormat.RAFT_REPLICATION.encodeRecord(LogPosition.class, entry, 32);
+    return Arrays.copyOf(
+        DiskFormat.RAFT_REPLICATION.encodeRecord(LogPosition.class, entry, COMMIT_FILE_BYTES),
+        COMMIT_FILE_BYTES);
   }
 
   /** Returns whether {@code received} is synced. Only a member that has recovered may call it. */

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -42,6 +43,22 @@ class ReplicationStoreTest {
     assertThrows(IOException.class, () -> store.checkSnapshot(5));
     assertEquals(1, failures.size());
     assertTrue(failures.getFirst().getMessage().contains("entry 500 of term 2"));
+  }
+
+  /** A power loss can keep the overwritten page of a file, and lose its new size. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 64, 8192, Long.MAX_VALUE})
+  void committedEntrySurvivesTheLossOfAnUnsyncedFileSize(long termAndIndex) throws IOException {
+    Path commitFile = directory.resolve("group/committed");
+    var entry = new LogPosition(termAndIndex, termAndIndex);
+    ReplicationStore previous = openStore();
+    previous.openCommitFile();
+    int syncedBytes = Files.readAllBytes(commitFile).length;
+    previous.recordCommit(entry);
+    previous.close();
+    Files.write(commitFile, Arrays.copyOf(Files.readAllBytes(commitFile), syncedBytes));
+
+    assertEquals(entry, openStore().getState().committedEntry());
   }
 
   @ParameterizedTest
