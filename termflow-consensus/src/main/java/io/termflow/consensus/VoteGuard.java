@@ -2,6 +2,7 @@ package io.termflow.consensus;
 
 import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.EntryPosition;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -203,9 +204,9 @@ final class VoteGuard {
     return isStorageIntact && hasHeardMajority() && hasHeardHolder() && !isOlderImage();
   }
 
-  /** Returns false while this member's machine may have been rolled back. */
+  /** Returns false while a rollback of this member's machine is neither excluded nor accepted. */
   synchronized boolean isStorageCurrent() {
-    return isRecovered || isConfirmedByPeers();
+    return isRecovered || isLossAccepted || isConfirmedByPeers();
   }
 
   private boolean hasHeardMajority() {
@@ -243,13 +244,16 @@ final class VoteGuard {
     return !stored.replication().version().isAtLeast(mergeRecords().getSavedVersion(selfIndex));
   }
 
-  /** Returns whether this member would vote if it could trust its own disk. */
+  /**
+   * Returns whether this member would vote if it could trust its own disk. A log server need not
+   * have heard its witness, because the only coordinator waits for {@link #isStorageCurrent}.
+   */
   synchronized boolean canAcceptLoss() {
     return needsPeerStatus()
         && !isLossAccepted
         && hasHeardMajority()
         && !isStorageTrusted()
-        && findWitnessedEntry() != null;
+        && (findWitnessedEntry() != null || (isWitnessRequired && isStorageIntact));
   }
 
   synchronized void acceptLoss() {
@@ -290,15 +294,20 @@ final class VoteGuard {
       return null;
     } else if (witnessed == null && (isStorageIntact || hasBounds)) {
       return "no other node has confirmed that its data directory is current; start "
-          + (isWitnessRequired ? "the coordinators" : "a log server, or the other members");
+          + (isWitnessRequired ? "the coordinators" : "a log server, or the other members")
+          + (isWitnessRequired && !hasBounds ? " and the members " + listMissingPeers() : "");
     } else if (isStorageIntact && !isOlderImage()) {
-      Map<Integer, Address> missing = latestMembers.get().getAddresses();
-      missing.keySet().removeIf(index -> index == selfIndex || peerStatuses.containsKey(index));
       return "only the members "
-          + missing.values()
+          + listMissingPeers()
           + " can confirm that its data directory is current; start them";
     }
     return "its data directory is empty or was restored; start the other members, with an empty directory if theirs is lost";
+  }
+
+  private Collection<Address> listMissingPeers() {
+    Map<Integer, Address> missing = latestMembers.get().getAddresses();
+    missing.keySet().removeIf(index -> index == selfIndex || peerStatuses.containsKey(index));
+    return missing.values();
   }
 
   /**

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.EntryPosition;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -189,6 +190,33 @@ class VoteGuardTest {
     assertTrue(guard.finishRecovery(appliedEntry));
     assertFalse(guard.finishRecovery(appliedEntry));
     assertTrue(guard.admitVote(6, appliedEntry, false));
+  }
+
+  @Test
+  void logServerAcceptsALossBeforeItsRegistrationAndStillNeedsTheWitnessedEntry() {
+    hasIndependentWitness = false;
+    witnessedPosition = null;
+    storedRecord = new ReplicationRecord(new LogPosition(4, 9), List.of(0, 1), Map.of(), Map.of());
+    VoteGuard guard = createGuard(3, true);
+    assertFalse(guard.canAcceptLoss(), "without a majority");
+    guard.addPeerStatus(
+        2,
+        new MemberStatus(
+            3, OLDER_ENTRY, false, false, false, true, false, null, ReplicationStore.State.NONE));
+    nowMillis += VoteGuard.RECOVERY_TIMEOUT_MILLIS;
+    assertFalse(guard.isStorageCurrent());
+    assertTrue(guard.canAcceptLoss());
+    assertTrue(guard.describeWait(LATEST_ENTRY).contains("[host1:1]"));
+
+    guard.acceptLoss();
+    assertTrue(guard.isStorageCurrent());
+    assertFalse(guard.finishRecovery(LogPosition.EMPTY));
+    assertFalse(guard.admitVote(6, LATEST_ENTRY, false));
+
+    witnessedPosition = new EntryPosition(LATEST_ENTRY.term(), LATEST_ENTRY.index());
+    assertTrue(guard.finishRecovery(LogPosition.EMPTY));
+    assertFalse(guard.admitVote(6, OLDER_ENTRY, false));
+    assertTrue(guard.admitVote(6, LATEST_ENTRY, false));
   }
 
   @Test
