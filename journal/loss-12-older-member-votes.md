@@ -55,6 +55,11 @@ A member that returned after such a loss used to have its entries overwritten. I
 stops if a leader's term starts at or before it. Only entries that were committed in their own term count: Raft can commit an
 older entry after a leader that lacked it.
 
+That file has a fixed size. At first it grew with its varints, and a member whose file had lost the new size in a power loss did not start.
+
+`accept-loss` at first required the witnesses' answer. With a single coordinator that was a circular wait: it answers only once the log server
+of its machine trusts its disk. A log server with an intact directory now accepts the command before its registration, and still votes only after it.
+
 The coordinators do not wait for the log servers before an epoch's commit.
 
 **Cost.** A write waits for the slowest member, for at most 10 ms, and while one lags or is down for a commit

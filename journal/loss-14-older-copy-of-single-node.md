@@ -30,7 +30,10 @@ argued that refusing the `DROP` would remove the only remedy for a lost log. The
 - `abandon-log` sets a flag in the leader's memory. In the replicated state, an older copy could have carried it.
 - The refusal has a SQLSTATE of its own, `57P03` that the frontend does not retry, and only if no attempt of the request was proposed.
 
-A copy can still lack the last 2 s of epochs, which the views compute again.
+A copy can still lack the last 2 s of epochs, which the views compute again. It can also lack the log positions of that time, which the
+log group's own [check for a rollback](loss-12-older-member-votes.md) replaces. `test_machine_rollback.py` once failed for that reason, and it looked like a loss:
+it killed all nodes 1 s after an `INSERT`, and required the coordinator to stop, which needs the periodic save of 2 s to fall into that second.
+It now covers both orders of the save and the failure, and waits for the stored state instead of a duration.
 
 **Cost.** Each write to a single log server waits for a commit of the coordinator. In one run on four busy cores, the
 median of single-row inserts on one connection rose from 2.1 to 3.5 ms. A write in progress no longer finishes while the only

@@ -3,6 +3,7 @@
 import shutil
 import subprocess
 
+from durability.nodes import read_log, restart_node
 from harness import wait_until
 
 TABLE_QUERY = "SELECT table_name FROM information_schema.tables WHERE table_schema = 'public'"
@@ -19,7 +20,8 @@ def test_drop_needs_the_log_server_until_it_is_abandoned(start_cluster):
     assert cluster.run_sql(TABLE_QUERY) == [("events",)]
 
     cluster.kill_nodes("coordinator-0")
-    cluster.start_node("coordinator-0")
+    restart_node(cluster, "coordinator-0")
+    assert wait_until(lambda: "leads term" in read_log(cluster, "coordinator-0"), 90)
     assert cluster.try_sql(TABLE_QUERY, 12).startswith("ERROR")
     subprocess.run(
         ["bin/termflow", "abandon-log", "--data-dir", cluster.get_node_directory("coordinator-0")], check=True
