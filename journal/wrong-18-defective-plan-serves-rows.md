@@ -20,7 +20,7 @@ such a value. The class `UNLIKELY` is deleted, and its members went three ways:
 | No defect, because the detection is narrower | Case-sensitive patterns without classes, if they only match or have no groups; a default of `lag` that the column's type keeps |
 | Prevents reads | All others. A needless evaluation does so only while the view skips a row |
 
-A conversion that accepted invalid text only lacks an error (`MISSING_ERROR`): its rows are exact whenever PostgreSQL has a result. Refusing those would have
+A conversion that accepted invalid text only lacks an error, and [keeps its rules](stored-input-rules.md): its rows are exact whenever PostgreSQL has a result. Refusing those would have
 refused every view that casts text to `jsonb`. An interval with 17 nines in a fraction of a day counts as one of them; its earlier value is equal under `=`.
 
 More views are now unreadable, so there is another way to continue. `allow_defective_plan` accepts the defects; it stores the planner version, so that a later

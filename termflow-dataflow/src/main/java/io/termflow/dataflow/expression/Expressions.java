@@ -156,8 +156,11 @@ public final class Expressions {
    */
   public static final String STRICT_PREFIX = "strict_";
 
-  /** A cast of text to json, jsonb or interval, or to an array of them. */
+  /** A cast of text to json, jsonb or a date or time type, or to an array of them. */
   public static final String STRICT_CAST = STRICT_PREFIX + CAST;
+
+  /** Returns the name of a zone, unless its offset has over 59 minutes or 60 seconds. */
+  public static final String STRICT_ZONE = STRICT_PREFIX + "zone";
 
   /**
    * Truncates text to 63 bytes. This and the next conversions of catalog types also take arrays.

@@ -131,9 +131,11 @@ final class Casts {
   }
 
   static boolean needsStrictCast(DataType source, DataType target) {
-    TypeKind kind = target.getElementType().kind();
-    return TypeRules.getBaseKind(source.getElementType()) == TEXT
-        && (kind == TypeKind.JSON || kind == JSONB || kind == TypeKind.INTERVAL);
+    return switch (target.getElementType().kind()) {
+      case JSON, JSONB, INTERVAL, DATE, TIME, TIMESTAMP, TIMESTAMPTZ ->
+          TypeRules.getBaseKind(source.getElementType()) == TEXT;
+      default -> false;
+    };
   }
 
   static Vector castStrictly(Arguments arguments) {

@@ -53,6 +53,7 @@ public final class FunctionResolver {
 
   private final ZoneId literalZone;
   private final @Nullable ZoneId zone;
+  private final boolean hasStrictInput;
   private final ComparisonResolver comparisons = new ComparisonResolver(this);
 
   /** Creates a resolver that reads timestamptz literals in {@code zone}. */
@@ -65,8 +66,18 @@ public final class FunctionResolver {
    * zone}. Without {@code zone}, the casts that depend on one remain calls.
    */
   public FunctionResolver(ZoneId literalZone, @Nullable ZoneId zone) {
+    this(literalZone, zone, true);
+  }
+
+  private FunctionResolver(ZoneId literalZone, @Nullable ZoneId zone, boolean hasStrictInput) {
     this.literalZone = literalZone;
     this.zone = zone;
+    this.hasStrictInput = hasStrictInput;
+  }
+
+  /** Without {@code isStrict}, casts and literals accept the text that release 9ed61b1f did. */
+  public FunctionResolver withStrictInput(boolean isStrict) {
+    return new FunctionResolver(literalZone, zone, isStrict);
   }
 
   /**
@@ -163,10 +174,7 @@ public final class FunctionResolver {
                 && context != CastContext.EXPLICIT
             ? Expressions.createCall(
                 CoreFunctions.ASSIGN_VARCHAR, type, convertToText(operand, type, context))
-            : Expressions.createCall(
-                Casts.needsStrictCast(source, type) ? Expressions.STRICT_CAST : Expressions.CAST,
-                type,
-                operand);
+            : createCast(operand, type);
     if (!(operand instanceof Literal)) {
       return cast;
     }
@@ -179,6 +187,22 @@ public final class FunctionResolver {
             || type.getElementType().kind() == TypeKind.TIMESTAMPTZ
         ? cast
         : Expressions.foldConstants(cast, literalZone);
+  }
+
+  private Expression createCast(Expression operand, DataType type) {
+    if (hasStrictInput && Casts.needsStrictCast(operand.type(), type)) {
+      return Expressions.createCall(Expressions.STRICT_CAST, type, operand);
+    }
+    // A plain cast reads an untyped literal strictly, but not a text.
+    return Expressions.createCall(
+        Expressions.CAST,
+        type,
+        !hasStrictInput
+                && operand instanceof Literal(Value value, DataType source)
+                && source.kind() == UNKNOWN
+                && Casts.needsStrictCast(DataType.TEXT, type)
+            ? new Literal(value, DataType.TEXT)
+            : operand);
   }
 
   /** An element's cast to text can differ from its form in an array's text, as true does from t. */

@@ -49,6 +49,10 @@ final class TimeFunctions {
               .computeLong(row -> toUtc(row.getLong(1), getZone(row, 0)));
         }
       }
+      case Expressions.STRICT_ZONE ->
+          functions
+              .define(TEXT, TEXT)
+              .computeObject(row -> TimeZones.checkOffsetFields(row.getString(0)));
       case "age" -> {
         for (TypeKind kind : TimeOperators.TIMESTAMP_KINDS) {
           functions.define(INTERVAL, kind, kind).computeObject(TimeFunctions::computeAge);

@@ -45,6 +45,11 @@ public record DataflowPlan(
     this(sources, root, uniqueKey, partitionKeys, timeZone, false);
   }
 
+  public DataflowPlan withPlannerVersion(int version) {
+    return new DataflowPlan(
+        sources, root, uniqueKey, partitionKeys, timeZone, isAppendOnly, version);
+  }
+
   /** Applies {@code newId} to the relation id of each source. */
   public DataflowPlan mapRelationIds(LongUnaryOperator newId) {
     List<Source> mapped =

@@ -25,6 +25,7 @@ final class DateTimeFormat extends ValueFormat {
 
   private final boolean isDate;
   private final boolean hasZone;
+  private final boolean isStrict;
   private final ZoneId zone;
 
   /** The physical value of 'infinity', and that of the binary format. */
@@ -32,8 +33,9 @@ final class DateTimeFormat extends ValueFormat {
 
   private final long binaryInfinity;
 
-  DateTimeFormat(DataType type, ZoneId sessionZone) {
+  DateTimeFormat(DataType type, ZoneId sessionZone, boolean isStrict) {
     super(type);
+    this.isStrict = isStrict;
     isDate = type.kind() == TypeKind.DATE;
     infinity = isDate ? DateTimes.INFINITE_DAY : DateTimes.INFINITE_MICROS;
     binaryInfinity = isDate ? Integer.MAX_VALUE : Long.MAX_VALUE;
@@ -45,7 +47,7 @@ final class DateTimeFormat extends ValueFormat {
   public void parseText(byte[] source, int start, int end, VectorBuilder builder) {
     long value = parseIso(source, start, end);
     if (value == NOT_ISO) {
-      value = DateTimeParser.parse(Utf8.decode(source, start, end), type.kind(), zone);
+      value = DateTimeParser.parse(Utf8.decode(source, start, end), type.kind(), zone, isStrict);
       if (Math.abs(value) == infinity) {
         builder.appendValue(Value.of(value));
         return;

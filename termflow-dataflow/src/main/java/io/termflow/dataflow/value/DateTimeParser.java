@@ -49,15 +49,17 @@ final class DateTimeParser {
 
   private final String text;
   private final TypeKind kind;
+  private final boolean isStrict;
 
-  private DateTimeParser(String text, TypeKind kind) {
+  private DateTimeParser(String text, TypeKind kind, boolean isStrict) {
+    this.isStrict = isStrict;
     this.text = text;
     this.kind = kind;
   }
 
   /** Returns the physical value of {@code text}, which is in {@code zone} unless it names one. */
-  static long parse(String text, TypeKind kind, ZoneId zone) {
-    return new DateTimeParser(text, kind).parseText(zone);
+  static long parse(String text, TypeKind kind, ZoneId zone, boolean isStrict) {
+    return new DateTimeParser(text, kind, isStrict).parseText(zone);
   }
 
   private static Pattern compileSpelling(String date, String time) {
@@ -166,7 +168,9 @@ final class DateTimeParser {
       ZoneId zone =
           name.contains("/") ? TimeZones.parseZoneArgument(name) : TimeZones.findZone(name);
       // Without a time, text such as "T10" would pass for a POSIX zone.
-      if (zone == null || (fields.group("hour") == null && name.matches(".*\\d.*"))) {
+      if (zone == null
+          || (isStrict && TimeZones.hasLargeOffsetField(name))
+          || (fields.group("hour") == null && name.matches(".*\\d.*"))) {
         throw createSyntaxError("");
       }
       return zone;

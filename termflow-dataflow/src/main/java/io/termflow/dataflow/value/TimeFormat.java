@@ -9,14 +9,18 @@ import java.time.ZoneOffset;
 
 /** The formats of time without time zone, from 00:00:00 to 24:00:00. */
 final class TimeFormat extends ValueFormat {
-  TimeFormat(DataType type) {
+  private final boolean isStrict;
+
+  TimeFormat(DataType type, boolean isStrict) {
     super(type);
+    this.isStrict = isStrict;
   }
 
   @Override
   public void parseText(byte[] source, int start, int end, VectorBuilder builder) {
     appendTime(
-        DateTimeParser.parse(Utf8.decode(source, start, end), type.kind(), ZoneOffset.UTC),
+        DateTimeParser.parse(
+            Utf8.decode(source, start, end), type.kind(), ZoneOffset.UTC, isStrict),
         builder);
   }
 

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class TimeZones {
   private static final Pattern POSIX_OFFSET =
       Pattern.compile(
-          "(?:[a-z]{3,}|<[^>]*>)?([+-]?)([0-9]{1,2})(?::([0-5]?[0-9])(?::([0-5]?[0-9]|60))?)?");
+          "(?:[a-z]{3,}|<[^>]*>)?([+-]?)([0-9]{1,2})(?::([0-9]{1,2}))?(?::([0-9]{1,2}))?");
 
   private static final Pattern ISO_OFFSET =
       Pattern.compile("([+-])(1[0-5]|0?[0-9])(?:([0-5][0-9])|:([0-5]?[0-9])(?::([0-5]?[0-9]))?)?");
@@ -68,7 +68,7 @@ public final class TimeZones {
         Regions.BY_LOWER_CASE_NAME.containsKey(name.toLowerCase(Locale.ROOT))
             ? findRegion(name)
             : null;
-    return region != null ? region : parseZoneArgument(name);
+    return region != null ? region : parseZoneArgument(checkOffsetFields(name));
   }
 
   /**
@@ -78,11 +78,35 @@ public final class TimeZones {
   public static ZoneId parseZoneArgument(String name) {
     ZoneId zone = findZone(name);
     if (zone == null) {
-      throw new TermflowException(
-          SqlState.INVALID_PARAMETER_VALUE,
-          "time zone " + ValueFormat.quoteInput(name) + " not recognized");
+      throw createUnknownZoneError(name);
     }
     return zone;
+  }
+
+  /**
+   * Returns {@code name}, unless {@link #hasLargeOffsetField} holds. The parsers accept such a
+   * name, because stored plans must retract the rows that they have added.
+   */
+  public static String checkOffsetFields(String name) {
+    if (hasLargeOffsetField(name)) {
+      throw createUnknownZoneError(name);
+    }
+    return name;
+  }
+
+  /** Returns whether {@code name} is a POSIX offset with over 59 minutes or 60 seconds. */
+  static boolean hasLargeOffsetField(String name) {
+    if (name.indexOf(':') < 0) {
+      return false;
+    }
+    Matcher posix = POSIX_OFFSET.matcher(name.toLowerCase(Locale.ROOT));
+    return posix.matches() && (parseGroup(posix, 3) > 59 || parseGroup(posix, 4) > 60);
+  }
+
+  private static TermflowException createUnknownZoneError(String name) {
+    return new TermflowException(
+        SqlState.INVALID_PARAMETER_VALUE,
+        "time zone " + ValueFormat.quoteInput(name) + " not recognized");
   }
 
   /**

@@ -32,7 +32,8 @@ public abstract class ValueFormat {
   }
 
   /**
-   * Without {@code isStrict}, it reads JSON and intervals as the casts of stored plans always have.
+   * Without {@code isStrict}, it reads JSON, intervals and zones as the casts of stored plans
+   * always have.
    */
   public static ValueFormat create(DataType type, ZoneId zone, boolean isStrict) {
     return switch (type.kind()) {
@@ -43,13 +44,13 @@ public abstract class ValueFormat {
       case REAL, DOUBLE -> new FloatFormat(type);
       case NUMERIC -> new NumericFormat(type);
       case TEXT, VARCHAR, CHAR, UNKNOWN -> new TextFormat(type);
-      case DATE, TIMESTAMP, TIMESTAMPTZ -> new DateTimeFormat(type, zone);
+      case DATE, TIMESTAMP, TIMESTAMPTZ -> new DateTimeFormat(type, zone, isStrict);
       case INTERVAL -> new IntervalFormat(isStrict);
       case BYTEA -> new ByteaFormat();
       case UUID -> new UuidFormat();
       case JSONB -> new JsonbFormat(isStrict);
       case JSON -> new JsonFormat(isStrict);
-      case TIME -> new TimeFormat(type);
+      case TIME -> new TimeFormat(type, isStrict);
       default -> new ArrayFormat(type, zone, isStrict);
     };
   }

@@ -224,7 +224,9 @@ final class BackupExecutor {
             relation instanceof Relation.View limited ? limited.stateLimitBytes() : 0,
             relation.comment(),
             /* hasDependencyIds= */ true,
-            view.dependencyIds()));
+            view.dependencyIds(),
+            view.hasStrictInput(),
+            relation instanceof Relation.View planned && ViewDefinition.hasUncertainZone(planned)));
   }
 
   private Snapshot takeSnapshot() {

@@ -53,7 +53,9 @@ public sealed interface BackupRecord {
       @Added long stateLimitBytes,
       @Added @Nullable String comment,
       @Added boolean hasDependencyIds,
-      @Added List<Long> dependencyIds)
+      @Added List<Long> dependencyIds,
+      @Added boolean hasStrictInput,
+      @Added boolean hasUncertainZone)
       implements BackupRecord {}
 
   @StoredName("SavedRole")

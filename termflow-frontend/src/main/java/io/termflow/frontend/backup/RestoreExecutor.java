@@ -37,6 +37,7 @@ import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.SqlRole;
 import io.termflow.protocol.model.StateTable;
 import io.termflow.protocol.model.ViewState;
+import io.termflow.sql.analysis.PlanDefect;
 import io.termflow.sql.binder.ViewDefinition;
 import java.io.IOException;
 import java.io.InputStream;
@@ -282,6 +283,7 @@ final class RestoreExecutor {
             .map(
                 binding -> binding.mapColumns(getNewId(binding.relationId()), position -> position))
             .toList();
+    SessionCatalog names = SessionCatalog.createForRestore(catalog, session.getSettings());
     Relation view =
         new ViewDefinition(
                 saved.name(),
@@ -290,8 +292,9 @@ final class RestoreExecutor {
                 saved.timeZone(),
                 saved.isMaterialized(),
                 bindings,
-                listDependencyIds(saved))
-            .createRelation(SessionCatalog.createForRestore(catalog, session.getSettings()))
+                listDependencyIds(saved),
+                saved.hasStrictInput())
+            .createRelation(names)
             .withComments(saved.comment(), saved.columns());
     if (view instanceof Relation.View materialized) {
       view =
@@ -309,6 +312,17 @@ final class RestoreExecutor {
           "the query of view \""
               + saved.name()
               + "\" yields other column types than in the backup");
+    }
+    // Only the releases whose offsets had the opposite sign saved no dependency ids.
+    if ((saved.hasUncertainZone() || !saved.hasDependencyIds())
+        && view instanceof Relation.View planned
+        && ViewDefinition.markUncertainZone(planned, names) instanceof Relation.View marked) {
+      sendWarning(
+          "reads of view "
+              + saved.name()
+              + " fail until you replace it or set allow_defective_plan, because "
+              + PlanDefect.OPPOSITE_OFFSET.getDescription());
+      return marked;
     }
     return view;
   }

@@ -83,7 +83,8 @@ public final class SessionCatalog implements Catalog {
             view.plan().timeZone(),
             view.listDependencyIds(),
             view.inputBindings(),
-            view.comment())
+            view.comment(),
+            view.hasStrictInput())
         : relation;
   }
 

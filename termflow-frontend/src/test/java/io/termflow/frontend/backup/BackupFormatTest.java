@@ -86,7 +86,9 @@ final class BackupFormatTest {
                 0,
                 null,
                 false,
-                List.of()),
+                List.of(),
+                false,
+                false),
             new BackupRecord.SavedRole(
                 new SqlRole(
                     1,

@@ -402,6 +402,8 @@ public sealed interface Relation {
    * @param acceptedPlannerVersion the user accepts the defects of the plan that this version knows;
    *     0 for none
    * @param stateLimitBytes no epoch with more state commits; 0 for no limit
+   * @param hasStrictInput false for a query that 9ed61b1f or an earlier release has stored, whose
+   *     conversions keep accepting some input that PostgreSQL refuses
    */
   @StoredName("View")
   record View(
@@ -417,7 +419,8 @@ public sealed interface Relation {
       @Added boolean skipsFailingRows,
       @Added long stateLimitBytes,
       @Added @Nullable String comment,
-      @Added int acceptedPlannerVersion)
+      @Added int acceptedPlannerVersion,
+      @Added boolean hasStrictInput)
       implements Relation {
     public static final int MAX_PARALLELISM = 1024;
 
@@ -425,7 +428,8 @@ public sealed interface Relation {
     public View(
         long id, String name, List<ColumnDefinition> columns, String query, DataflowPlan plan) {
       this(
-          id, name, columns, query, plan, List.of(), List.of(), List.of(), null, false, 0, null, 0);
+          id, name, columns, query, plan, List.of(), List.of(), List.of(), null, false, 0, null, 0,
+          true);
     }
 
     /** Returns whether {@code plan} scans the relation itself, and not only through other views. */
@@ -448,7 +452,8 @@ public sealed interface Relation {
           skipsFailingRows,
           stateLimitBytes,
           newComment,
-          acceptedPlannerVersion);
+          acceptedPlannerVersion,
+          hasStrictInput);
     }
 
     public View withId(long newId) {
@@ -465,7 +470,8 @@ public sealed interface Relation {
           skipsFailingRows,
           stateLimitBytes,
           comment,
-          acceptedPlannerVersion);
+          acceptedPlannerVersion,
+          hasStrictInput);
     }
 
     public View withSchema(
@@ -483,7 +489,8 @@ public sealed interface Relation {
           skipsFailingRows,
           stateLimitBytes,
           comment,
-          acceptedPlannerVersion);
+          acceptedPlannerVersion,
+          hasStrictInput);
     }
 
     /** Returns this view with a plan that reads and yields nothing. */
@@ -511,7 +518,8 @@ public sealed interface Relation {
           skipsFailingRows,
           stateLimitBytes,
           comment,
-          acceptedPlannerVersion);
+          acceptedPlannerVersion,
+          hasStrictInput);
     }
 
     public View withInputBindings(List<InputBinding> bindings) {
@@ -528,7 +536,8 @@ public sealed interface Relation {
           skipsFailingRows,
           stateLimitBytes,
           comment,
-          acceptedPlannerVersion);
+          acceptedPlannerVersion,
+          hasStrictInput);
     }
 
     public View withErrorPolicy(boolean shouldSkip) {
@@ -545,7 +554,8 @@ public sealed interface Relation {
           shouldSkip,
           stateLimitBytes,
           comment,
-          acceptedPlannerVersion);
+          acceptedPlannerVersion,
+          hasStrictInput);
     }
 
     public View withStateLimit(long byteCount) {
@@ -562,7 +572,8 @@ public sealed interface Relation {
           skipsFailingRows,
           byteCount,
           comment,
-          acceptedPlannerVersion);
+          acceptedPlannerVersion,
+          hasStrictInput);
     }
 
     public View withAcceptedPlannerVersion(int version) {
@@ -579,7 +590,8 @@ public sealed interface Relation {
           skipsFailingRows,
           stateLimitBytes,
           comment,
-          version);
+          version,
+          hasStrictInput);
     }
 
     public View withPredecessor(@Nullable Predecessor replaced) {
@@ -596,7 +608,8 @@ public sealed interface Relation {
           skipsFailingRows,
           stateLimitBytes,
           comment,
-          acceptedPlannerVersion);
+          acceptedPlannerVersion,
+          hasStrictInput);
     }
 
     /**
@@ -636,6 +649,7 @@ public sealed interface Relation {
    *
    * @param timeZone in which the timestamptz literals of {@code query} are read
    * @param inputIds the relations that {@code query} uses, except system tables
+   * @param hasStrictInput as in {@link View}
    */
   @StoredName("PlainView")
   record PlainView(
@@ -646,7 +660,8 @@ public sealed interface Relation {
       String timeZone,
       List<Long> inputIds,
       @Added List<InputBinding> inputBindings,
-      @Added @Nullable String comment)
+      @Added @Nullable String comment,
+      @Added boolean hasStrictInput)
       implements Relation {
     @Override
     public PlainView withComments(@Nullable String newComment, List<ColumnDefinition> source) {
@@ -658,24 +673,36 @@ public sealed interface Relation {
           timeZone,
           inputIds,
           inputBindings,
-          newComment);
+          newComment,
+          hasStrictInput);
     }
 
     public PlainView withId(long newId) {
-      return new PlainView(newId, name, columns, query, timeZone, inputIds, inputBindings, comment);
+      return new PlainView(
+          newId, name, columns, query, timeZone, inputIds, inputBindings, comment, hasStrictInput);
     }
 
     public PlainView withSchema(String newName, List<ColumnDefinition> newColumns) {
       return new PlainView(
-          id, newName, newColumns, query, timeZone, inputIds, inputBindings, comment);
+          id,
+          newName,
+          newColumns,
+          query,
+          timeZone,
+          inputIds,
+          inputBindings,
+          comment,
+          hasStrictInput);
     }
 
     private PlainView withInputIds(List<Long> ids) {
-      return new PlainView(id, name, columns, query, timeZone, ids, inputBindings, comment);
+      return new PlainView(
+          id, name, columns, query, timeZone, ids, inputBindings, comment, hasStrictInput);
     }
 
     public PlainView withInputBindings(List<InputBinding> bindings) {
-      return new PlainView(id, name, columns, query, timeZone, inputIds, bindings, comment);
+      return new PlainView(
+          id, name, columns, query, timeZone, inputIds, bindings, comment, hasStrictInput);
     }
   }
 }

@@ -61,8 +61,6 @@ public enum PlanDefect {
       4, "a cast to or from oid, \"char\" or an array of name does not convert the value"),
   HYPERBOLIC_LAST_BIT(4, "a cube root or hyperbolic function can differ in its last bit"),
   TYPE_MODIFIER(4, "format_type can show a modifier that the type lacks"),
-  INVALID_INPUT(
-      4, Effect.MISSING_ERROR, "a conversion of text accepts input that PostgreSQL refuses"),
   NEEDLESS_SKIP(
       3,
       Effect.FAILING_ROWS,
@@ -90,8 +88,6 @@ public enum PlanDefect {
     FAILING_ROWS,
     /** Only while the view skips a row for an overflow. */
     OVERFLOWING_ROWS,
-    /** Never if PostgreSQL has a result. The view can have rows where PostgreSQL fails. */
-    MISSING_ERROR,
     /** Only by a reported overflow. Most plans have it, so it needs no replacement until then. */
     LATENT
   }
@@ -124,7 +120,7 @@ public enum PlanDefect {
       case WRONG_ROWS -> true;
       case FAILING_ROWS -> skippedErrors != RowErrors.NONE;
       case OVERFLOWING_ROWS -> skippedErrors == RowErrors.WITH_OVERFLOW;
-      case MISSING_ERROR, LATENT -> false;
+      case LATENT -> false;
     };
   }
 

@@ -153,7 +153,7 @@ public final class PlanProperties {
   }
 
   private static boolean isTotal(Call call) {
-    return call.name().equals(Expressions.CAST)
+    return call.name().equals(Expressions.CAST) || call.name().equals(Expressions.STRICT_CAST)
         ? call.arguments().getFirst().type().kind() != TypeKind.JSONB
             && call.arguments().getFirst().type().kind() != TypeKind.TIMESTAMP
             && call.arguments().getFirst().type().kind() != TypeKind.TIMESTAMPTZ

@@ -27,6 +27,7 @@ import io.termflow.sql.planner.Planner;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,16 @@ import org.jspecify.annotations.Nullable;
 final class BindContext {
 
   private static final Set<String> JSON_PATH_OPERATORS = Set.of("->", "->>", "#>", "#>>");
+
+  /** The calls for which the resolver can return an operand, or drop one. */
+  private static final Set<String> SIMPLIFIED_CALLS =
+      Set.of(
+          Expressions.NOT,
+          Expressions.AND,
+          Expressions.OR,
+          Expressions.COALESCE,
+          Expressions.GREATEST,
+          Expressions.LEAST);
 
   private final Catalog catalog;
   private final ZoneId zone;
@@ -64,6 +75,7 @@ final class BindContext {
   private @Nullable String sessionFunction;
   private long expandedLength;
   private int groupingSetDepth;
+  private final Set<Expression> simplifiedValues = new HashSet<>();
   private final Set<PlanDefect> avoidedDefects = EnumSet.noneOf(PlanDefect.class);
 
   /** Those of the stored view whose query text is being bound; null for a client's own text. */
@@ -190,8 +202,13 @@ final class BindContext {
   /** Returns null if {@code query} does not yield the column types of {@code view}. */
   private @Nullable LogicalPlan bindViewQuery(
       Relation.PlainView view, QueryNode query, boolean hasTextShifts) {
-    storedNames =
-        new StoredNames(view.name(), view.inputBindings(), view.inputIds(), hasTextShifts);
+    setStoredNames(
+        new StoredNames(
+            view.name(),
+            view.inputBindings(),
+            view.inputIds(),
+            hasTextShifts,
+            view.hasStrictInput()));
     LogicalPlan plan = QueryBinder.bindQuery(query, Environment.createRoot(this)).plan();
     return view.hasColumnKinds(plan.getColumns().stream().map(Column::type).toList()) ? plan : null;
   }
@@ -229,6 +246,12 @@ final class BindContext {
 
   void setStoredNames(@Nullable StoredNames names) {
     storedNames = names;
+    resolver = resolver.withStrictInput(hasStrictInput());
+  }
+
+  /** Returns false in the text of a view that keeps the input rules of release 9ed61b1f. */
+  boolean hasStrictInput() {
+    return storedNames == null || storedNames.hasStrictInput();
   }
 
   /** Returns null if {@code name} has its current meaning. */
@@ -366,13 +389,27 @@ final class BindContext {
     FunctionDefects.findDefect(name, arguments, zone).ifPresent(avoidedDefects::add);
     Expression call = resolver.resolveCall(name, arguments);
     if (call instanceof Expression.Call original) {
-      call = RevisedCalls.selectImplementation(original, avoidedDefects);
+      call = RevisedCalls.selectImplementation(original, hasStrictInput(), avoidedDefects);
     }
     if (name.equals(Expressions.NULLIF) && Expressions.isCall(call, Expressions.CASE)) {
       getComplexity().countTree(arguments.getFirst());
     }
     call = parameters.inferParameters(call, arguments);
-    return groupingSetDepth > 0 ? Volatility.markCall(name, arguments, call) : call;
+    if (groupingSetDepth == 0) {
+      return call;
+    }
+    if (SIMPLIFIED_CALLS.contains(name)
+        && (arguments.contains(call)
+            || !Expressions.isCall(call, name)
+            || Expressions.getArguments(call).size() < arguments.size())) {
+      simplifiedValues.add(call);
+    }
+    return Volatility.markCall(name, arguments, call);
+  }
+
+  /** Returns whether a query with grouping sets has a call that was reduced to {@code value}. */
+  boolean isSimplified(Expression value) {
+    return simplifiedValues.contains(value);
   }
 
   Expression resolveCall(String name, Expression... arguments) {

@@ -64,7 +64,8 @@ public sealed interface BoundStatement {
       boolean isIfNotExists,
       List<Long> dependencyIds,
       Relation.@Nullable View replaced,
-      boolean allowsRemovedRows)
+      boolean allowsRemovedRows,
+      boolean hasStrictInput)
       implements BoundStatement {
     /** Returns the catalog's entry, with id 0. */
     public Relation.View createRelation(DataflowPlan plan) {
@@ -81,7 +82,8 @@ public sealed interface BoundStatement {
           skipsFailingRows != null && skipsFailingRows,
           stateLimitBytes,
           null,
-          0);
+          0,
+          hasStrictInput);
     }
 
     public List<Relation.ColumnDefinition> getColumns() {

@@ -91,7 +91,9 @@ final class CatalogTypes {
       source.isConsumed = true;
     }
     if (target != null) {
-      return convertTo(target, value, type);
+      return canConvert(target, value) || context.hasStrictInput()
+          ? convertTo(target, value, type)
+          : context.resolveCast(value, type);
     }
     if (type.getElementType().kind() == TypeKind.INTEGER) {
       if (source != null && source.type != Type.NAME) {
@@ -162,13 +164,19 @@ final class CatalogTypes {
     return argument;
   }
 
+  /** Earlier releases accepted every cast to the representing type. */
+  private static boolean canConvert(Type target, Expression operand) {
+    TypeKind source = operand.type().getElementType().kind();
+    return target == Type.NAME
+        || TEXT_KINDS.contains(source)
+        || source == TypeKind.INTEGER
+        || (target == Type.OID && (source == TypeKind.SMALLINT || source == TypeKind.BIGINT));
+  }
+
   private Expression convertTo(Type target, Expression operand, DataType type) {
     TypeKind source = operand.type().getElementType().kind();
     boolean isText = TEXT_KINDS.contains(source);
-    if (target != Type.NAME
-        && !isText
-        && source != TypeKind.INTEGER
-        && !(target == Type.OID && (source == TypeKind.SMALLINT || source == TypeKind.BIGINT))) {
+    if (!canConvert(target, operand)) {
       throw Errors.createError(
           SqlState.CANNOT_COERCE,
           "cannot cast type "
@@ -196,7 +204,7 @@ final class CatalogTypes {
                   defect);
         };
     Expression checked =
-        target == Type.CHAR
+        target == Type.CHAR && context.hasStrictInput()
             ? foldLiteral(context.resolveCall(Expressions.CHECK_ASCII_CHAR, value))
             : value;
     results.put(checked, new Result(target, value, target == Type.OID && canWrap(operand, value)));

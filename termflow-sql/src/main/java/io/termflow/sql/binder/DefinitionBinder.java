@@ -120,7 +120,8 @@ final class DefinitionBinder {
         create.isIfNotExists(),
         context.getDependencyIds(),
         isReplacing ? getView(create.name()) : null,
-        allowsRemovedRows);
+        allowsRemovedRows,
+        context.hasStrictInput());
   }
 
   BoundStatement bindCreatePlainView(StatementNode.CreatePlainView create) {
@@ -139,7 +140,8 @@ final class DefinitionBinder {
             context.getZone().getId(),
             context.getDependencyIds(),
             context.listConstantBindings(),
-            null);
+            null,
+            context.hasStrictInput());
     Relation existing =
         create.isReplace() ? context.getCatalog().findRelation(Catalog.USER_SCHEMA, name) : null;
     if (existing == null) {

@@ -9,6 +9,7 @@ import io.termflow.dataflow.plan.Expression.Call;
 import io.termflow.dataflow.plan.Expression.Literal;
 import io.termflow.dataflow.value.ArrayValue;
 import io.termflow.sql.analysis.PlanDefect;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -37,19 +38,43 @@ final class RevisedCalls {
   private static final Pattern HEX_FORMAT = Pattern.compile("(?i)hex");
   private static final Pattern GLOBAL_FLAG = Pattern.compile("g");
   private static final Pattern NUMERIC_ZONE = Pattern.compile("^[-+0-9]");
+  private static final Pattern LARGE_OFFSET_FIELD = Pattern.compile(":[6-9][0-9]");
 
   private RevisedCalls() {}
 
-  static Call selectImplementation(Call call, Set<PlanDefect> avoidedDefects) {
+  static Call selectImplementation(
+      Call call, boolean hasStrictInput, Set<PlanDefect> avoidedDefects) {
     String prefix = "";
     if (needsRevision(call)) {
       avoidedDefects.add(PlanDefect.RARE_ARGUMENT);
       prefix = Expressions.REVISED_PREFIX;
     }
-    if (acceptsInvalidInput(call)) {
+    if (hasStrictInput && acceptsInvalidInput(call)) {
       prefix = Expressions.STRICT_PREFIX;
     }
-    return prefix.isEmpty() ? call : new Call(prefix + call.name(), call.arguments(), call.type());
+    return new Call(
+        prefix + call.name(), hasStrictInput ? addZoneCheck(call) : call.arguments(), call.type());
+  }
+
+  /** Returns the arguments of {@code call}, with a check of its zone if that can be invalid. */
+  private static List<Expression> addZoneCheck(Call call) {
+    int zoneIndex =
+        switch (call.name()) {
+          case "timezone" -> 0;
+          case "date_trunc" -> 2;
+          case "make_timestamptz" -> 6;
+          default -> Integer.MAX_VALUE;
+        };
+    if (zoneIndex >= call.arguments().size()) {
+      return call.arguments();
+    }
+    List<Expression> arguments = new ArrayList<>(call.arguments());
+    Expression zone = arguments.get(zoneIndex);
+    if (zone.type().kind() != TypeKind.INTERVAL && canContain(zone, LARGE_OFFSET_FIELD)) {
+      arguments.set(
+          zoneIndex, Expressions.createCall(Expressions.STRICT_ZONE, DataType.TEXT, zone));
+    }
+    return List.copyOf(arguments);
   }
 
   private static boolean acceptsInvalidInput(Call call) {

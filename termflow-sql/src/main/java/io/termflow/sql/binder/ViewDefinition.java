@@ -29,9 +29,10 @@ public record ViewDefinition(
     String timeZone,
     boolean isMaterialized,
     List<InputBinding> inputBindings,
-    List<Long> dependencyIds) {
+    List<Long> dependencyIds,
+    boolean hasStrictInput) {
   /** That of release 6d0b823e. */
-  private static final int LAST_MISBINDING_PLANNER_VERSION = 2;
+  private static final int SECOND_RELEASE_PLANNER_VERSION = 2;
 
   public static ViewDefinition fromView(Relation relation) {
     return switch (relation) {
@@ -43,7 +44,8 @@ public record ViewDefinition(
               view.plan().timeZone(),
               true,
               view.inputBindings(),
-              view.listDependencyIds());
+              view.listDependencyIds(),
+              view.hasStrictInput());
       case Relation.PlainView view ->
           new ViewDefinition(
               view.name(),
@@ -52,14 +54,15 @@ public record ViewDefinition(
               view.timeZone(),
               false,
               view.inputBindings(),
-              view.listDependencyIds());
+              view.listDependencyIds(),
+              view.hasStrictInput());
       case Relation.Table table -> throw new IllegalArgumentException(table.name() + " is a table");
     };
   }
 
   public ViewDefinition withInputBindings(List<InputBinding> bindings) {
     return new ViewDefinition(
-        name, columns, query, timeZone, isMaterialized, bindings, dependencyIds);
+        name, columns, query, timeZone, isMaterialized, bindings, dependencyIds, hasStrictInput);
   }
 
   /** Returns the view with id 0, the stored column names, and the types that its query has now. */
@@ -110,7 +113,7 @@ public record ViewDefinition(
       return "its query yields other column types than the view has";
     }
     if (view instanceof Relation.View stored
-        && stored.plan().plannerVersion() <= LAST_MISBINDING_PLANNER_VERSION) {
+        && stored.plan().plannerVersion() <= SECOND_RELEASE_PLANNER_VERSION) {
       var storedRoles = new ColumnRoles(stored.plan());
       var newRoles = new ColumnRoles(((Relation.View) rebound).plan());
       for (Relation input : catalog.listRelations()) {
@@ -140,9 +143,36 @@ public record ViewDefinition(
         ((BoundStatement.CreateView) binding.statement()).query().plan(), defects, view.plan());
   }
 
+  /** Returns whether an unaccepted zone of {@code view} can stem from SET TIME ZONE INTERVAL. */
+  public static boolean hasUncertainZone(Relation.View view) {
+    return PlanDefect.OPPOSITE_OFFSET.isPresentIn(
+        Math.max(view.plan().plannerVersion(), view.acceptedPlannerVersion()));
+  }
+
+  /**
+   * Returns {@code view} with the planner version of 6d0b823e if its rows depend on the sign of its
+   * zone's offset, so that reads fail as they do after an upgrade. Otherwise it returns null.
+   */
+  public static Relation.@Nullable View markUncertainZone(Relation.View view, Catalog catalog) {
+    if (!(ZoneId.of(view.plan().timeZone()) instanceof ZoneOffset offset)
+        || offset.equals(ZoneOffset.UTC)) {
+      return null;
+    }
+    Relation.View marked =
+        view.withPlan(view.plan().withPlannerVersion(SECOND_RELEASE_PLANNER_VERSION));
+    return findPlanDefects(marked, catalog).contains(PlanDefect.OPPOSITE_OFFSET) ? marked : null;
+  }
+
   private ViewDefinition withTimeZone(ZoneId zone) {
     return new ViewDefinition(
-        name, columns, query, zone.getId(), isMaterialized, inputBindings, dependencyIds);
+        name,
+        columns,
+        query,
+        zone.getId(),
+        isMaterialized,
+        inputBindings,
+        dependencyIds,
+        hasStrictInput);
   }
 
   /** Returns whether the query of {@code view} fails, or means something else, without a column. */
@@ -202,7 +232,7 @@ public record ViewDefinition(
         node,
         List.of(),
         Map.of(),
-        new StoredNames(name, inputBindings, dependencyIds, hasTextShifts),
+        new StoredNames(name, inputBindings, dependencyIds, hasTextShifts, hasStrictInput),
         catalog,
         ZoneId.of(timeZone));
   }

@@ -270,8 +270,9 @@ final class WindowBinder {
 
   /** The planner checks only the offsets of the functions that read their frame. */
   private WindowFunction.Bound createBound(BoundKind kind, Expression offset) {
-    if (Expressions.foldConstants(offset, context.getZone())
-        instanceof Expression.Literal literal) {
+    if (context.hasStrictInput()
+        && Expressions.foldConstants(offset, context.getZone())
+            instanceof Expression.Literal literal) {
       FrameOffsets.checkOffset(literal);
     }
     return new WindowFunction.Bound(kind, offset);

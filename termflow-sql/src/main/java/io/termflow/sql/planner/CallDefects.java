@@ -68,9 +68,6 @@ final class CallDefects {
         && !(name.equals(Expressions.ROUNDED_POWER)
             && context.foldConstants(call.arguments().getLast()).equals(TWO))) {
       defects.add(PlanDefect.LAST_BIT);
-    } else if (name.startsWith(Expressions.STRICT_PREFIX)
-        && !(context.foldConstants(call) instanceof Literal)) {
-      defects.add(PlanDefect.INVALID_INPUT);
     } else if (name.equals("format_type")) {
       defects.add(PlanDefect.TYPE_MODIFIER);
     }

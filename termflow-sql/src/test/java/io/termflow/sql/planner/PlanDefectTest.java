@@ -44,7 +44,7 @@ KEPT | SELECT s ~ '^(DE)-.*?\\d+$', regexp_replace(s, '(?:[^0-9])+', '', 'g') FR
 KEPT | SELECT k FROM e UNION ALL SELECT n FROM e UNION ALL SELECT f FROM e
 UNREADABLE | SELECT var_samp(f) FROM e
 UNREADABLE | SELECT s ~ '\\s' FROM e
-REPLACED | SELECT to_date(s, 'YYYYMMDD'), s::jsonb FROM e
+KEPT | SELECT to_date(s, 'YYYYMMDD'), s::jsonb FROM e
 KEPT | SELECT to_date(s, 'YYYY-MM-DD'), to_timestamp(s, 'YYYY-MM-DD HH24:MI:SS'), decode(s, 'base64') FROM e
 KEPT | SELECT to_char(r, '999.99') FROM e
 UNREADABLE | SELECT to_char(n, '.99') FROM e

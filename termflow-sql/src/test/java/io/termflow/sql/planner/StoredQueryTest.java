@@ -35,7 +35,8 @@ final class StoredQueryTest {
     var columns = List.of(new Relation.ColumnDefinition("x", DataType.of(kind), false, null));
     for (boolean isMaterialized : List.of(false, true)) {
       Relation view =
-          new ViewDefinition("stored", columns, sql, "UTC", isMaterialized, List.of(), List.of(1L))
+          new ViewDefinition(
+                  "stored", columns, sql, "UTC", isMaterialized, List.of(), List.of(1L), false)
               .createRelation(database);
       assertEquals(kind, view.getColumnTypes().getFirst().kind());
     }
