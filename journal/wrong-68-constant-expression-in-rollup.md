@@ -23,8 +23,12 @@ The first version marked a whole `coalesce` if a branch had a stable cast. The c
 **Stored views.** `KEY_MATCHED_BY_VALUE` is recorded only where the earlier rule gave another match, so `ROLLUP` over columns, labels and stable keys keeps running.
 
 **Not copied.** PostgreSQL 15 ignores a constant key when it sorts for `DISTINCT`, `ORDER BY` or a window, and evaluates a copy of a correlated key on an
-arbitrary row of the group. Both results depend on its plan. It also matches two different expressions that fold to the same one, such as `n + (1 + 1)` and `n + 2`;
-Termflow matches them as written.
+arbitrary row of the group. Both results depend on its plan.
+
+**Keys that are equal after folding.** PostgreSQL matches `n + (1 + 1)` with the key `n + 2`, and so does `FoldedKeys`. The first version trusted Termflow's
+own folding, and differed in 43 of 400 queries with `coalesce(NULL, n)`, which PostgreSQL keeps, and in 14 of 400 with `concat('a' || 'b')`, whose argument
+has another type than `'ab'`. So only plain folding is copied. A match that needs `coalesce`, a stable call or a rewritten condition gets `0A000` if it would
+change a row, and so do two keys such as `x` and `NOT NOT x`, to which the binder gives one value. The text of a stored view is then matched as written.
 
 **Tests.** `tests/sql/test_grouping_sets.py` compares each function and cast on each type, and 800 generated queries, with PostgreSQL.
 Also `constant_expression_in_rollup.sql` and `stable_function_in_rollup.sql` in `reproductions/sql/`.

@@ -2,6 +2,8 @@
 
 import random
 
+import pytest
+
 from sql.comparison import fetch_outcome
 
 TABLE = "CREATE TABLE items (n int, s text); INSERT INTO items VALUES (1, 'a'), (1, 'b'), (2, 'b'), (NULL, 'c')"
@@ -52,8 +54,7 @@ def test_constant_keys_follow_the_volatility_of_their_functions(connection, post
     assert compared_count > 400
 
 
-def generate_query(generator):
-    values = generator.sample(["n", "s", "n + 1", "1 + 1", "2::bigint", "'k'::text", "concat('k')", "(SELECT 7)"], 2)
+def generate_query(generator, values):
     targets = [generator.choice(values) for _ in range(3)]
 
     def choose_key():
@@ -76,7 +77,35 @@ def test_keys_are_identified_by_their_entry_of_the_select_list(connection, postg
     for server in (connection, postgres):
         server.execute(TABLE)
     generator = random.Random(1)
-    queries = [generate_query(generator) for _ in range(800)]
+    values = ["n", "s", "n + 1", "1 + 1", "2::bigint", "'k'::text", "concat('k')", "(SELECT 7)"]
+    queries = [generate_query(generator, generator.sample(values, 2)) for _ in range(800)]
     differences, compared_count = list_differences(connection, postgres, queries)
     assert not differences, "\n".join(differences)
     assert compared_count > 400
+
+
+FOLDED_SPELLINGS = [
+    ["n + 2", "n + (1 + 1)", "n + abs(-2)", "n"],
+    ["n + 2", "(n + (1 + 1)) * 3", "(n + 2) * 3", "n"],
+    ["n", "CASE WHEN 1 < 2 THEN n END", "CASE WHEN 1 < 2 THEN n END + 1", "n + 1"],
+    ["s || 'ab'", "s || ('a' || 'b')", "s || lower('AB')", "s"],
+]
+AMBIGUOUS_SPELLINGS = [
+    ["n", "coalesce(NULL, n)", "coalesce(n)", "greatest(n)", "coalesce(NULL, n) + 1", "n + 1"],
+    ["n + 2", "n + length(concat('ab'))", "n + length(concat('a' || 'b'))", "n + length(concat('a', 'b'))", "n"],
+    ["(n > 1)", "(n > 1 AND 1 < 2)", "(n > 1 OR false)", "(NOT NOT n > 1)", "n"],
+    ["(n > 1)", "(NOT n <= 1)", "((n > 1) = true)", "((n <= 1) = false)", "n"],
+]
+
+
+@pytest.mark.parametrize("values", FOLDED_SPELLINGS + AMBIGUOUS_SPELLINGS, ids=lambda values: values[1])
+def test_keys_are_matched_after_constant_folding(connection, postgres, values):
+    for server in (connection, postgres):
+        server.execute(TABLE)
+    generator = random.Random(1)
+    queries = [generate_query(generator, values) for _ in range(400)]
+    differences, compared_count = list_differences(connection, postgres, queries)
+    assert not differences, f"{len(differences)} differences\n" + "\n".join(differences)
+    assert compared_count > 50
+    if values in FOLDED_SPELLINGS:
+        assert [query for query in queries if fetch_outcome(connection, query) == "0A000"] == []

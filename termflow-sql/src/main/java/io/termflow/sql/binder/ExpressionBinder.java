@@ -138,7 +138,8 @@ final class ExpressionBinder {
               : context.resolveCall(symbol, bindAll(operands));
       case Logical(boolean isAnd, List<ExpressionNode> operands) ->
           context.resolveCall(isAnd ? Expressions.AND : Expressions.OR, bindAll(operands));
-      case Not(ExpressionNode operand) -> Expressions.createNot(bindCondition(operand, "NOT"));
+      case Not(ExpressionNode operand) ->
+          context.resolveCall(Expressions.NOT, bindCondition(operand, "NOT"));
       case FunctionCall call -> new CallBinder(this).bindCall(call);
       case Cast cast -> bindCast(cast);
       case Collate(ExpressionNode operand, String collation) -> {

@@ -199,6 +199,16 @@ final class Grouping {
     if (!isAggregated() || expression instanceof Expression.Literal) {
       return expression;
     }
+    // The expression must be valid as written, even if it denotes a key after folding.
+    Expression rewritten = rewriteAsWritten(expression);
+    if (setKeys != null && setKeys.findFoldedKey(expression) instanceof Expression key) {
+      context.getAvoidedDefects().add(PlanDefect.KEY_MATCHED_BY_VALUE);
+      return addKey(key);
+    }
+    return rewritten;
+  }
+
+  private Expression rewriteAsWritten(Expression expression) {
     if (denotesKey(expression)) {
       return addKey(expression);
     }

@@ -5,7 +5,9 @@ import io.termflow.dataflow.plan.Expression;
 import io.termflow.sql.analysis.PlanDefect;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Identifies the keys of several grouping sets as PostgreSQL does: by the entry of the select list
  * that an item of GROUP BY denotes. Two entries with one value are two keys. Any other expression
- * with that value denotes the first of them, unless the value is a constant.
+ * that folds to that value denotes the first of them, unless the value is a constant.
  */
 final class GroupingSetKeys {
   /** The target index of an item that is an expression, and not a name or position. */
@@ -34,6 +36,7 @@ final class GroupingSetKeys {
   /** For each value, the indexes of the sets that have each of its targets. */
   private final Map<Expression, TreeMap<Integer, BitSet>> setsByValue = new HashMap<>();
 
+  private final FoldedKeys foldedKeys;
   private final List<Expression> targets;
   private final int setCount;
 
@@ -59,7 +62,53 @@ final class GroupingSetKeys {
             .set(setIndex);
       }
     }
+    foldedKeys =
+        new FoldedKeys(
+            items.stream()
+                .filter(item -> !item.isConstant())
+                .sorted(Comparator.comparingInt(this::getTargetIndex))
+                .map(Item::value)
+                .toList(),
+            context.getZone());
+    checkSpellings(items);
     recordDefects();
+  }
+
+  /** The binder gives {@code x} and {@code NOT NOT x} one value, but they are two keys. */
+  private void checkSpellings(List<Item> items) {
+    Set<Expression> values = new HashSet<>();
+    for (Item item : items) {
+      if (!values.add(item.value())
+          && context.getStoredNames() == null
+          && Expressions.containsNode(item.value(), context::isSimplified)) {
+        throw FoldedKeys.createAmbiguityError();
+      }
+    }
+  }
+
+  /**
+   * Returns the value of the key that {@code expression} denotes after constant folding, or null if
+   * a match of the expression as written has the same result.
+   */
+  @Nullable Expression findFoldedKey(Expression expression) {
+    Expression value = foldedKeys.findKey(expression);
+    if (value == null) {
+      return null;
+    }
+    BitSet sets = getSets(value).firstEntry().getValue();
+    if (setsByValue.containsKey(expression)
+        ? sets.equals(getSets(expression).firstEntry().getValue())
+        : sets.cardinality() == setCount
+            && !Expressions.containsNode(expression, this::canBeAbsent)) {
+      return null;
+    }
+    if (foldedKeys.areEqual(value, expression)) {
+      return value;
+    }
+    if (context.getStoredNames() == null) {
+      throw FoldedKeys.createAmbiguityError();
+    }
+    return null;
   }
 
   /** Returns an expression that equals the one of another item only if both are one key. */
