@@ -104,6 +104,20 @@ final class ModuleDependencyTest {
             .toList());
   }
 
+  @Test
+  void everyPackageHasSummary() throws IOException {
+    Set<Path> undocumentedPackages = new TreeSet<>();
+    for (Path module : Checkout.listModules()) {
+      for (Path file : Checkout.listJavaFiles(module.resolve("src"))) {
+        if (file.startsWith(module.resolve("src/main/java"))
+            && !Files.exists(file.resolveSibling("package-info.java"))) {
+          undocumentedPackages.add(file.getParent());
+        }
+      }
+    }
+    assertEquals(Set.of(), undocumentedPackages, "these packages need a package-info.java");
+  }
+
   private static Set<String> findReachable(Map<String, Set<String>> edges, String start) {
     Set<String> reachable = new TreeSet<>();
     for (var pending = new ArrayDeque<>(List.of(start)); !pending.isEmpty(); ) {

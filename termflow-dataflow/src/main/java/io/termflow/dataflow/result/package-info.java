@@ -1,0 +1,7 @@
+/**
+ * The result of a task, readable at each retained epoch.
+ *
+ * <p>{@link VersionedResultStore} maps epochs to versions of the result table, and a {@link
+ * ResultCursor} reads one version.
+ */
+package io.termflow.dataflow.result;

@@ -1,0 +1,7 @@
+/**
+ * Authentication and authorization of SQL clients.
+ *
+ * <p>{@link AccessControl} decides who may connect, {@link ScramExchange} checks a password, and
+ * {@link Privileges} lists what each access level may run.
+ */
+package io.termflow.frontend.security;

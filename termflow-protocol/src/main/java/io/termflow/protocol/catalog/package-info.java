@@ -1,0 +1,7 @@
+/**
+ * The catalog, with the rules for changing it.
+ *
+ * <p>{@link RelationCatalog} has the tables, views and roles. Coordinators replicate it, and a
+ * frontend stages definitions in a copy.
+ */
+package io.termflow.protocol.catalog;
