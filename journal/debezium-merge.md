@@ -56,5 +56,11 @@ incremental snapshot supply the values later, but the position would pass a reco
   connector stopped at its first swap of two codes. Only a later GTID ends a transaction now.
 - "A repeated snapshot needs no test under load." There, the rows that it omitted conflicted with later rows during the ten seconds before their deletion, and
   stopped the table. Such a conflict now waits for the snapshot's check.
+- An independent tester then disproved five more, with real servers:
+  - "A repeat's first emission was read." Compaction can remove it and keep the repeat. A repeat that precedes a gap is applied again.
+  - "A snapshot's last row is marked." Not after compaction, and not if the first table has one row. A later change ends a snapshot too.
+  - "A deletion's `before` and record key are the row's." Debezium fills unknown NOT NULL columns with zeros, and under `REPLICA IDENTITY USING INDEX` that includes the key. A zero identifies a row only together with other equal values.
+  - "Equal position and content mean a repeat." A compressed MySQL transaction has one position, and can make a change twice. It is new if the table has its old row.
+  - "Repeats that span an upgrade can be applied again." They stopped at omitted values. They are skipped up to the highest offset that the earlier release stored.
 - "Completing a waiting row is a removal and an insertion." That made it the latest row of its key, and the real latest one was then dropped
   as replaced. The first history that showed it had seed 501.

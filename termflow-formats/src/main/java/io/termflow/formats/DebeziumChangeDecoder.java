@@ -3,6 +3,7 @@ package io.termflow.formats;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Hashing;
 import io.termflow.dataflow.value.Utf8;
@@ -16,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +28,12 @@ public final class DebeziumChangeDecoder {
    *
    * @param json the record's key if it has every column of the table's key, and otherwise null
    */
-  private record RecordKey(byte @Nullable [] bytes, long hash, byte @Nullable [] json) {}
+  private record RecordKey(
+      byte @Nullable [] bytes, long hash, byte @Nullable [] json, boolean isZero) {}
+
+  /** A number, an empty string, the base64 of a decimal, a time at the epoch, or false. */
+  private static final Pattern ZERO_TEXT =
+      Pattern.compile("[-0.:]*|1970-01-01[-+0.: TZ]*|P[0YMDTHS]+|AA==|\\\\x|false|\\{}");
 
   private final Relation.Table table;
   private final RecordDecoder rows;
@@ -124,6 +131,12 @@ public final class DebeziumChangeDecoder {
       rows.appendFields(row, 0, row.length, omittedColumns, false);
     }
     SourcePosition position = DebeziumPositions.parsePosition(event.payload());
+    if (operation == Operation.DELETE
+        && key.isZero
+        && position.log() == SourcePosition.Log.WAL
+        && hasKnownOldValue(event)) {
+      operation = Operation.DELETE_ZERO_KEY;
+    }
     return new SourceChange(
         operation,
         offset,
@@ -182,7 +195,7 @@ public final class DebeziumChangeDecoder {
 
   private RecordKey parseKey(@Nullable ByteBuffer key) {
     if (key == null) {
-      return new RecordKey(null, 0, null);
+      return new RecordKey(null, 0, null, false);
     }
     byte[] bytes = ChangeDecoder.copyBytes(key);
     if (jsonConverter != null && jsonConverter.isEncoded(key)) {
@@ -190,7 +203,11 @@ public final class DebeziumChangeDecoder {
     }
     JsonNode record = parseObject(bytes);
     if (record == null) {
-      return createKey("", bytes, null);
+      return createKey(
+          "",
+          bytes,
+          null,
+          isZero(TextNode.valueOf(Utf8.decode(bytes, 0, bytes.length).replace("\"", ""))));
     }
     boolean hasSchema = record.size() == 2 && record.has("schema") && record.has("payload");
     JsonNode payload = hasSchema ? record.path("payload") : record;
@@ -203,13 +220,16 @@ public final class DebeziumChangeDecoder {
       keyColumnCount += debezium.isKeyColumn(member.getKey()) ? 1 : 0;
     }
     if (keyColumnCount == table.primaryKey().size() && keyColumnCount == payload.size()) {
-      return new RecordKey(new byte[0], hashBytes(text), bytes);
+      return new RecordKey(new byte[0], hashBytes(text), bytes, isZero(payload));
     }
     for (JsonNode field : record.path("schema").path("fields")) {
       shape.append(field.path("name").asText()).append(field.path("parameters").path("scale"));
     }
     return createKey(
-        shape.toString(), text, keyColumnCount == table.primaryKey().size() ? bytes : null);
+        shape.toString(),
+        text,
+        keyColumnCount == table.primaryKey().size() ? bytes : null,
+        isZero(payload));
   }
 
   /** Returns null if {@code key} is no JSON object, but a single value or other text. */
@@ -225,9 +245,34 @@ public final class DebeziumChangeDecoder {
     }
   }
 
-  private static RecordKey createKey(String shape, byte[] text, byte @Nullable [] json) {
+  private static RecordKey createKey(
+      String shape, byte[] text, byte @Nullable [] json, boolean isZero) {
     ByteBuffer bytes = ByteBuffer.allocate(SourceChange.KEY_SHAPE_BYTES + text.length);
-    return new RecordKey(bytes.putInt(shape.hashCode()).put(text).array(), hashBytes(text), json);
+    return new RecordKey(
+        bytes.putInt(shape.hashCode()).put(text).array(), hashBytes(text), json, isZero);
+  }
+
+  /** Debezium sends a column's default, if it has one, in place of a zero. */
+  private static boolean hasKnownOldValue(Event event) {
+    Map<String, JsonNode> fields = event.mapRowFields("before");
+    return event.payload().path("before").properties().stream()
+        .anyMatch(
+            member ->
+                !isZero(member.getValue())
+                    && !(fields.get(member.getKey()) instanceof JsonNode field
+                        && field.path("default").equals(member.getValue())));
+  }
+
+  /**
+   * Returns whether {@code value} has only what Debezium sends for columns that it does not know.
+   */
+  private static boolean isZero(JsonNode value) {
+    if (value.isContainerNode()) {
+      // A decimal without a fixed scale is an object with its scale.
+      return value.valueStream().allMatch(DebeziumChangeDecoder::isZero);
+    }
+    return value.isNull()
+        || ZERO_TEXT.matcher(value.isTextual() ? value.asText() : value.toString()).matches();
   }
 
   private static long hashBytes(byte[] bytes) {

@@ -61,6 +61,11 @@ final class DebeziumDecoder {
 
   /** A change event; {@code schema} is missing unless the record is JSON with its schema. */
   record Event(String operation, JsonNode payload, JsonNode schema) {
+    /** Returns the schemas of the fields of the row {@code member}, by name. */
+    Map<String, JsonNode> mapRowFields(String member) {
+      return mapFields(mapFields(schema).getOrDefault(member, MissingNode.getInstance()));
+    }
+
     boolean isDeletion() {
       return operation.equals("d");
     }

@@ -326,8 +326,14 @@ final class MissingRecordsTest {
         id % 3,
         "{\"id\":" + id + "}",
         """
-        {"op":"%s","%s":{"id":%d,"note":"%s","lsn":%5$d},"source":{"lsn":%5$d}}"""
-            .formatted(operation, operation.equals("d") ? "before" : "after", id, note, lsn));
+        {"op":"%s","%s":{"id":%d,"note":"%s","lsn":%d},"source":{"lsn":%d}}"""
+            .formatted(
+                operation,
+                operation.equals("d") ? "before" : "after",
+                id,
+                note,
+                operation.equals("d") ? 0 : lsn,
+                lsn));
   }
 
   private static void sendInsert(int partition, int id) throws Exception {

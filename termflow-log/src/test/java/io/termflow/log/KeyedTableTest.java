@@ -64,7 +64,7 @@ class KeyedTableTest {
           new SourceEvent(
                   Operation.TRUNCATE, SourcePosition.UNKNOWN, null, null, null, SnapshotPart.NONE)
               .toChange(TABLE, 0),
-          new MergeContext(1, 0, null, null));
+          new MergeContext(1, false, 0, null, null));
 
   /** {@code content} is null if the statement must fail. */
   private record Step(Mutation mutation, @Nullable Map<Long, Long> content, long rowCount) {}

@@ -30,7 +30,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The state of a merged table survives power losses, compactions and a copy to another table. */
 class MergeStorageTest {
   private static final int PARTITION_COUNT = 3;
-  private static final MergeContext CONTEXT = new MergeContext(PARTITION_COUNT, 1, null, null);
+  private static final MergeContext CONTEXT =
+      new MergeContext(PARTITION_COUNT, false, 1, null, null);
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3})
@@ -79,10 +80,10 @@ class MergeStorageTest {
       log.await(write);
       remaining -= changes.size();
       if (table.id() == 1 && remaining < totalCount / 2) {
+        assertTrue(log.getRange(table, 0).startOffset() > 0, "the table was never compacted");
         table = copyTable(log, table);
       }
     }
-    assertTrue(log.getRange(table, 0).startOffset() > 0, "the table was never compacted");
     Map<List<Value>, Long> weights =
         SimulatedLog.sumWeights(new HashMap<>(), log.fetchPartition(table, 0));
     assertEquals(Set.copyOf(history.rows), weights.keySet());

@@ -119,6 +119,12 @@ final class CompactionCheck {
         && isCompacted(current);
   }
 
+  /** Also returns true if the reader may not see the topic's settings. */
+  boolean canCompactTopic() {
+    return !(getConfig(IDLE_CONFIG_MAX_AGE_NANOS) instanceof Config current)
+        || isCompacted(current);
+  }
+
   /**
    * Follows each poll. {@code isAtEnd} is the consumer's knowledge, which is from its latest fetch.
    */

@@ -72,7 +72,9 @@ final class DebeziumCheck {
     MergeProblem first = problems.isEmpty() ? null : problems.getFirst();
     if (first == null) {
       stops.reportTableStop(KafkaError.Kind.KEY_CONFLICT, null);
-    } else if (first.kind() == MergeProblem.Kind.MISSING_ROWS && missingRows.equals("delete")) {
+    } else if ((first.kind() == MergeProblem.Kind.MISSING_ROWS && missingRows.endsWith("delete"))
+        || (first.kind() == MergeProblem.Kind.UNFINISHED_SNAPSHOT
+            && missingRows.equals("force_delete"))) {
       cluster.write(table, new SweepRows(0, null, context), null);
       checkNanos -= MIN_INTERVAL_NANOS;
     } else if (source.skipsErrors()) {
@@ -94,9 +96,19 @@ final class DebeziumCheck {
         + problem.message()
         + "; "
         + alter
-        + (problem.kind() == MergeProblem.Kind.MISSING_ROWS
-            ? KafkaSource.MISSING_SNAPSHOT_ROWS + " = 'delete') deletes them, and 'keep' keeps them"
-            : "on_error = 'skip') accepts the table as it is");
+        + switch (problem.kind()) {
+          case MISSING_ROWS -> describeDeletion("delete");
+          case UNFINISHED_SNAPSHOT -> describeDeletion("force_delete");
+          case OMITTED_VALUES, UNKNOWN_ORDER, KEY_CONFLICT, FALSE_REPEAT ->
+              "on_error = 'skip') accepts the table as it is";
+        };
+  }
+
+  private static String describeDeletion(String value) {
+    return KafkaSource.MISSING_SNAPSHOT_ROWS
+        + " = '"
+        + value
+        + "') deletes them, and 'keep' keeps them";
   }
 
   private void storeReports(List<MergeProblem> problems) {

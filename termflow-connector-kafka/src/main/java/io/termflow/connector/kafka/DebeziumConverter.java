@@ -71,7 +71,7 @@ final class DebeziumConverter implements RecordConverter {
     decoder =
         new DebeziumChangeDecoder(
             table, rows, connection.createJsonConverter(table, memberHistory));
-    merges = new DebeziumWriter(cluster, table, writers.values(), metadataRefresh);
+    merges = new DebeziumWriter(cluster, table, writers.values(), compactionCheck, metadataRefresh);
     check = new DebeziumCheck(cluster, table, stops, merges::createContext);
     eventBytes = EVENT_BYTES + VALUE_BYTES * table.columns().size();
   }
@@ -170,7 +170,7 @@ final class DebeziumConverter implements RecordConverter {
         changes.add(
             change.withDoubts(
                 record.offset() < position.compactedEndOffset,
-                UntrackedRows.canBeRepeat(position, change)));
+                UntrackedRows.compareChange(position, change)));
       }
       long decodedBytes = rows.estimateDecodedBytes();
       isFull |=

@@ -30,6 +30,7 @@ final class DebeziumWriter {
   private final ConnectorContext cluster;
   private final Relation.Table table;
   private final Collection<PartitionWriter> writers;
+  private final CompactionCheck compactionCheck;
   private final Runnable metadataRefresh;
   private final boolean skipsErrors;
   private final List<DebeziumChunk> started = new ArrayList<>();
@@ -39,7 +40,9 @@ final class DebeziumWriter {
       ConnectorContext cluster,
       Relation.Table table,
       Collection<PartitionWriter> writers,
+      CompactionCheck compactionCheck,
       Runnable metadataRefresh) {
+    this.compactionCheck = compactionCheck;
     this.cluster = cluster;
     this.table = table;
     this.writers = writers;
@@ -52,7 +55,7 @@ final class DebeziumWriter {
       case OMITTED_VALUES -> KafkaError.Kind.OMITTED_VALUES;
       case UNKNOWN_ORDER, FALSE_REPEAT -> KafkaError.Kind.UNKNOWN_ORDER;
       case KEY_CONFLICT -> KafkaError.Kind.KEY_CONFLICT;
-      case MISSING_ROWS -> KafkaError.Kind.MISSING_ROWS;
+      case MISSING_ROWS, UNFINISHED_SNAPSHOT -> KafkaError.Kind.MISSING_ROWS;
     };
   }
 
@@ -64,6 +67,7 @@ final class DebeziumWriter {
   MergeContext createContext() {
     return new MergeContext(
         writers.size(),
+        compactionCheck.canCompactTopic(),
         cluster.getWallMicros() / 1000,
         UntrackedRows.findBound(writers),
         UntrackedRows.findTruncate(writers));

@@ -3,6 +3,7 @@ package io.termflow.connector.kafka;
 import io.termflow.connector.kafka.PartitionPosition.Untracked;
 import io.termflow.protocol.model.LegacyPosition.ChangePosition;
 import io.termflow.protocol.model.SourceChange;
+import io.termflow.protocol.model.SourceChange.UntrackedOrder;
 import io.termflow.protocol.model.SourcePosition;
 import io.termflow.protocol.model.SourcePosition.Log;
 import java.util.Collection;
@@ -60,18 +61,21 @@ final class UntrackedRows {
     }
   }
 
-  /** Returns whether an earlier release can have read {@code change} in this partition. */
-  static boolean canBeRepeat(ReadPosition position, SourceChange change) {
+  /** Compares {@code change} with those that an earlier release has read in this partition. */
+  static UntrackedOrder compareChange(ReadPosition position, SourceChange change) {
     ChangePosition latestChange =
         position.untracked == null ? null : position.untracked.latestChange();
-    if (latestChange == null) {
-      return false;
+    SourcePosition latest =
+        latestChange == null ? SourcePosition.UNKNOWN : convertPosition(latestChange);
+    if (latest.log() == Log.NONE
+        || change.position().log() == Log.NONE
+        || change.position().offset() > latest.offset()
+        || change.position().timeMicros() / 1000 > latest.timeMicros() / 1000) {
+      return UntrackedOrder.AFTER;
     }
-    SourcePosition latest = convertPosition(latestChange);
-    return latest.log() != Log.NONE
-        && change.position().log() != Log.NONE
-        && change.position().offset() <= latest.offset()
-        && change.position().timeMicros() / 1000 <= latest.timeMicros() / 1000;
+    return change.position().offset() < latest.offset()
+        ? UntrackedOrder.BEFORE
+        : UntrackedOrder.AT_HIGHEST_OFFSET;
   }
 
   /** Returns whether the next record is the first after a deletion of an earlier release. */

@@ -115,7 +115,8 @@ public final class ChangeMerger {
       progress.recordSnapshotRow(change);
       bounds.recordSnapshotRow(origin, change.snapshotPart());
     } else if (hasFixedPartition(change, context)
-        && progress.checkRepeat(change, context.nowMillis())) {
+        && progress.checkRepeat(
+            change, context, () -> matcher.isApplicable(change, oldRow, newRow))) {
       return;
     }
     if (operation == Operation.TRUNCATE
@@ -123,14 +124,20 @@ public final class ChangeMerger {
       return;
     }
     List<RowVersion> candidates = matcher.listCandidates(change, oldRow, newRow);
+    if (operation == Operation.DELETE_ZERO_KEY) {
+      candidates = matcher.resolveZeroKey(origin, candidates, oldRow, context.partitionCount());
+    }
     if (context.partitionCount() > 1
         && isSuperseded(change, origin, candidates, oldRow != null ? oldRow : newRow)) {
-      if (operation == Operation.DELETE) {
+      if (operation.isDeletion()) {
         recordDeletion(change, origin, null);
       }
       return;
     }
-    if (operation == Operation.DELETE) {
+    if (operation == Operation.DELETE || operation == Operation.UPDATE) {
+      matcher.checkIdentified(change, origin, candidates, oldRow);
+    }
+    if (operation.isDeletion()) {
       applyDeletion(change, origin, candidates, oldRow);
     } else if (operation == Operation.UPDATE) {
       applyUpdate(change, origin, candidates, oldRow, requireNonNull(newRow));
@@ -152,7 +159,7 @@ public final class ChangeMerger {
     byte[] recordKey = change.recordKey();
     Origin other = latest == null ? null : latest.origin();
     if (recordKey == null
-        && (change.operation() == Operation.UPDATE || change.operation() == Operation.DELETE)
+        && (change.operation() == Operation.UPDATE || change.operation().isDeletion())
         && (latest == null || (other != null && other.partition() != partition))) {
       throw new ProblemException(
           MergeProblem.Kind.UNKNOWN_ORDER,
@@ -295,6 +302,10 @@ public final class ChangeMerger {
     }
     RowVersion version = createVersion(change, origin, newRow, false);
     if (!version.isComplete()) {
+      if (old == null && change.canRepeatUntracked()) {
+        // An earlier release has applied it, and then the row's deletion.
+        return;
+      }
       if (old == null || canBeOutdated(change, old)) {
         throw new ProblemException(
             MergeProblem.Kind.OMITTED_VALUES,
@@ -355,13 +366,14 @@ public final class ChangeMerger {
       List<RowVersion> candidates,
       @Nullable List<Value> oldRow) {
     RowVersion old = matcher.selectRow(change, origin, candidates, oldRow);
-    if (old == null && oldRow == null) {
-      checkNoUntrackedRows(origin);
-    }
     RowVersion kept = old == null ? null : nullArrays.checkDeletion(origin, old, oldRow);
     removeSelected(change, candidates, old, oldRow);
     // A deletion that is applied again can find a later row with its key.
-    boolean isCurrent = old != null && !canBeOutdated(change, old) && !change.canRepeatUntracked();
+    boolean isCurrent =
+        old != null
+            && !canBeOutdated(change, old)
+            && !change.canRepeatUntracked()
+            && !isLaterRow(old, origin);
     recordDeletion(change, origin, isCurrent ? kept : null);
     byte[] recordKey = change.recordKey();
     if (context.partitionCount() > 1
@@ -390,8 +402,8 @@ public final class ChangeMerger {
           "the tombstone does not follow its deletion, and its key is not valid for the table's columns; enable the schemas of the connector's key.converter");
     }
     List<RowVersion> candidates = matcher.listCandidates(change, keyRow, null);
-    if (candidates.isEmpty() && keyRow == null) {
-      checkNoUntrackedRows(origin);
+    if (keyRow == null) {
+      matcher.checkIdentified(change, origin, candidates, null);
     }
     for (RowVersion candidate : candidates) {
       if (candidate.origin() instanceof Origin other && other.partition() != partition) {
@@ -408,17 +420,12 @@ public final class ChangeMerger {
     }
   }
 
-  private void checkNoUntrackedRows(Origin origin) {
-    if (versions.getUntracked().rowCount() > 0) {
-      throw new ProblemException(
-          MergeProblem.Kind.OMITTED_VALUES,
-          origin,
-          "the deletion lacks the primary key of table \""
-              + table.name()
-              + "\", and an earlier release stored "
-              + versions.getUntracked().rowCount()
-              + " rows without their record keys; take a new snapshot, or create the table again");
-    }
+  /** A snapshot's row has no commit, and its offset can be above that of a later change. */
+  private static boolean isLaterRow(RowVersion row, Origin origin) {
+    return row.origin() instanceof Origin other
+        && other.position().commitOffset() != 0
+        && origin.position().offset() <= other.position().offset()
+        && origin.position().timeMicros() <= other.position().timeMicros();
   }
 
   /** Removes {@code selected}, and returns whether other candidates remain. */

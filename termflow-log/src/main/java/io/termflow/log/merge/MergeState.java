@@ -15,6 +15,10 @@ final class MergeState {
     VERSIONS('K'),
     /** A record key other than the table's key: the {@code Keys} of its rows. */
     RECORD_KEY('R'),
+    /**
+     * The start of a record key that a row has had, which identifies its columns: a {@code Marker}.
+     */
+    KEY_SHAPE('H'),
     /** A WAL offset: the {@code Deletion} there. */
     DELETED_ROW('D'),
     /** A partition: its latest {@code Deletion}. */

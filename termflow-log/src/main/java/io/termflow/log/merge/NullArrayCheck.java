@@ -29,6 +29,7 @@ final class NullArrayCheck {
 
   private static final Set<TypeKind> ELEMENT_KINDS =
       EnumSet.of(
+          TypeKind.BOOLEAN,
           TypeKind.SMALLINT,
           TypeKind.REAL,
           TypeKind.DOUBLE,

@@ -7,8 +7,11 @@ import io.termflow.log.merge.StateEntry.Origin;
 import io.termflow.log.merge.StateEntry.Progress;
 import io.termflow.log.merge.StateEntry.Unresolved;
 import io.termflow.protocol.message.LogMessage.MergeProblem;
+import io.termflow.protocol.model.MergeContext;
 import io.termflow.protocol.model.SourceChange;
 import io.termflow.protocol.model.SourcePosition;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +32,9 @@ final class PartitionProgress {
   private @Nullable Unresolved repeatStart;
   private @Nullable Long deletedKeyHash;
   private long gapOffset;
+  private boolean isAfterGap;
+  private @Nullable SourcePosition gapBound;
+  private boolean hasOwnChanges;
 
   PartitionProgress(MergeState state, int partition) {
     this.state = state;
@@ -43,6 +49,9 @@ final class PartitionProgress {
       repeatStart = stored.repeatStart();
       deletedKeyHash = stored.deletedKeyHash();
       gapOffset = stored.gapOffset();
+      isAfterGap = stored.isAfterGap();
+      gapBound = stored.gapBound();
+      hasOwnChanges = stored.hasOwnChanges();
     }
   }
 
@@ -58,7 +67,10 @@ final class PartitionProgress {
             maxTimeMicros,
             repeatStart,
             deletedKeyHash,
-            gapOffset));
+            gapOffset,
+            isAfterGap,
+            gapBound,
+            hasOwnChanges));
   }
 
   /**
@@ -73,6 +85,7 @@ final class PartitionProgress {
     }
     if (change.offset() != offset + 1) {
       gapOffset = change.offset();
+      isAfterGap = true;
       if (change.canFollowCompaction()) {
         // The end of the repeat can be among the removed records.
         repeatStart = null;
@@ -83,25 +96,48 @@ final class PartitionProgress {
       return deletedKeyHash != null && deletedKeyHash == change.recordKeyHash();
     }
     boolean followsDeletion = deletedKeyHash != null;
-    deletedKeyHash =
-        change.operation() == SourceChange.Operation.DELETE ? change.recordKeyHash() : null;
+    deletedKeyHash = change.operation().isDeletion() ? change.recordKeyHash() : null;
     return followsDeletion;
   }
 
-  /** Returns whether {@code change} was applied before, and otherwise records it as the latest. */
-  boolean checkRepeat(SourceChange change, long nowMillis) {
+  /**
+   * Returns whether {@code change} was applied before, and otherwise records it as the latest.
+   *
+   * @param isApplicable whether the table has the row exactly as it was before the change
+   */
+  boolean checkRepeat(SourceChange change, MergeContext context, BooleanSupplier isApplicable) {
     SourcePosition position = change.position();
-    var origin = new Origin(position, partition, change.offset());
+    if (context.canBeCompacted()
+        && gapBound != null
+        && isBeforeLatest(position)
+        && SourceOrder.compareSequences(position, gapBound) <= 0) {
+      // Compaction can have removed the first emission, so the whole repeat is applied.
+      forgetPosition();
+    }
     boolean isAtLatest =
         latest != null
             && SourceOrder.hasSequence(position)
             && SourceOrder.isSameRecord(position, latest);
-    if (isAtLatest && change.identity() == latestIdentity) {
-      repeatStart = null;
-      return true;
+    boolean isLatest = isAtLatest && change.identity() == latestIdentity;
+    boolean isRepeat =
+        isAtLatest ? isLatest || hasIdentity(change.identity()) : isBeforeLatest(position);
+    if (isRepeat
+        && isAtLatest
+        && repeatStart == null
+        && position.log() == SourcePosition.Log.BINLOG
+        && isApplicable.getAsBoolean()) {
+      // A compressed transaction has one position, and can make the same change twice.
+      isRepeat = false;
+      isAtLatest = false;
+    } else if (!hasOwnChanges && SourceOrder.hasSequence(position)) {
+      // A repeat of what an earlier release has read passes the highest offset of that.
+      isRepeat = change.untrackedOrder() == SourceChange.UntrackedOrder.BEFORE;
+      repeatStart = change.canRepeatUntracked() && !isRepeat ? null : repeatStart;
     }
-    if (isAtLatest ? hasIdentity(change.identity()) : isBeforeLatest(position)) {
-      repeatStart = repeatStart == null ? new Unresolved(origin, nowMillis) : repeatStart;
+    if (isRepeat) {
+      var start =
+          new Unresolved(new Origin(position, partition, change.offset()), context.nowMillis());
+      repeatStart = isLatest ? null : Objects.requireNonNullElse(repeatStart, start);
       return true;
     }
     if (repeatStart != null) {
@@ -126,6 +162,9 @@ final class PartitionProgress {
             && (!SourceOrder.hasSameLog(position, latest)
                 || SourceOrder.compareSequences(position, latest) < 0);
     maxTimeMicros = Math.max(hasRestarted ? 0 : maxTimeMicros, position.timeMicros());
+    gapBound = isAfterGap ? position : gapBound;
+    isAfterGap = false;
+    hasOwnChanges = true;
     latest = position;
     latestIdentity = change.identity();
     return false;
@@ -146,6 +185,7 @@ final class PartitionProgress {
   /** Makes the next event a new one, whatever its position. */
   void forgetPosition() {
     removeIdentities();
+    hasOwnChanges = true;
     latest = null;
     maxTimeMicros = 0;
     repeatStart = null;
@@ -163,6 +203,14 @@ final class PartitionProgress {
   /** Returns whether the latest change is not of the source transaction of {@code position}. */
   boolean hasLeftTransaction(SourcePosition position) {
     return latest != null && latest.transactionId() != position.transactionId();
+  }
+
+  /** Returns whether the connector has emitted a change after the event at {@code origin}. */
+  boolean hasChangeAfter(Origin origin) {
+    return latest != null
+        && latest.emissionNanos() >= origin.position().emissionNanos()
+        && SourceOrder.compareEvents(new Origin(latest, partition, offset), origin)
+            == SourceOrder.AFTER;
   }
 
   /** Returns whether every event up to the end of the transaction at {@code origin} has arrived. */

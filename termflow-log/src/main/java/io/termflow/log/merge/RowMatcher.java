@@ -55,6 +55,74 @@ final class RowMatcher {
     return rows;
   }
 
+  /**
+   * Returns whether the table has the old row of {@code change}, or lacks the row that it creates.
+   */
+  boolean isApplicable(
+      SourceChange change, @Nullable List<Value> oldRow, @Nullable List<Value> newRow) {
+    List<RowVersion> candidates = listCandidates(change, oldRow, newRow);
+    return change.operation() == SourceChange.Operation.CREATE
+        ? candidates.isEmpty()
+        : findEqualRow(candidates, oldRow) != null;
+  }
+
+  /**
+   * Refuses an update or a deletion whose record key has no row, if its row can be one that is
+   * stored without that key, and the event's values do not identify it.
+   */
+  void checkIdentified(
+      SourceChange change,
+      Origin origin,
+      List<RowVersion> candidates,
+      @Nullable List<Value> oldRow) {
+    byte[] recordKey = change.recordKey();
+    if (!VersionStore.isOtherKey(recordKey)
+        || (candidates.isEmpty()
+            ? !versions.canHaveOtherKeyShape(requireNonNull(recordKey))
+                || change.canRepeatUntracked()
+            : Arrays.equals(candidates.getLast().recordKey(), recordKey))) {
+      return;
+    }
+    // Without REPLICA IDENTITY FULL, an update has no old row, and that of a deletion has zeros.
+    boolean isIdentified =
+        oldRow == null
+            ? !candidates.isEmpty()
+            : !versions.hasZeroInKey(oldRow)
+                || (findEqualRow(candidates, oldRow) != null && versions.hasNonZeroValue(oldRow));
+    if (!isIdentified) {
+      throw new ProblemException(
+          MergeProblem.Kind.OMITTED_VALUES,
+          origin,
+          "the event lacks the old value of the table's primary key, and rows are stored without their record key, by an earlier release or before the source changed its key; take a new snapshot"
+              + ChangeMerger.FULL_IDENTITY_HINT);
+    }
+  }
+
+  /** Returns the candidates of a deletion whose record key can be that of another row. */
+  List<RowVersion> resolveZeroKey(
+      Origin origin,
+      List<RowVersion> candidates,
+      @Nullable List<Value> oldRow,
+      int partitionCount) {
+    if (oldRow != null
+        && versions.hasNonZeroValue(oldRow)
+        && findEqualRow(candidates, oldRow) != null) {
+      return candidates;
+    }
+    // With several partitions, the deletion is in another one than its row's other events.
+    if (oldRow != null && partitionCount == 1 && !versions.hasZeroInKey(oldRow)) {
+      List<Value> key = versions.extractKey(oldRow);
+      List<RowVersion> rows = key.contains(Value.NULL) ? List.of() : versions.listVersions(key);
+      if (rows.size() == 1) {
+        return rows;
+      }
+    }
+    throw new ProblemException(
+        MergeProblem.Kind.OMITTED_VALUES,
+        origin,
+        "the deletion's record key has only zeros, as under REPLICA IDENTITY USING INDEX, and its values identify no row; set REPLICA IDENTITY DEFAULT or FULL on the source table");
+  }
+
   /** Returns the row that an update or a deletion changes, or null if there is no candidate. */
   @Nullable RowVersion selectRow(
       SourceChange change,

@@ -62,7 +62,8 @@ public final class RowSweep {
     if (truncate == null) {
       // Another reader can have started to read a later snapshot since the request was sent.
       if (!(bounds.getSnapshot() instanceof StateEntry.Snapshot snapshot
-          && snapshot.hasLastRow())) {
+          && context.nowMillis() - snapshot.latestRowMillis()
+              >= TableCheck.SNAPSHOT_DELAY_MILLIS)) {
         return false;
       }
       bounds.markSnapshotChecked();
@@ -72,7 +73,7 @@ public final class RowSweep {
     progress.beginEvent(truncate);
     boolean isRepeat =
         ChangeMerger.hasFixedPartition(truncate, context)
-            && progress.checkRepeat(truncate, context.nowMillis());
+            && progress.checkRepeat(truncate, context, () -> false);
     progress.storeProgress();
     return !isRepeat
         && bounds.recordTruncate(

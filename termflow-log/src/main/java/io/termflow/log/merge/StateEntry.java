@@ -79,6 +79,9 @@ public sealed interface StateEntry {
    * @param deletedKeyHash of the record key of the latest deletion, unless another change has
    *     followed
    * @param gapOffset that of the latest event after offsets without a record
+   * @param isAfterGap whether no change has been applied since those offsets
+   * @param gapBound no change that was in such offsets, and precedes {@code latest}, is after it
+   * @param hasOwnChanges false until this release has applied a change of the partition
    */
   @StoredName("Progress")
   record Progress(
@@ -89,7 +92,10 @@ public sealed interface StateEntry {
       long maxTimeMicros,
       @Nullable Unresolved repeatStart,
       @Nullable Long deletedKeyHash,
-      long gapOffset)
+      long gapOffset,
+      boolean isAfterGap,
+      @Nullable SourcePosition gapBound,
+      boolean hasOwnChanges)
       implements StateEntry {}
 
   /** The latest truncate, and when the connector last repeated it. */

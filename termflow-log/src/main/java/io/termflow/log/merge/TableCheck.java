@@ -76,8 +76,14 @@ public final class TableCheck {
     Snapshot snapshot = bounds.getSnapshot();
     if (snapshot == null
         || snapshot.isChecked()
-        || !snapshot.hasLastRow()
         || nowMillis - snapshot.latestRowMillis() < SNAPSHOT_DELAY_MILLIS) {
+      return;
+    }
+    // The connector streams again once its snapshot has ended, even if it has failed.
+    if (!snapshot.hasLastRow()
+        && nowMillis - snapshot.latestRowMillis() < TIMEOUT_MILLIS
+        && partitions.stream()
+            .noneMatch(partition -> partition.hasChangeAfter(snapshot.origin()))) {
       return;
     }
     var scan = new KeyScan();
@@ -88,11 +94,16 @@ public final class TableCheck {
     }
     if (key == null
         || reportProblem(
-            MergeProblem.Kind.MISSING_ROWS,
+            snapshot.hasLastRow()
+                ? MergeProblem.Kind.MISSING_ROWS
+                : MergeProblem.Kind.UNFINISHED_SNAPSHOT,
             snapshot.origin(),
             "the snapshot that has this event omits rows of the table, such as "
                 + versions.formatKey(key)
-                + "; the source deleted them before it, unless the snapshot has a filter")) {
+                + "; the source deleted them before it, unless the snapshot has a filter"
+                + (snapshot.hasLastRow()
+                    ? ""
+                    : " or was interrupted, for no event is marked as its last"))) {
       bounds.markSnapshotChecked();
     }
   }

@@ -9,11 +9,13 @@ import io.termflow.dataflow.value.ValueOrder;
 import io.termflow.log.merge.MergeState.Address;
 import io.termflow.log.merge.MergeState.Kind;
 import io.termflow.log.merge.StateEntry.Keys;
+import io.termflow.log.merge.StateEntry.Marker;
 import io.termflow.log.merge.StateEntry.RowVersion;
 import io.termflow.log.merge.StateEntry.Untracked;
 import io.termflow.log.merge.StateEntry.Versions;
 import io.termflow.protocol.model.MergeContext;
 import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.SourceChange;
 import io.termflow.protocol.model.SourcePosition;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -21,6 +23,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.StringJoiner;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,10 +35,14 @@ import org.jspecify.annotations.Nullable;
 final class VersionStore {
   private static final int MAX_SHOWN_LENGTH = 100;
 
+  /** The text of the variable-length values that Debezium sends for an unknown NOT NULL column. */
+  private static final Pattern ZERO_TEXT = Pattern.compile("[-0.: ]*|\\\\x");
+
   private final Relation.Table table;
   private final SortedRows rows;
   private final MergeState state;
   private Untracked untracked;
+  private @Nullable Address latestShape;
 
   VersionStore(Relation.Table table, SortedRows rows, MergeState state, MergeContext context) {
     this.table = table;
@@ -118,6 +126,11 @@ final class VersionStore {
     List<RowVersion> versions = listVersions(key);
     versions.add(version);
     storeVersions(key, versions);
+    Address shape = createShapeAddress(version.recordKey());
+    if (!shape.equals(latestShape)) {
+      latestShape = shape;
+      state.putEntry(shape, Marker.class, new Marker());
+    }
     if (isOtherKey(version.recordKey())) {
       updateIndex(requireNonNull(version.recordKey()), key, true);
     }
@@ -173,6 +186,48 @@ final class VersionStore {
         .map(Expression.Literal::value)
         .forEach(extended::add);
     return extended;
+  }
+
+  /** Returns whether a row can be stored without a record key of the same columns. */
+  boolean canHaveOtherKeyShape(byte[] recordKey) {
+    Address prefix = Kind.KEY_SHAPE.createAddress();
+    Address first = state.findNextAddress(prefix, prefix);
+    return untracked.rowCount() > 0
+        || (first != null
+            && (!first.equals(createShapeAddress(recordKey))
+                || state.findNextAddress(prefix, first) != null));
+  }
+
+  private static Address createShapeAddress(byte @Nullable [] recordKey) {
+    return Kind.KEY_SHAPE
+        .createAddress()
+        .appendName(
+            isOtherKey(recordKey)
+                ? Arrays.copyOf(requireNonNull(recordKey), SourceChange.KEY_SHAPE_BYTES)
+                : new byte[1]);
+  }
+
+  boolean hasZeroInKey(List<Value> row) {
+    return table.primaryKey().stream().anyMatch(column -> isZero(row, column));
+  }
+
+  boolean hasNonZeroValue(List<Value> row) {
+    return IntStream.range(0, row.size())
+        .anyMatch(column -> !row.get(column).isNull() && !isZero(row, column));
+  }
+
+  private boolean isZero(List<Value> row, int column) {
+    return switch (row.get(column)) {
+      case Value.NullValue _ -> false;
+      case Value.LongValue(long number) ->
+          number == 0 || formatValue(row, column).startsWith("1970-01-01");
+      case Value.BytesValue _ -> ZERO_TEXT.matcher(formatValue(row, column)).matches();
+    };
+  }
+
+  private String formatValue(List<Value> row, int column) {
+    return ValueFormat.create(table.columns().get(column).type(), ZoneOffset.UTC)
+        .formatValue(row.get(column));
   }
 
   String formatKey(List<Value> key) {

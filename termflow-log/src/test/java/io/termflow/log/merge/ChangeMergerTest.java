@@ -24,6 +24,7 @@ import io.termflow.protocol.message.LogMessage.SweepRows;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.SourceChange.Operation;
 import io.termflow.protocol.model.SourceChange.SnapshotPart;
+import io.termflow.protocol.model.SourceChange.UntrackedOrder;
 import io.termflow.protocol.model.SourcePosition;
 import io.termflow.protocol.model.SourcePosition.Log;
 import java.util.ArrayList;
@@ -191,7 +192,10 @@ class ChangeMergerTest {
     assertEquals(
         List.of(Kind.OMITTED_VALUES),
         listKinds(
-            table.applyChange(0, update, update.toChange(table.table, 3).withDoubts(true, false))));
+            table.applyChange(
+                0,
+                update,
+                update.toChange(table.table, 3).withDoubts(true, UntrackedOrder.AFTER))));
     assertEquals(Set.of(createRow(1, 0, "a")), table.getRows());
   }
 
@@ -377,6 +381,93 @@ class ChangeMergerTest {
                 TermflowException.class,
                 () -> table.applyEvent(0, createTruncate(createPosition(90, 90))))
             .getSqlState());
+  }
+
+  @Test
+  void rowOfAnEarlierReleaseIsNotIdentifiedByAZeroOrByItsNewKey() {
+    MergedTable table = createUpgradedTable(1);
+    table.rows.putRow(createRow(4, 0, null).toArray(Value[]::new));
+    Set<List<Value>> rows = table.getRows();
+    for (SourceEvent event :
+        List.of(
+            createEvent(DELETE, 110, createRow(3, 0, null)),
+            createEvent(UPDATE, 120, createRow(3, 9, "a")))) {
+      assertEquals(List.of(Kind.OMITTED_VALUES), listKinds(table.applyEvent(0, event)));
+      assertEquals(rows, table.getRows());
+    }
+    applyEvents(table, 0, createEvent(DELETE, 130, createRow(4, 0, null)));
+    assertEquals(3, table.getRows().size());
+  }
+
+  @Test
+  void repeatOfWhatAnEarlierReleaseHasReadIsSkipped() {
+    MergedTable table = createUpgradedTable(0);
+    table.partitionCount = 1;
+    Set<List<Value>> rows = table.getRows();
+    // It has swapped the keys 1 and 2, by way of 0.
+    long[][] keyChanges = {{80, 1, 0}, {90, 2, 1}, {100, 0, 2}};
+    long offset = 10;
+    for (long[] keyChange : keyChanges) {
+      for (SourceEvent event :
+          List.of(
+              createEvent(DELETE, keyChange[0], createRow(keyChange[1], 0, null)),
+              createEvent(CREATE, keyChange[0], createRow(keyChange[2], keyChange[2], OMITTED)))) {
+        UntrackedOrder order =
+            keyChange[0] < 100 ? UntrackedOrder.BEFORE : UntrackedOrder.AT_HIGHEST_OFFSET;
+        assertEquals(
+            List.of(),
+            table.applyChange(
+                0, event, event.toChange(table.table, offset++).withDoubts(false, order)));
+      }
+    }
+    assertEquals(rows, table.getRows());
+  }
+
+  @Test
+  void repeatIsAppliedIfCompactionCanHaveRemovedItsFirstEmission() {
+    var table = new MergedTable(0, 1);
+    table.canBeCompacted = true;
+    table.seekPartition(0, 2);
+    for (long id : new long[] {3, 1, 2, 3}) {
+      applyEvents(table, 0, createEvent(CREATE, 10 * id, createRow(id, 0, "a")));
+    }
+    assertEquals(3, table.getRows().size());
+  }
+
+  @Test
+  void compressedTransactionCanMakeOneChangeTwice() {
+    var table = new MergedTable(0, 1);
+    applyEvents(
+        table,
+        0,
+        createEvent(
+            CREATE, new SourcePosition(Log.BINLOG, 1, 0, 0, 1, 1, 0, 0), createRow(1, 0, "a")));
+    var position = new SourcePosition(Log.BINLOG, 2, 0, 0, 2, 2, 0, 0);
+    for (int count = 0; count < 5; count++) {
+      List<Value> newRow = createRow(1, 1 - count % 2, "a");
+      applyEvents(
+          table,
+          0,
+          new SourceEvent(
+              UPDATE, position, 1L, createRow(1, count % 2, "a"), newRow, SnapshotPart.NONE));
+      assertEquals(Set.of(newRow), table.getRows());
+    }
+  }
+
+  @Test
+  void snapshotWithoutALastRowIsCheckedOnceAChangeFollowsIt() {
+    var table = new MergedTable(0, 1);
+    applyEvents(
+        table,
+        0,
+        createEvent(CREATE, 10, createRow(1, 0, "deleted")),
+        createSnapshotRow(20, SnapshotPart.FIRST, createRow(2, 0, "a")));
+    table.nowMillis += TableCheck.SNAPSHOT_DELAY_MILLIS;
+    assertEquals(List.of(), table.checkTable(false));
+    applyEvents(table, 0, createEvent(CREATE, 30, createRow(3, 0, "b")));
+    assertEquals(List.of(Kind.UNFINISHED_SNAPSHOT), listKinds(table.checkTable(false)));
+    table.runSweep(new SweepRows(0, null, table.createContext()));
+    assertEquals(Set.of(createRow(2, 0, "a"), createRow(3, 0, "b")), table.getRows());
   }
 
   private static MergedTable createUpgradedTable(int keyColumn) {

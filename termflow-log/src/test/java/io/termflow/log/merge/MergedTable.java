@@ -72,6 +72,7 @@ final class MergedTable {
   final MemoryRows state;
   Relation.Table table;
   int partitionCount;
+  boolean canBeCompacted;
   long nowMillis = 1_000_000;
   @Nullable SourcePosition untrackedBound;
   private final long[] offsets = new long[8];
@@ -124,6 +125,6 @@ final class MergedTable {
   }
 
   MergeContext createContext() {
-    return new MergeContext(partitionCount, nowMillis, untrackedBound, null);
+    return new MergeContext(partitionCount, canBeCompacted, nowMillis, untrackedBound, null);
   }
 }

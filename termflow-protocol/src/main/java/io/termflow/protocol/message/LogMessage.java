@@ -356,6 +356,8 @@ public sealed interface LogMessage extends Message {
       KEY_CONFLICT,
       /** A snapshot omits rows that the table has. */
       MISSING_ROWS,
+      /** The same, but the snapshot's last row is not in the topic, so it can be incomplete. */
+      UNFINISHED_SNAPSHOT,
       /** The events before this one were skipped as repeats, but are none. Read them again. */
       FALSE_REPEAT
     }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasOldRow the old row has the table's key, and NULL for the values that the event lacks
  * @param omittedColumns those of the new row that keep their previous value
  * @param canFollowCompaction whether an earlier event of the row may have been removed unread
- * @param canRepeatUntracked whether an earlier release, which stored no positions, may have read it
+ * @param untrackedOrder its order with what an earlier release, which stored no positions, has read
  */
 public record SourceChange(
     Operation operation,
@@ -29,7 +29,7 @@ public record SourceChange(
     List<Integer> omittedColumns,
     SnapshotPart snapshotPart,
     boolean canFollowCompaction,
-    boolean canRepeatUntracked) {
+    UntrackedOrder untrackedOrder) {
   public static final int KEY_SHAPE_BYTES = Integer.BYTES;
 
   /** Creates a change of a partition that is read without gaps, by this release only. */
@@ -54,10 +54,10 @@ public record SourceChange(
         omittedColumns,
         snapshotPart,
         false,
-        false);
+        UntrackedOrder.AFTER);
   }
 
-  public SourceChange withDoubts(boolean newCanFollowCompaction, boolean newCanRepeatUntracked) {
+  public SourceChange withDoubts(boolean newCanFollowCompaction, UntrackedOrder newUntrackedOrder) {
     return new SourceChange(
         operation,
         offset,
@@ -69,7 +69,19 @@ public record SourceChange(
         omittedColumns,
         snapshotPart,
         newCanFollowCompaction,
-        newCanRepeatUntracked);
+        newUntrackedOrder);
+  }
+
+  /** Returns whether an earlier release may have read this change. */
+  public boolean canRepeatUntracked() {
+    return untrackedOrder != UntrackedOrder.AFTER;
+  }
+
+  /** Compares with the highest offset and the latest time that were read in the partition. */
+  public enum UntrackedOrder {
+    BEFORE,
+    AT_HIGHEST_OFFSET,
+    AFTER
   }
 
   public enum Operation {
@@ -78,9 +90,18 @@ public record SourceChange(
     READ,
     UPDATE,
     DELETE,
+    /**
+     * A deletion whose record key has only zeros, although its old row has other values. Under
+     * REPLICA IDENTITY USING INDEX, every deletion has such a key instead of its own.
+     */
+    DELETE_ZERO_KEY,
     /** Follows a deletion, and replaces it in a compacted topic. */
     TOMBSTONE,
     TRUNCATE;
+
+    public boolean isDeletion() {
+      return this == DELETE || this == DELETE_ZERO_KEY;
+    }
 
     public boolean hasNewRow() {
       return this == CREATE || this == READ || this == UPDATE;

@@ -43,7 +43,7 @@ final class KafkaOptions {
               KafkaSource.ALLOW_ROUNDING,
               BOOLEAN_VALUES,
               KafkaSource.MISSING_SNAPSHOT_ROWS,
-              List.of("stop", "delete", "keep"),
+              List.of("stop", "delete", "force_delete", "keep"),
               KafkaSource.ALLOW_COMPACTION,
               BOOLEAN_VALUES));
 
