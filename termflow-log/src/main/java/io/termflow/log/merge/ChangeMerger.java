@@ -96,6 +96,7 @@ public final class ChangeMerger {
         }
       }
     }
+    merger.versions.flushChanges();
     merger.progress.storeProgress();
     return problems;
   }

@@ -47,6 +47,7 @@ public final class RowSweep {
             deletedRows.removeVersion(version);
           }
         }
+        versions.flushChanges();
         if (isFull.getAsBoolean()) {
           return;
         }

@@ -69,6 +69,7 @@ public final class TableCheck {
     check.checkRepeats();
     check.checkKeys(isFull);
     check.deletedRows.removeExpired(isFull);
+    check.versions.flushChanges();
     return check.problems;
   }
 

@@ -2,6 +2,7 @@ package io.termflow.log.merge;
 
 import static java.util.Objects.requireNonNull;
 
+import io.termflow.core.Checks;
 import io.termflow.core.batch.Value;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.value.ValueFormat;
@@ -42,6 +43,12 @@ final class VersionStore {
   private final SortedRows rows;
   private final MergeState state;
   private Untracked untracked;
+
+  /** An event reads and changes its key several times, so the latest key's rows are buffered. */
+  private List<Value> bufferedKey = List.of();
+
+  private List<RowVersion> bufferedVersions = List.of();
+  private boolean isBufferChanged;
   private @Nullable Address latestShape;
 
   VersionStore(Relation.Table table, SortedRows rows, MergeState state, MergeContext context) {
@@ -94,6 +101,23 @@ final class VersionStore {
 
   /** Returns a new list of the rows with {@code key}, oldest first, and each with its values. */
   List<RowVersion> listVersions(List<Value> key) {
+    if (!key.equals(bufferedKey)) {
+      flushChanges();
+      bufferedVersions = readVersions(key);
+      bufferedKey = key;
+    }
+    return new ArrayList<>(bufferedVersions);
+  }
+
+  /** Must follow the last change of a statement. */
+  void flushChanges() {
+    if (isBufferChanged) {
+      isBufferChanged = false;
+      writeVersions(bufferedKey, new ArrayList<>(bufferedVersions));
+    }
+  }
+
+  private List<RowVersion> readVersions(List<Value> key) {
     Value[] row = rows.findRow(createProbe(key));
     Versions stored = state.findEntry(Kind.VERSIONS.createAddress(key), Versions.class);
     List<RowVersion> versions = new ArrayList<>(2);
@@ -166,6 +190,7 @@ final class VersionStore {
    * Returns the lowest key above {@code cursor} that has a row, or null. An empty one is lowest.
    */
   @Nullable List<Value> findNextKey(List<Value> cursor, boolean isUntracked) {
+    flushChanges();
     if (!isUntracked) {
       Address next =
           state.findNextAddress(Kind.VERSIONS.createAddress(), Kind.VERSIONS.createAddress(cursor));
@@ -267,8 +292,15 @@ final class VersionStore {
     updateKeys(Kind.RECORD_KEY.createAddress().appendName(recordKey), key, hasRow);
   }
 
-  /** Changes {@code versions}. */
+  /** Follows {@link #listVersions} for {@code key}. */
   private void storeVersions(List<Value> key, List<RowVersion> versions) {
+    Checks.checkState(key.equals(bufferedKey), "the rows of another key were read last");
+    bufferedVersions = versions;
+    isBufferChanged = true;
+  }
+
+  /** Changes {@code versions}. */
+  private void writeVersions(List<Value> key, List<RowVersion> versions) {
     int visibleIndex = versions.size() - 1;
     while (visibleIndex >= 0 && !versions.get(visibleIndex).isComplete()) {
       visibleIndex--;
