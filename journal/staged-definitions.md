@@ -11,7 +11,7 @@ coordinator's own `RelationCatalog`, so no rule exists twice. The commit sends t
 | What is sent | The final definitions. The frontend applies its changes again to each newer catalog, and reports `40001` if their effect differs | The list of changes: each kind would need its ids translated, and the coordinator a rollback |
 | Conflict check | The version of each relation's last change | The catalog's version: any unrelated definition would force a retry with a download of the whole catalog |
 | When a new relation exists | Under a reserved name, once a dry run, a write or a view needs it | At its statement: each open block would run views, and each rollback would need the coordinator |
-| A read of a new view | Its query, expanded like a plain view | The running view: it cannot see uncommitted writes |
+| A read of a new view | Its query, expanded like a plain view, [where that is exact](staged-view-reads.md) | The running view: it cannot see uncommitted writes |
 | A view that fails on its input | It catches up before the publication. With uncommitted input, its query runs on the frontend | Dropping it after the publication: the view that it replaces would be gone |
 | Writes to an added column | The position is first reserved as an invisible column | Publishing before the writes: a write conflict would follow the drops. Writing without a reservation: a concurrent `ADD COLUMN` could give the position another type |
 | Reserved names in use | A number is added, and the first to publish drops the others | Dropping the other relation first: two setup scripts would repeat each other without end |

@@ -38,6 +38,9 @@ final class HiddenRelations {
 
   private final Map<Long, Reservation> reservationsByTableId = new HashMap<>();
 
+  /** The cluster's ids of the views that have not failed on the input that precedes them. */
+  private final Set<Long> checkedViewIds = new HashSet<>();
+
   HiddenRelations(Services services) {
     this.services = services;
   }
@@ -56,6 +59,18 @@ final class HiddenRelations {
   long getStoredId(long relationId) {
     Relation relation = relations.get(relationId);
     return relation == null ? relationId : relation.id();
+  }
+
+  boolean containsStoredId(long relationId) {
+    return relations.values().stream().anyMatch(relation -> relation.id() == relationId);
+  }
+
+  boolean isChecked(Relation.View staged) {
+    return checkedViewIds.contains(getStoredId(staged.id()));
+  }
+
+  void markChecked(Relation.View staged) {
+    checkedViewIds.add(getStoredId(staged.id()));
   }
 
   /** Returns the final name for which a relation has the reserved name {@code hiddenName}. */
@@ -195,6 +210,7 @@ final class HiddenRelations {
   /** Follows the publication, which has renamed or dropped every relation. */
   void forgetRelations() {
     relations.clear();
+    checkedViewIds.clear();
   }
 
   /** Columns that were not published stay in their tables, like dropped ones. */
@@ -211,6 +227,7 @@ final class HiddenRelations {
     boolean isReachable = true;
     while (relations.size() > count) {
       Relation relation = relations.pollLastEntry().getValue();
+      checkedViewIds.remove(relation.id());
       CatalogMessage.ChangeCatalog request =
           new CatalogMessage.ChangeCatalog(
               ThreadLocalRandom.current().nextLong(),

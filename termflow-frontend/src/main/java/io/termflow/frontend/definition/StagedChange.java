@@ -76,17 +76,7 @@ record StagedChange(
     }
     // The change overwrites all columns and indexes. A raised rename count would fence the writes
     // of other sessions, so only the publication raises it.
-    AlterSchema rebased =
-        new AlterSchema(
-            catalog.getVersion(),
-            alter.relationId(),
-            alter.name(),
-            alter.columns(),
-            alter.indexes(),
-            alter.droppedViewIds(),
-            alter.stateLimitBytes(),
-            /* isRename= */ false,
-            alter.acceptedPlannerVersion());
+    AlterSchema rebased = rebaseAlteration(alter, catalog.getVersion(), /* isRename= */ false);
     if (!hasSameSchema(boundRelations.getFirst(), catalog.getRelation(alter.relationId()))) {
       throw createConflict("\"" + boundRelations.getFirst().name() + "\" was altered");
     }
@@ -97,6 +87,19 @@ record StagedChange(
           .forEach(dependent -> ids.add(dependent.id()));
     }
     return ids;
+  }
+
+  private static AlterSchema rebaseAlteration(AlterSchema alter, long version, boolean isRename) {
+    return new AlterSchema(
+        version,
+        alter.relationId(),
+        alter.name(),
+        alter.columns(),
+        alter.indexes(),
+        alter.droppedViewIds(),
+        alter.stateLimitBytes(),
+        isRename,
+        alter.acceptedPlannerVersion());
   }
 
   private static boolean hasSameSchema(Relation seen, Relation current) {
@@ -127,6 +130,46 @@ record StagedChange(
           case CatalogMessage.RemoveRoles _ -> true;
           default -> false;
         };
+  }
+
+  /** Returns whether it changes how a committed view or connector runs, and not its schema. */
+  boolean isRuntimeChange() {
+    return switch (change) {
+          case CatalogMessage.SetErrorPolicy _,
+              CatalogMessage.SetParallelism _,
+              CatalogMessage.ResetView _,
+              CatalogMessage.SetInputSettings _ ->
+              true;
+          case AlterSchema alter ->
+              boundRelations.getFirst() instanceof Relation.View view
+                  && alter.stateLimitBytes() != view.stateLimitBytes();
+          default -> false;
+        }
+        && !ProvisionalIds.isProvisional(boundRelations.getFirst());
+  }
+
+  boolean renamesCommittedTable() {
+    return change instanceof AlterSchema alter
+        && boundRelations.getFirst() instanceof Relation.Table table
+        && !ProvisionalIds.isProvisional(table)
+        && !table.name().equals(alter.name());
+  }
+
+  /** Returns the change as a single statement sends it, for the catalog at {@code version}. */
+  CatalogChange createRequest(long version) {
+    return change instanceof AlterSchema alter
+        ? rebaseAlteration(alter, version, !alter.name().equals(boundRelations.getFirst().name()))
+        : change;
+  }
+
+  /** Returns a change without effect, which keeps the positions of the later ones. */
+  StagedChange markPublished() {
+    return new StagedChange(
+        statement,
+        new CatalogMessage.PublishTables(List.of(), List.of(), List.of(), List.of()),
+        List.of(),
+        lastRelationId,
+        Set.of());
   }
 
   /**

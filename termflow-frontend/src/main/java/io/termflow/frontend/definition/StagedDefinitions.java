@@ -1,10 +1,15 @@
 package io.termflow.frontend.definition;
 
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.cluster.ProvisionalIds;
 import io.termflow.frontend.service.Services;
 import io.termflow.frontend.write.TableResolver;
+import io.termflow.frontend.write.UnknownOutcomes;
 import io.termflow.protocol.catalog.RelationCatalog;
+import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.message.CatalogMessage.CatalogChange;
 import io.termflow.protocol.model.Relation;
 import io.termflow.sql.ast.StatementNode;
@@ -12,6 +17,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +70,95 @@ public final class StagedDefinitions implements TableResolver {
     return changes.stream().anyMatch(StagedChange::isDestructive);
   }
 
+  /** Returns whether a change can resume, reset or reconfigure a committed view or connector. */
+  public boolean hasRuntimeChange() {
+    return changes.stream().anyMatch(StagedChange::isRuntimeChange);
+  }
+
+  public boolean hasViews() {
+    return changes.stream()
+        .anyMatch(
+            staged ->
+                staged.change() instanceof CatalogMessage.CreateRelation create
+                    && create.relation() instanceof Relation.View);
+  }
+
+  /** Publishes the runtime changes ahead of the others; see {@link #publishSeparately}. */
+  public void publishRuntimeChanges(int changeCount, Consumer<Relation> listener) {
+    publishSeparately(changeCount, StagedChange::isRuntimeChange, listener);
+  }
+
+  /** Publishes the renames of tables ahead of the other changes; see {@link #publishSeparately}. */
+  public void publishRenames(int changeCount, Consumer<Relation> listener) {
+    publishSeparately(changeCount, StagedChange::renamesCommittedTable, listener);
+  }
+
+  /**
+   * Publishes each of the first {@code changeCount} changes that {@code filter} accepts, unless it
+   * is destructive or depends on another one. {@code listener} receives each relation as it was
+   * before.
+   */
+  private void publishSeparately(
+      int changeCount, Predicate<StagedChange> filter, Consumer<Relation> listener) {
+    for (int index = 0; index < changeCount; index++) {
+      StagedChange change = changes.get(index);
+      if (filter.test(change) && !change.isDestructive() && tryPublishChange(index)) {
+        listener.accept(change.boundRelations().getFirst());
+      }
+    }
+  }
+
+  private boolean tryPublishChange(int index) {
+    StagedChange change = changes.get(index);
+    while (true) {
+      CatalogVersion catalog =
+          rebaseChanges(services.catalogCache().getCurrent(new Cancellation()));
+      if (!isIndependent(index, catalog)) {
+        return false;
+      }
+      long version;
+      try {
+        version =
+            services
+                .cluster()
+                .changeCatalog(change.createRequest(catalog.getVersion()), change.boundRelations())
+                .version();
+      } catch (TermflowException failure) {
+        if (failure.getSqlState() == SqlState.STALE_CATALOG) {
+          continue;
+        }
+        throw failure.getSqlState().isRetryable()
+            ? UnknownOutcomes.createError("a definition may have been applied", failure)
+            : failure;
+      }
+      changes.set(index, change.markPublished());
+      visible = null;
+      try {
+        services.catalogCache().getAtLeast(version, new Cancellation());
+      } catch (TermflowException failure) {
+        throw UnknownOutcomes.createError("a definition was applied", failure);
+      }
+      return true;
+    }
+  }
+
+  /** Returns whether the changes have the same effect if the one at {@code index} comes first. */
+  private boolean isIndependent(int index, CatalogVersion catalog) {
+    CatalogVersion committed = catalog.getCommitted();
+    Relation altered = changes.get(index).boundRelations().getFirst();
+    if (catalog.findRelation(altered.id()) == null
+        || !committed.getRelation(altered.id()).columns().equals(altered.columns())) {
+      return false;
+    }
+    List<StagedChange> reordered = new ArrayList<>(changes);
+    reordered.addFirst(reordered.remove(index));
+    try {
+      return applyChanges(reordered, committed).listRelations().equals(catalog.getRelations());
+    } catch (TermflowException conflict) {
+      return false;
+    }
+  }
+
   public List<StatementNode> listStatements() {
     return changes.stream().map(StagedChange::statement).toList();
   }
@@ -75,14 +173,71 @@ public final class StagedDefinitions implements TableResolver {
 
   private CatalogVersion rebaseChanges(CatalogVersion committed) {
     if (visible == null || visible.getVersion() < committed.getVersion()) {
-      RelationCatalog rebased =
-          RelationCatalog.create(
-              committed.getVersion(), hidden.listOtherRelations(committed), committed.getRoles());
-      changes.forEach(change -> change.applyAgain(rebased));
-      staged = rebased;
-      visible = committed.createProvisional(rebased.listRelations(), rebased.listRoles());
+      staged = applyChanges(changes, committed);
+      visible = committed.createProvisional(staged.listRelations(), staged.listRoles());
     }
     return visible;
+  }
+
+  private RelationCatalog applyChanges(List<StagedChange> sequence, CatalogVersion committed) {
+    RelationCatalog rebased =
+        RelationCatalog.create(
+            committed.getVersion(), hidden.listOtherRelations(committed), committed.getRoles());
+    sequence.forEach(change -> change.applyAgain(rebased));
+    return rebased;
+  }
+
+  /**
+   * Returns {@code catalog} with the ids and epoch numbers of the views that a {@link ViewBuilder}
+   * has started, so that a statement reads them like committed ones.
+   */
+  public CatalogVersion mapToRunningViews(CatalogVersion catalog) {
+    LongUnaryOperator getRunningId =
+        id -> catalog.findRelation(id) instanceof Relation.View ? hidden.getStoredId(id) : id;
+    List<Relation> relations = new ArrayList<>();
+    for (Relation relation : catalog.getRelations()) {
+      Relation mapped =
+          ProvisionalIds.isProvisional(relation) ? relation.mapIds(getRunningId) : relation;
+      relations.add(
+          mapped.id() != relation.id()
+                  && mapped instanceof Relation.View view
+                  && catalog.getCommitted().getRelation(view.id()) instanceof Relation.View running
+              ? view.withSchema(view.name(), view.columns(), running.indexes())
+                  .withPredecessor(running.predecessor())
+              : mapped);
+    }
+    return catalog.createProvisional(relations);
+  }
+
+  /** Returns {@code catalog} with the cluster's id for each staged relation that has one. */
+  public CatalogVersion mapToStoredIds(CatalogVersion catalog) {
+    return catalog.createProvisional(
+        catalog.getRelations().stream()
+            .map(relation -> relation.mapIds(hidden::getStoredId))
+            .toList());
+  }
+
+  /**
+   * Returns the function from the cluster's name of a relation to its name in {@code catalog}, or
+   * to null if the transaction has dropped it.
+   */
+  public Function<String, @Nullable String> createNameMapping(CatalogVersion catalog) {
+    if (changes.isEmpty()) {
+      return name -> name;
+    }
+    CatalogVersion stored = mapToStoredIds(catalog);
+    return name -> {
+      Relation committed = catalog.getCommitted().findRelation(name);
+      if (committed == null) {
+        return name;
+      }
+      return stored.findRelation(committed.id()) instanceof Relation kept ? kept.name() : null;
+    };
+  }
+
+  /** Returns whether {@code view}, which has the cluster's id, is a staged one. */
+  public boolean isHidden(Relation.View view) {
+    return hidden.containsStoredId(view.id());
   }
 
   /**
@@ -152,7 +307,12 @@ public final class StagedDefinitions implements TableResolver {
 
   @Override
   public boolean isStored(Relation.Table table) {
-    return !ProvisionalIds.isProvisional(hidden.getStoredId(table.id()));
+    return isStored(table.id());
+  }
+
+  /** Returns whether the relation exists in the cluster, if only under a reserved name. */
+  public boolean isStored(long relationId) {
+    return !ProvisionalIds.isProvisional(hidden.getStoredId(relationId));
   }
 
   @Override

@@ -27,9 +27,9 @@ final class PendingRowCheck {
     CatalogVersion catalog = definitions.getCatalog(session.services.catalogCache().getCached());
     Relation.View view = catalog.getView(name);
     List<Relation> upstream = catalog.listUpstream(view);
-    if (session.batch.isSpeculating()
+    if (session.hasSkippedFlush()
         || view.skipsFailingRows()
-        || !hasPendingWrites(transaction, upstream)) {
+        || !transaction.hasWritesTo(upstream)) {
       return;
     }
     // The result of a committed view lacks the pending rows.
@@ -40,17 +40,14 @@ final class PendingRowCheck {
                     input instanceof Relation.View inputView
                         && (ProvisionalIds.isProvisional(input)
                             ? inputView.skipsFailingRows()
-                            : hasPendingWrites(transaction, catalog.listUpstream(input))));
+                                || !inputView.plan().timeZone().equals(view.plan().timeZone())
+                            : transaction.hasWritesTo(catalog.listUpstream(input))));
     definitions.setViewCheck(
         view.id(),
         isEvaluable && tryEvaluate(session, name)
             ? StagedDefinitions.ViewCheck.EVALUATED
             : StagedDefinitions.ViewCheck.AFTER_WRITES);
     transaction.storeViewInput(upstream);
-  }
-
-  private static boolean hasPendingWrites(Transaction transaction, List<Relation> relations) {
-    return relations.stream().anyMatch(relation -> transaction.findWrites(relation.id()) != null);
   }
 
   /** Returns false if the frontend cannot run the query, for example within its memory limit. */

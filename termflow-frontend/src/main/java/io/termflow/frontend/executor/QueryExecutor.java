@@ -66,6 +66,7 @@ final class QueryExecutor {
   private final Execution execution;
   private final Session session;
   private final @Nullable TransactionBlock block;
+  private final StagedDefinitions definitions;
   private final ClusterGateway cluster;
   private final StatementPlan.PlannedQuery query;
   private final QueryRunner runner;
@@ -76,6 +77,7 @@ final class QueryExecutor {
     this.execution = execution;
     session = execution.session;
     block = session.getTransaction().findBlock();
+    definitions = session.getTransaction().getDefinitions();
     cluster = execution.cluster;
     query = requireNonNull(execution.plan.query());
     runner =
@@ -135,12 +137,10 @@ final class QueryExecutor {
 
   private ResultRows computeResult() {
     if (block != null) {
-      for (Relation relation : execution.plan.namedRelations()) {
-        block.pinName(relation, execution.plan.catalog());
-      }
-      for (Relation view : execution.views.views()) {
-        block.pinName(view, execution.plan.catalog());
-      }
+      Stream.concat(execution.plan.namedRelations().stream(), execution.views.views().stream())
+          .filter(
+              relation -> !(relation instanceof Relation.View view && definitions.isHidden(view)))
+          .forEach(relation -> block.pinName(relation, execution.plan.catalog()));
     }
     execution.views.views().forEach(execution::checkPlanDefects);
     session.getTransaction().prepareRead(query.relations());
@@ -376,11 +376,14 @@ final class QueryExecutor {
 
   private Batch computeEpochRows(long relationId, Relation.View view) {
     PinnedViews.Pin pin = execution.findPin(view);
+    CatalogVersion catalog = pin == null ? execution.plan.catalog() : pin.catalog();
     return EpochTable.computeRows(
         relationId,
         pin == null ? view : pin.definition(),
         requireNonNull(execution.getEpoch(view).committed()),
-        pin == null ? execution.plan.catalog() : pin.catalog());
+        definitions.isHidden(view)
+            ? definitions.mapToStoredIds(execution.plan.catalog())
+            : catalog);
   }
 
   /** Each dry run sees the latest rows, so all scans of {@code table} share one. */
@@ -404,7 +407,6 @@ final class QueryExecutor {
       @Nullable PendingWrites writes,
       ScanSpec scan,
       Map<Long, List<PartitionRange>> tableRanges) {
-    StagedDefinitions definitions = session.getTransaction().getDefinitions();
     Relation.Table table = definitions.getStoredTable(visibleTable);
     List<PartitionRange> ranges =
         tableRanges.computeIfAbsent(table.id(), _ -> getTableRanges(table));
@@ -500,7 +502,8 @@ final class QueryExecutor {
               execution.memory,
               execution.plan.catalog(),
               session.getSettings().getAllValues(),
-              execution::findPlanWarning);
+              execution::findPlanWarning,
+              definitions.createNameMapping(execution.plan.catalog()));
     }
     return systemSnapshot;
   }

@@ -59,6 +59,9 @@ public final class ViewReplacement {
   /** If the replacements do not catch up, the old views are paused for this share of the time. */
   private static final int PAUSE_DUTY_DIVISOR = 5;
 
+  /** Covers the writes of a commit. It expires by itself if the frontend fails. */
+  private static final long COMMIT_PAUSE_MILLIS = 10_000;
+
   private static final long POLL_NANOS = 10_000_000;
 
   private final CatalogCache catalogCache;
@@ -72,6 +75,9 @@ public final class ViewReplacement {
   private CatalogWriter catalogWriter;
 
   private boolean isStaged;
+
+  /** Whether the replacements have passed their check, so that a later row only suspends them. */
+  private boolean isChecked;
 
   /** By the id of the view that each replaces. */
   private final Map<Long, Relation> replacements = new LinkedHashMap<>();
@@ -308,6 +314,31 @@ public final class ViewReplacement {
       if (nextPauseMillis != Long.MIN_VALUE) {
         cluster.notifyCoordinator(new CatalogMessage.PauseViews(oldIds, 0));
       }
+      throw failure;
+    }
+  }
+
+  /**
+   * Runs {@code commit}, which writes and then calls {@link #switchViews}, while the old views stay
+   * at an input that the replacements have reached.
+   */
+  public void runWithPausedViews(Runnable commit) {
+    List<Long> oldIds = List.copyOf(replacements.keySet());
+    long deadlineMillis = cluster.getMonotonicMillis() + COMMIT_PAUSE_MILLIS / 2;
+    try {
+      cluster.callCoordinator(
+          new CatalogMessage.PauseViews(oldIds, COMMIT_PAUSE_MILLIS), cancellation);
+      aheadViewIds =
+          cluster.callCoordinator(new CatalogMessage.GetViewsAhead(), cancellation).viewIds();
+      awaitReplacements();
+      while (!haveAllCaughtUp() && cluster.getMonotonicMillis() < deadlineMillis) {
+        LockSupport.parkNanos(POLL_NANOS);
+        awaitReplacements();
+      }
+      isChecked = true;
+      commit.run();
+    } catch (TermflowException failure) {
+      cluster.notifyCoordinator(new CatalogMessage.PauseViews(oldIds, 0));
       throw failure;
     }
   }
@@ -573,9 +604,9 @@ public final class ViewReplacement {
     return EpochClient.findView(cluster.getEpochs(List.of(viewId), cancellation), viewId);
   }
 
-  /** Returns whether a replacement that a suspended input holds back is as recent as its view. */
+  /** Returns whether a replacement that a suspension holds back is as recent as its view. */
   private boolean hasCaughtUp(ViewEpoch replacement, long replacedId) {
-    return replacement.state() != ViewState.SUSPENDED
+    return (isChecked || replacement.state() != ViewState.SUSPENDED)
         && !isBehind(replacement, findEpoch(replacedId));
   }
 

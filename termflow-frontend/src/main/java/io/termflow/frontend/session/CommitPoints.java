@@ -2,9 +2,11 @@ package io.termflow.frontend.session;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.cluster.ProvisionalIds;
 import io.termflow.frontend.cluster.ViewWaiter;
 import io.termflow.frontend.definition.StagedDefinitions;
+import io.termflow.frontend.definition.ViewBuilder;
 import io.termflow.frontend.statement.StatementPlan;
 import io.termflow.frontend.system.SystemTables;
 import io.termflow.frontend.write.PendingWrites;
@@ -12,15 +14,28 @@ import io.termflow.protocol.model.Relation;
 import io.termflow.sql.ast.UtilityStatement;
 import io.termflow.sql.binder.BoundStatement;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Commits the earlier changes of a {@link Transaction} for the statements that cannot run without.
  */
 final class CommitPoints {
+  /** How a prepared statement continues. */
+  enum NextStep {
+    EXECUTE,
+    /** Definitions were published. */
+    BIND_AGAIN,
+    BIND_TO_RUNNING_VIEWS
+  }
+
   private final Session session;
   private final Transaction transaction;
   private final StagedDefinitions definitions;
   private final Speculation speculation;
+
+  /** Whether the running SHOW is speculative, so that the replay reports its final value. */
+  private boolean skipsLastWrite;
 
   CommitPoints(Session session, Speculation speculation) {
     this.session = session;
@@ -44,16 +59,37 @@ final class CommitPoints {
         session.batch.releaseResponses();
       }
       case UtilityStatement.Commit _ -> transaction.commitBatch();
-      case UtilityStatement.Flush _ -> commitWithoutDrops();
+      case UtilityStatement.Flush _ -> prepareFlush();
       case UtilityStatement.Discard _ -> transaction.commitWritesEarly();
+      case UtilityStatement.ShowVariable show ->
+          skipsLastWrite =
+              show.name().equals("termflow.last_write")
+                  && transaction.hasWrites()
+                  && !session.batch.isLastStatement()
+                  && speculation.trySkipPublication();
       default -> {}
     }
   }
 
-  /**
-   * Returns true if it has published the definitions, so that the statement must be bound again.
-   */
-  boolean prepareStatement(Execution execution) {
+  /** Precedes each read of termflow.last_write. */
+  void prepareLastWrite() {
+    if (skipsLastWrite) {
+      skipsLastWrite = false;
+    } else if (!session.isInBlock() && transaction.hasWrites()) {
+      transaction.commitWritesEarly();
+    }
+  }
+
+  private void prepareFlush() {
+    if (session.batch.isSpeculating() || !transaction.hasChangesToFlush()) {
+      transaction.buildViews();
+    } else {
+      commitWithoutDrops();
+    }
+  }
+
+  /** Without {@code allowsEvaluation}, the frontend does not run the query of a staged view. */
+  NextStep prepareStatement(Execution execution, boolean allowsEvaluation) {
     BoundStatement statement = execution.plan.binding().statement();
     boolean hadDefinitions = !definitions.isEmpty();
     if (session.isInBlock()) {
@@ -61,11 +97,12 @@ final class CommitPoints {
     } else if (hasImmediateEffect(statement) || statement instanceof BoundStatement.Subscribe) {
       commitWithoutDrops();
     }
-    if (!definitions.isEmpty()) {
-      transaction.runWithUnrepeatableCommits(
-          () -> prepareForStagedDefinitions(statement, execution));
-    }
-    return hadDefinitions && definitions.isEmpty();
+    NextStep step =
+        definitions.isEmpty() || statement instanceof BoundStatement.Explain
+            ? NextStep.EXECUTE
+            : transaction.runWithUnrepeatableCommits(
+                () -> prepareForStagedDefinitions(execution, allowsEvaluation));
+    return hadDefinitions && definitions.isEmpty() ? NextStep.BIND_AGAIN : step;
   }
 
   /** Follows a statement that has succeeded. */
@@ -81,29 +118,31 @@ final class CommitPoints {
         || statement instanceof BoundStatement.ResumeTable;
   }
 
-  /** Returns whether a query that has exceeded a limit can read its views' results instead. */
-  boolean tryPublishViews(StatementPlan plan, TermflowException failure) {
-    if (session.isInBlock()
-        || !exceedsLimit(failure)
-        || plan.query() == null
-        || !plan.readsStagedView()) {
-      return false;
-    }
-    transaction.runWithUnrepeatableCommits(
-        () -> transaction.commitEarly(/* publishesDefinitions= */ true));
-    return true;
-  }
-
-  private static boolean exceedsLimit(TermflowException failure) {
-    return failure.getSqlState() == SqlState.OUT_OF_MEMORY
-        || failure.getSqlState() == SqlState.PROGRAM_LIMIT_EXCEEDED;
+  /**
+   * Returns whether a query that has exceeded a limit can read its staged views' results instead.
+   */
+  static boolean exceedsEvaluationLimit(StatementPlan plan, TermflowException failure) {
+    return plan.readsStagedView()
+        && (failure.getSqlState() == SqlState.OUT_OF_MEMORY
+            || failure.getSqlState() == SqlState.PROGRAM_LIMIT_EXCEEDED);
   }
 
   /**
-   * The definitions stay staged if one of them would destroy something that a later error needs.
+   * If a definition would destroy something that a later error needs, the definitions stay staged.
+   * The new views then run under reserved names, and only the runtime changes are published.
    */
   private void commitWithoutDrops() {
-    transaction.commitEarly(/* publishesDefinitions= */ !definitions.hasDestructiveChange());
+    boolean keepsDefinitions = definitions.hasDestructiveChange();
+    transaction.commitEarly(/* publishesDefinitions= */ !keepsDefinitions);
+    if (keepsDefinitions) {
+      transaction.buildViews();
+      transaction.publishRuntimeChanges();
+    }
+  }
+
+  /** Returns false if the changes include some that ROLLBACK must undo. */
+  private boolean canCommitEarly() {
+    return !session.isInBlock() || hasOnlyInheritedChanges();
   }
 
   private boolean hasOnlyInheritedChanges() {
@@ -123,7 +162,14 @@ final class CommitPoints {
                 || statement instanceof BoundStatement.Update
                 || statement instanceof BoundStatement.Delete
                 || statement instanceof BoundStatement.CopyFrom);
+    boolean altersWrittenTable =
+        block.hasSavepoints()
+            && statement instanceof BoundStatement.AlterSchema alter
+            && transaction.findWrites(alter.relation().id()) != null
+            && alter.relation().columns().size()
+                > execution.plan.catalog().getRelation(alter.relation().id()).columns().size();
     if (startsWriteId
+        || altersWrittenTable
         || (execution.plan.query() != null
             && block.isRepeatableRead()
             && transaction.listWrites().stream().anyMatch(PendingWrites::hasChangedRows))) {
@@ -131,79 +177,156 @@ final class CommitPoints {
     }
   }
 
-  private void prepareForStagedDefinitions(BoundStatement statement, Execution execution) {
+  private NextStep prepareForStagedDefinitions(Execution execution, boolean allowsEvaluation) {
+    BoundStatement statement = execution.plan.binding().statement();
     Relation target =
         switch (statement) {
           case BoundStatement.ResumeTable resume -> resume.table();
           case BoundStatement.Subscribe subscribe -> subscribe.view();
-          case BoundStatement.ExplainView explain when explain.isAnalyzed() -> explain.view();
-          case BoundStatement.Explain _ -> null;
-          default ->
-              execution.views.views().stream()
-                  .filter(ProvisionalIds::isProvisional)
-                  .findFirst()
-                  .orElse(null);
+          default -> null;
         };
     if (target != null && ProvisionalIds.isProvisional(target)) {
-      checkOutsideBlock("\"" + target.name() + "\" does not run");
-      transaction.commitEarly(/* publishesDefinitions= */ true);
-    } else if (!(statement instanceof BoundStatement.Explain)) {
-      prepareQuery(execution);
+      publishDefinitions("\"" + target.name() + "\" does not run");
+      return NextStep.BIND_AGAIN;
     }
-  }
-
-  private void prepareQuery(Execution execution) {
-    List<Relation> relations = execution.getRelations();
-    for (Relation relation : relations) {
-      // Only the committed name fences the writers of the old one, whose rows this query would
-      // miss.
-      if (relation instanceof Relation.Table table
-          && !ProvisionalIds.isProvisional(table)
-          && !table.name().equals(definitions.getCommittedName(table))) {
-        checkOutsideBlock("table \"" + table.name() + "\" cannot be read under its new name");
-        publishAfterSpeculation();
-        return;
-      }
+    if (statement instanceof BoundStatement.CallProcedure) {
+      transaction.buildViews();
+      return NextStep.BIND_TO_RUNNING_VIEWS;
     }
-    if (!session.isInBlock() && relations.stream().anyMatch(SystemTables::isClusterTable)) {
-      publishAfterSpeculation();
-    } else if (execution.plan.query() != null
-        && execution.plan.readsStagedView()
-        && !execution.views.viewIds().isEmpty()) {
-      awaitInputViews(execution);
-    }
-  }
-
-  /** A new view contains all earlier writes, also those that reach it through other views. */
-  private void awaitInputViews(Execution execution) {
-    if (!session.isInBlock()
-        && execution.views.views().stream()
-            .flatMap(view -> execution.plan.catalog().listUpstream(view).stream())
-            .anyMatch(input -> transaction.findWrites(input.id()) != null)) {
-      transaction.commitWritesEarly();
-    }
-    ViewWaiter.awaitViews(
-        execution.cluster,
-        execution.plan.catalog().getCommitted(),
-        execution.views.viewIds(),
-        execution.cancellation);
-    execution.loadEpochs();
+    return tryPublishRenames(execution)
+        ? NextStep.BIND_AGAIN
+        : prepareViews(execution, allowsEvaluation);
   }
 
   /**
-   * The rest of the batch first runs on the staged definitions, so that its errors change nothing.
+   * Only the committed name of a table fences the writers of the old one, whose rows the query
+   * would miss. The rest of the batch first runs on the staged definitions, so that its errors
+   * change nothing.
    */
-  private void publishAfterSpeculation() {
-    if (!speculation.trySkipPublication()) {
-      transaction.commitEarly(/* publishesDefinitions= */ true);
+  private boolean tryPublishRenames(Execution execution) {
+    if (findRenamedTable(execution) == null || speculation.trySkipPublication()) {
+      return false;
+    }
+    if (definitions.hasDestructiveChange() || !canCommitEarly()) {
+      transaction.publishRenames();
+    }
+    if (findRenamedTable(execution) instanceof Relation.Table table) {
+      publishDefinitions("table \"" + table.name() + "\" cannot be read under its new name");
+    }
+    return true;
+  }
+
+  private Relation.@Nullable Table findRenamedTable(Execution execution) {
+    for (Relation relation : execution.getRelations()) {
+      if (relation instanceof Relation.Table table
+          && !ProvisionalIds.isProvisional(table)
+          && !table.name().equals(definitions.getCommittedName(table))) {
+        return table;
+      }
+    }
+    return null;
+  }
+
+  /** Publishes the changes that affect how the committed views run. */
+  private void publishRuntimeChanges() {
+    if (definitions.hasRuntimeChange() && !speculation.trySkipPublication()) {
+      transaction.publishRuntimeChanges();
     }
   }
 
-  private void checkOutsideBlock(String problem) {
-    if (session.isInBlock()) {
-      throw new TermflowException(
-          SqlState.ACTIVE_SQL_TRANSACTION,
-          problem + " before its transaction block commits; commit first");
+  private NextStep prepareViews(Execution execution, boolean allowsEvaluation) {
+    CatalogVersion catalog = execution.plan.catalog();
+    StagedViewReads reads = new StagedViewReads(transaction, execution.plan);
+    List<Relation.View> inspectedViews = listInspectedViews(execution);
+    List<Relation.View> views =
+        Stream.concat(reads.listViews().stream(), inspectedViews.stream()).toList();
+    // The system tables of the cluster list the running views.
+    boolean readsClusterTable =
+        !session.isInBlock()
+            && execution.getRelations().stream().anyMatch(SystemTables::isClusterTable);
+    List<Relation> upstream =
+        views.stream().flatMap(view -> catalog.listUpstream(view).stream()).toList();
+    if (readsClusterTable || upstream.stream().anyMatch(CommitPoints::isCommittedView)) {
+      publishRuntimeChanges();
     }
+    if (views.isEmpty() && !(readsClusterTable && definitions.hasViews())) {
+      return NextStep.EXECUTE;
+    }
+    if (allowsEvaluation
+        && !readsClusterTable
+        && inspectedViews.isEmpty()
+        && views.stream().allMatch(reads::isEvaluable)) {
+      awaitInputViews(execution);
+      return NextStep.EXECUTE;
+    }
+    // The epoch numbers of a replacement continue from the old view's at the switch.
+    for (Relation.View view : execution.views.views()) {
+      if (ProvisionalIds.isProvisional(view)
+          && catalog.getCommitted().hasViewOrSuccessor(view)
+          && !speculation.trySkipPublication()) {
+        publishDefinitions("\"" + view.name() + "\" has no epoch");
+        return NextStep.BIND_AGAIN;
+      }
+    }
+    prepareRunningViews(upstream);
+    return NextStep.BIND_TO_RUNNING_VIEWS;
+  }
+
+  private static boolean isCommittedView(Relation relation) {
+    return relation instanceof Relation.View && !ProvisionalIds.isProvisional(relation);
+  }
+
+  /** Returns the staged views whose epochs or tasks the statement reads. */
+  private static List<Relation.View> listInspectedViews(Execution execution) {
+    List<Relation.View> views =
+        execution.plan.binding().statement() instanceof BoundStatement.ExplainView explain
+                && explain.isAnalyzed()
+            ? List.of(explain.view())
+            : execution.views.views();
+    return views.stream().filter(ProvisionalIds::isProvisional).toList();
+  }
+
+  /** A new view contains all acknowledged writes, also those that reach it through other views. */
+  private static void awaitInputViews(Execution execution) {
+    if (!execution.views.viewIds().isEmpty()) {
+      ViewWaiter.awaitViews(
+          execution.cluster,
+          execution.plan.catalog().getCommitted(),
+          execution.views.viewIds(),
+          execution.cancellation);
+      execution.loadEpochs();
+    }
+  }
+
+  /** Waits until the staged views run and contain the transaction's writes to {@code inputs}. */
+  private void prepareRunningViews(List<Relation> inputs) {
+    if (transaction.hasWritesTo(inputs)) {
+      if (!canCommitEarly()) {
+        throw createBlockError("the new materialized view cannot be read with these writes");
+      }
+      transaction.buildViews();
+      transaction.storeViewInput(inputs);
+      if (transaction.hasWritesTo(inputs)) {
+        transaction.commitWritesEarly();
+      }
+    }
+    ViewBuilder views = transaction.buildViews();
+    if (!transaction.hasWrites()) {
+      views.checkAfterWrites();
+    }
+  }
+
+  /** A block with changes of its own instead fails with {@code problem}. */
+  private void publishDefinitions(String problem) {
+    if (!canCommitEarly()) {
+      throw createBlockError(problem);
+    }
+    transaction.commitEarly(/* publishesDefinitions= */ true);
+  }
+
+  private static TermflowException createBlockError(String problem) {
+    return new TermflowException(
+        SqlState.ACTIVE_SQL_TRANSACTION,
+        problem + " before its transaction block commits; commit first");
   }
 }

@@ -199,7 +199,8 @@ public final class Execution {
       while (session.getUnflushedViewIds().contains(view.getFirstViewId())
           && findPin(view) == null
           && isHealthy(view)) {
-        if (ViewWaiter.awaitViews(cluster, plan.catalog(), List.of(view.id()), cancellation)
+        if (ViewWaiter.awaitViews(
+                cluster, plan.catalog().getCommitted(), List.of(view.id()), cancellation)
             .isEmpty()) {
           session.getUnflushedViewIds().remove(view.getFirstViewId());
         }

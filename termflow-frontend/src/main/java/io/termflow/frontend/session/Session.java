@@ -88,12 +88,7 @@ public final class Session implements AutoCloseable {
     speculation = new Speculation(this, binder);
     transaction = new Transaction(this);
     commitPoints = new CommitPoints(this, speculation);
-    settings.setLastWriteListener(
-        () -> {
-          if (!isInBlock() && transaction.hasWrites()) {
-            transaction.commitWritesEarly();
-          }
-        });
+    settings.setLastWriteListener(commitPoints::prepareLastWrite);
   }
 
   public MemoryPool.Reservation createReservation() {
@@ -143,6 +138,16 @@ public final class Session implements AutoCloseable {
 
   public boolean isInBlock() {
     return transaction.findBlock() != null;
+  }
+
+  /** Returns whether the statements run in a speculation, after a FLUSH that it has skipped. */
+  public boolean hasSkippedFlush() {
+    return speculation.hasSkippedFlush();
+  }
+
+  /** Throws the error that the commit of the speculative statements would have. */
+  public void finishSpeculation() {
+    speculation.checkChanges();
   }
 
   public boolean hasUncheckedBegin() {
@@ -371,9 +376,9 @@ public final class Session implements AutoCloseable {
       PreparedStatement statement, List<RawParameter> parameters, MemoryPool.Reservation memory) {
     StatementNode node = requireNonNull(statement.parsed.node);
     WriteId writeId = pendingWriteId.peekId();
+    boolean allowsEvaluation = true;
     while (true) {
-      Execution execution =
-          memory.runStep(() -> binder.createExecution(statement, parameters, memory));
+      Execution bound = memory.runStep(() -> binder.createExecution(statement, parameters, memory));
       if (hasUncheckedBegin()) {
         batch.releaseResponses();
       }
@@ -381,11 +386,16 @@ public final class Session implements AutoCloseable {
       if (statement.hasReturning()) {
         checkResultType(
             statement,
-            ResultColumns.describeReturning(execution.plan.binding().statement().returning()));
+            ResultColumns.describeReturning(bound.plan.binding().statement().returning()));
       }
-      if (commitPoints.prepareStatement(execution)) {
+      CommitPoints.NextStep step = commitPoints.prepareStatement(bound, allowsEvaluation);
+      if (step == CommitPoints.NextStep.BIND_AGAIN) {
         continue;
       }
+      Execution execution =
+          step == CommitPoints.NextStep.EXECUTE
+              ? bound
+              : memory.runStep(() -> binder.bindToRunningViews(statement, parameters, bound));
       if (execution.plan.binding().statement() instanceof BoundStatement.CreateTable create) {
         createdTables.recordStatement(create.table().name(), execution.plan.catalog());
       }
@@ -403,8 +413,11 @@ public final class Session implements AutoCloseable {
                 && !statement.readsClientData()
                 && services.catalogCache().getCurrent(cancellation).getVersion()
                     != execution.plan.catalog().getVersion();
-        if (!isStale
-            && !(statement.isQuery() && commitPoints.tryPublishViews(execution.plan, failure))) {
+        if (allowsEvaluation
+            && statement.isQuery()
+            && CommitPoints.exceedsEvaluationLimit(execution.plan, failure)) {
+          allowsEvaluation = false;
+        } else if (!isStale) {
           throw execution.hasOnlyStaged() ? failure : UnknownOutcomes.convertFailure(node, failure);
         }
         cancellation.throwIfCanceled();

@@ -4,6 +4,7 @@ import io.termflow.core.TermflowException;
 import io.termflow.frontend.statement.PreparedStatement;
 import io.termflow.frontend.statement.Result;
 import io.termflow.frontend.statement.StatementPlan;
+import io.termflow.protocol.model.Relation;
 import io.termflow.sql.ast.StatementNode;
 import io.termflow.sql.ast.UtilityStatement;
 import org.jspecify.annotations.Nullable;
@@ -22,15 +23,27 @@ final class Speculation {
   private final StatementBinder binder;
   private boolean hasSkippedFlush;
 
+  /** Whether a FLUSH has run without the pending changes. */
+  private boolean hasIncompleteFlush;
+
   Speculation(Session session, StatementBinder binder) {
     this.session = session;
     this.binder = binder;
   }
 
-  /** Returns the result of a FLUSH that is skipped, or null if it must run. */
+  /**
+   * Returns the result of a FLUSH that is skipped, or null if it must run. While a publication is
+   * skipped, it runs without a commit.
+   */
   @Nullable Result trySkipFlush() {
+    Transaction transaction = session.getTransaction();
+    if (session.batch.isSpeculating() && !hasSkippedFlush) {
+      hasIncompleteFlush = true;
+      return null;
+    }
     if (!session.batch.isSpeculating()
-        && (!session.getTransaction().hasImplicitChanges()
+        && (!transaction.hasImplicitChanges()
+            || !transaction.hasChangesToFlush()
             || session.batch.isLastStatement()
             || !tryStart())) {
       return null;
@@ -39,13 +52,42 @@ final class Speculation {
     return Result.fromTag("FLUSH");
   }
 
-  /** Returns false if the running query needs the staged definitions to be published now. */
+  boolean hasSkippedFlush() {
+    return hasSkippedFlush && session.batch.isSpeculating();
+  }
+
+  /**
+   * Throws the error of a write. If a publication was skipped, it also builds the staged views. Any
+   * error that the size of the speculation or a concurrent change can cause is left to the replay.
+   */
+  void checkChanges() {
+    Transaction transaction = session.getTransaction();
+    try {
+      transaction.checkOutcomes();
+    } catch (TermflowException failure) {
+      if (failure.getSqlState().isDataError()) {
+        throw failure;
+      }
+    }
+    try {
+      if (!hasSkippedFlush) {
+        transaction.buildViews();
+      }
+    } catch (TermflowException failure) {
+      if (!failure.getSqlState().getCode().startsWith("40")) {
+        throw failure;
+      }
+    }
+  }
+
+  /** Returns false if the running statement needs the earlier changes to be published now. */
   boolean trySkipPublication() {
     return session.batch.isSpeculating() || tryStart();
   }
 
   private boolean tryStart() {
     hasSkippedFlush = false;
+    hasIncompleteFlush = false;
     return session.batch.tryStartSpeculation();
   }
 
@@ -75,11 +117,14 @@ final class Speculation {
           || node instanceof UtilityStatement.RoleStatement
           || (!hasSkippedFlush && node instanceof UtilityStatement.SetVariable);
     }
-    if (!hasSkippedFlush) {
+    if (!hasSkippedFlush && !hasIncompleteFlush) {
       return true;
     }
     try {
       StatementPlan plan = binder.bindWithCachedCatalog(statement);
+      if (!hasSkippedFlush) {
+        return !readsUnflushedView(plan);
+      }
       // A query needs a dry run of all earlier changes, which the skipped commits would have
       // bounded.
       return plan.query() == null
@@ -90,5 +135,19 @@ final class Speculation {
       // The caller reports the error when it binds the statement.
       return true;
     }
+  }
+
+  private boolean readsUnflushedView(StatementPlan plan) {
+    Transaction transaction = session.getTransaction();
+    return plan.query() instanceof StatementPlan.PlannedQuery query
+        && (!plan.epochArguments().isEmpty()
+            ? transaction.hasWrites()
+            : query.relations().stream()
+                .anyMatch(
+                    relation ->
+                        relation instanceof Relation.View
+                            && (transaction.getDefinitions().hasRuntimeChange()
+                                || transaction.hasWritesTo(
+                                    plan.catalog().listUpstream(relation)))));
   }
 }

@@ -99,6 +99,24 @@ final class StatementBinder {
     return execution;
   }
 
+  /** Binds {@code statement} to the running instances of the staged views. */
+  Execution bindToRunningViews(
+      PreparedStatement statement, List<RawParameter> parameters, Execution earlier) {
+    CatalogVersion catalog =
+        session
+            .getTransaction()
+            .getDefinitions()
+            .mapToRunningViews(
+                getVisibleCatalog(statement, catalogCache.getCurrent(session.getCancellation())));
+    StatementPlan plan =
+        StatementPlan.create(
+            earlier.statement, statement.declaredTypes, catalog, session.getSettings());
+    Execution execution =
+        new Execution(session, statement, plan, parameters, earlier.nowMicros, earlier.memory);
+    execution.loadEpochs();
+    return execution;
+  }
+
   /** A pin does not cover the plain views on its view. */
   private boolean hasCurrentPlainViews(StatementPlan plan) {
     if (plan.binding().expandedLength() == 0) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.frontend.definition.StagedDefinitions;
+import io.termflow.frontend.definition.ViewBuilder;
 import io.termflow.frontend.settings.Settings;
 import io.termflow.frontend.write.PendingWrites;
 import io.termflow.frontend.write.TransactionLimitException;
@@ -15,6 +16,8 @@ import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.model.Relation;
 import io.termflow.sql.ast.StatementNode;
 import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,6 +76,34 @@ public final class Transaction {
 
   boolean hasChanges() {
     return hasWrites() || !definitions.isEmpty();
+  }
+
+  public boolean hasWritesTo(List<Relation> relations) {
+    return relations.stream().anyMatch(relation -> findWrites(relation.id()) != null);
+  }
+
+  /**
+   * Returns false if a FLUSH has nothing to commit, because a drop keeps the definitions staged.
+   */
+  boolean hasChangesToFlush() {
+    return hasWrites() || !definitions.hasDestructiveChange() || definitions.hasRuntimeChange();
+  }
+
+  ViewBuilder createViewBuilder() {
+    return new ViewBuilder(
+        session.services,
+        definitions,
+        session.getCancellation(),
+        message -> session.client.sendWarning(SqlState.WARNING, message));
+  }
+
+  /** Starts the staged materialized views, and throws the error of one that fails on its input. */
+  ViewBuilder buildViews() {
+    ViewBuilder views = createViewBuilder();
+    if (definitions.hasViews()) {
+      views.buildViews();
+    }
+    return views;
   }
 
   /** Returns whether the end of the batch has something to commit. */
@@ -178,10 +209,10 @@ public final class Transaction {
    * Runs {@code action}, whose commits depend on the catalog. A retry of the batch can lack them,
    * and would then divide a table's writes differently, so the log must refuse it.
    */
-  void runWithUnrepeatableCommits(Runnable action) {
+  <T> T runWithUnrepeatableCommits(Supplier<T> action) {
     isCommitUnrepeatable = true;
     try {
-      action.run();
+      return action.get();
     } finally {
       isCommitUnrepeatable = false;
     }
@@ -223,6 +254,34 @@ public final class Transaction {
     } else {
       hasCommittedEarly |= commitChanges(publishesDefinitions);
       block.handleEarlyCommit();
+    }
+  }
+
+  /** Publishes the runtime changes that precede BEGIN, if any, and keeps the others staged. */
+  void publishRuntimeChanges() {
+    publishSeparately(
+        count -> definitions.publishRuntimeChanges(count, this::handlePublishedChange));
+  }
+
+  /** Publishes the renames of tables that precede BEGIN, if any, and keeps the others staged. */
+  void publishRenames() {
+    publishSeparately(count -> definitions.publishRenames(count, this::handlePublishedChange));
+  }
+
+  private void handlePublishedChange(Relation altered) {
+    recordEarlyCommit();
+    if (findWrites(altered.id()) instanceof PendingWrites pending) {
+      pending.followRename(altered.name());
+    }
+  }
+
+  /** {@code publisher} receives the number of changes that no savepoint or ROLLBACK must undo. */
+  private void publishSeparately(IntConsumer publisher) {
+    if (block == null) {
+      session.batch.releaseResponses();
+      publisher.accept(definitions.getPosition().changeCount());
+    } else {
+      publisher.accept(block.getInheritedDefinitionCount());
     }
   }
 

@@ -91,6 +91,10 @@ public final class TransactionBlock {
     return !listOwnWrites().isEmpty();
   }
 
+  int getInheritedDefinitionCount() {
+    return inheritedEnd.definitions().changeCount();
+  }
+
   private boolean hasOwnDefinitions() {
     return definitions.getPosition().changeCount() > inheritedEnd.definitions().changeCount();
   }

@@ -8,6 +8,7 @@ import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.definition.Publication;
 import io.termflow.frontend.definition.StagedDefinitions;
+import io.termflow.frontend.definition.ViewBuilder;
 import io.termflow.frontend.security.Privileges;
 import io.termflow.frontend.write.PendingWrites;
 import io.termflow.frontend.write.UnknownOutcomes;
@@ -58,31 +59,36 @@ final class TransactionCommit {
     }
     visibleWrites.stream().skip(1).forEach(PendingWrites::checkCommit);
     if (!publishesDefinitions || definitions.isEmpty()) {
+      // A view that starts later would miss the rows that retention removes meanwhile.
+      session.getTransaction().buildViews();
       writes.commitTables(stagedWrites);
       writes.commitTables(visibleWrites);
       hasVisibleEffect = !visibleWrites.isEmpty();
       return;
     }
-    Cancellation cancellation = session.getCancellation();
-    cancellation.restartTimeout();
-    Publication publication =
-        new Publication(
-            session.services,
-            definitions,
-            cancellation,
-            message -> session.client.sendWarning(SqlState.WARNING, message));
+    session.getCancellation().restartTimeout();
+    ViewBuilder views = session.getTransaction().createViewBuilder();
     // The views fail the commit only on the rows that precede them.
-    publication.buildViews();
+    views.buildViews();
+    views.runCommit(
+        tableWrites.stream().map(pending -> requireNonNull(pending.getTable()).id()).toList(),
+        () -> writeAndPublish(views, stagedWrites, visibleWrites));
+  }
+
+  private void writeAndPublish(
+      ViewBuilder views, List<PendingWrites> stagedWrites, List<PendingWrites> visibleWrites) {
+    Cancellation cancellation = session.getCancellation();
     if (!stagedWrites.isEmpty()) {
       writes.commitTables(stagedWrites);
-      publication.awaitViews();
+      views.awaitViews();
     }
     if (!visibleWrites.isEmpty()) {
       definitions.getCatalog(session.services.catalogCache().getCurrent(cancellation));
       writes.commitTables(visibleWrites);
     }
     try {
-      publication.publishDefinitions(/* followsWrites= */ !visibleWrites.isEmpty());
+      new Publication(session.services, definitions, views, cancellation)
+          .publishDefinitions(/* followsWrites= */ !visibleWrites.isEmpty());
     } catch (TermflowException failure) {
       throw visibleWrites.isEmpty()
               || failure.getSqlState() == SqlState.STATEMENT_COMPLETION_UNKNOWN

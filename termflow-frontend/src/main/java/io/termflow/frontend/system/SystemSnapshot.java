@@ -21,6 +21,7 @@ import io.termflow.protocol.model.SqlRole;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,7 @@ public final class SystemSnapshot {
   private final CatalogVersion catalog;
   private final Map<String, String> settings;
   private final LongFunction<@Nullable String> planWarnings;
+  private final ViewNameMapping viewNames;
   private @Nullable ClusterStatus status;
 
   public SystemSnapshot(
@@ -40,7 +42,9 @@ public final class SystemSnapshot {
       MemoryPool.Reservation memory,
       CatalogVersion catalog,
       Map<String, String> settings,
-      LongFunction<@Nullable String> planWarnings) {
+      LongFunction<@Nullable String> planWarnings,
+      Function<String, @Nullable String> visibleViewNames) {
+    viewNames = new ViewNameMapping(visibleViewNames);
     this.planWarnings = planWarnings;
     this.cluster = cluster;
     this.cancellation = cancellation;
@@ -67,7 +71,7 @@ public final class SystemSnapshot {
 
   ClusterStatus getStatus() {
     if (status == null) {
-      status = cluster.callCoordinator(new GetClusterStatus(), cancellation);
+      status = viewNames.applyTo(cluster.callCoordinator(new GetClusterStatus(), cancellation));
     }
     return status;
   }
@@ -78,7 +82,7 @@ public final class SystemSnapshot {
   }
 
   ClusterProgress getProgress() {
-    return cluster.callCoordinator(new GetClusterProgress(), cancellation);
+    return viewNames.applyTo(cluster.callCoordinator(new GetClusterProgress(), cancellation));
   }
 
   List<List<RefusalCount>> getRefusals(List<NodeInfo> workers) {

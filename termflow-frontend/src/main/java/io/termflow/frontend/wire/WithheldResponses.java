@@ -69,6 +69,9 @@ final class WithheldResponses implements StatementBatch, AutoCloseable {
   /** Whether the statements of a speculation are running again, now with their effects. */
   private boolean isReplaying;
 
+  /** Whether the step that has ended a speculation is running again. It would end the next too. */
+  private boolean isRerunningStep;
+
   /** Whether the implicit transaction has changes of statements before the running one. */
   private boolean hasEarlierChanges;
 
@@ -111,7 +114,8 @@ final class WithheldResponses implements StatementBatch, AutoCloseable {
 
   @Override
   public boolean tryStartSpeculation() {
-    isSpeculating = current != null && canRepeat && !isRepeating && !isReplaying;
+    isSpeculating =
+        current != null && canRepeat && !isRepeating && !isReplaying && !isRerunningStep;
     return isSpeculating;
   }
 
@@ -141,7 +145,12 @@ final class WithheldResponses implements StatementBatch, AutoCloseable {
         throw failure;
       }
       replayStatements(session);
-      action.run();
+      isRerunningStep = true;
+      try {
+        action.run();
+      } finally {
+        isRerunningStep = false;
+      }
     }
   }
 
@@ -151,13 +160,7 @@ final class WithheldResponses implements StatementBatch, AutoCloseable {
    */
   private void replayStatements(Session session) {
     isSpeculating = false;
-    try {
-      session.getTransaction().checkOutcomes();
-    } catch (TermflowException failure) {
-      if (failure.getSqlState().isDataError()) {
-        throw failure;
-      }
-    }
+    session.finishSpeculation();
     Deque<Response> remaining = new ArrayDeque<>(takeResponses());
     session.getTransaction().restartTransaction();
     isReplaying = true;

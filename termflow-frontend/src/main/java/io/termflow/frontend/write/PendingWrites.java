@@ -202,6 +202,13 @@ public final class PendingWrites {
     updateDefinition(target);
   }
 
+  /** Follows a published change of the transaction itself, which can have renamed the table. */
+  public void followRename(String oldName) {
+    if (oldName.equals(boundName)) {
+      boundName = tables.getCommittedName(requireNonNull(table));
+    }
+  }
+
   /**
    * Continues with a newer definition of the table. Columns keep their positions and types, so the
    * earlier statements count as preceding the schema change.
