@@ -46,6 +46,19 @@ does a dry run list the problems.
 incremental snapshot supply the values later, but the position would pass a record that the table lacks. With the real connector it occurred once: PostgreSQL's
 `TRUNCATE` is not MVCC-safe, so a first snapshot saw an empty table, and the stream then had updates from before the truncate.
 
+## Cost
+
+The merge is slower than the reader that it replaced. One partition had 300,000 JSON events without schemas: 150,000 inserts and as many updates, in
+scattered key order. The clusters were those of the tests, on four cores of a loaded machine, and ran alternately. The first run of each is omitted as warm-up (8 to 10 s, and 23 to 27 s).
+
+| Version | Time | Log server's CPU time | Frontend's CPU time |
+|---|---|---|---|
+| `9ed61b1f` | 4.3 to 5.9 s (5 runs) | 3.7 to 5.0 s | 2.8 to 4.1 s |
+| The merge, reading a key's rows at each use | 17.7 to 19.8 s (3 runs) | 16.1 to 16.5 s | 5.0 to 6.3 s |
+| The merge, with the latest key's rows buffered | 16.3 and 16.8 s | 13.5 and 13.8 s | 5.7 and 6.2 s |
+
+It was not profiled. Each row has a second entry in `KeyedRows`, so the index needs over twice the memory, and each event searches two more trees in `PendingRows`.
+
 ## Wrong guesses
 
 - "Within a partition, offsets order a truncate." Not in a topic with several: a crash can lose the truncate and keep later events, and
