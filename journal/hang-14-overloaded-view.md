@@ -12,7 +12,8 @@ sets the target from the time that earlier epochs took to commit. A task's own b
 A minimal epoch after every second slow one measures the fixed cost, so that a view with costly epochs does not shrink them until it stalls.
 
 Earlier rows do not predict the cost of a call that is [not linear](hang-44-input-of-same-table.md), such as a regular expression or `repeat`.
-A task with such a call fetches about 8,192 rows per response, so the time limit ends its epoch although cheap rows have raised the row limit.
+A task with such a call fetches about 2,048 rows per response, and nothing while a call runs in the background. The time limit then ends its epoch although cheap rows have raised the row limit.
+With 8,192 rows and fetches during calls, about six responses were queued when the limit was reached. That epoch took 24 s on a slower machine, and 15 to 17 s with the smaller responses alone.
 
 **Limits.** An epoch has at least one stored block and one whole statement of each partition. If rows suddenly cost much more for another reason, such as the matches of a join, [one or two epochs](hang-32-row-limit-of-cheap-rows.md)
 still have the old size. Discarding the rest of a response was rejected without an implementation: its batches have no offsets at which an epoch could end.

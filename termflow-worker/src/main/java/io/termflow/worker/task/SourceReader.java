@@ -27,6 +27,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +44,7 @@ final class SourceReader {
    * An epoch processes every response that it has fetched. If the cost of a row depends on its
    * values, earlier rows do not predict it, and only small responses keep the epoch's time limit.
    */
-  private static final long MAX_SUPERLINEAR_RESPONSE_ROW_COUNT = 8192;
+  private static final long MAX_SUPERLINEAR_RESPONSE_ROW_COUNT = 2048;
 
   private static final class Partition {
     final long tableId;
@@ -115,6 +116,7 @@ final class SourceReader {
   private final FetchMemory memory;
   private final EvaluationInputMemory.Account evaluationMemory;
   private final long maxResponseRowCount;
+  private final BooleanSupplier isEvaluating;
   private final int sourceCount;
   private final Deploy deployment;
   private final RestoreMode mode;
@@ -148,6 +150,7 @@ final class SourceReader {
       RestoreMode mode,
       EvaluationInputMemory.Account evaluationMemory,
       boolean hasSuperlinearExpressions,
+      BooleanSupplier isEvaluating,
       Runnable onReady,
       Consumer<TermflowException> onFailure) {
     loop = services.loop();
@@ -156,6 +159,7 @@ final class SourceReader {
     this.evaluationMemory = evaluationMemory;
     maxResponseRowCount =
         hasSuperlinearExpressions ? MAX_SUPERLINEAR_RESPONSE_ROW_COUNT : Long.MAX_VALUE;
+    this.isEvaluating = isEvaluating;
     this.onReady = onReady;
     this.onFailure = onFailure;
     List<DataflowPlan.Source> sources = deployment.plan().sources();
@@ -236,6 +240,7 @@ final class SourceReader {
   boolean feedProgram(TaskProgram program, boolean areViewsFinished) {
     Input input = inputs.peek();
     if (input == null) {
+      fetchAhead();
       if (isEpochFetched && netInput != null) {
         if (!netInput.isEmpty()) {
           return netInput.feedProgram(program);
@@ -313,8 +318,10 @@ final class SourceReader {
     }
   }
 
+  /** A slow call fetches nothing ahead, because the epoch would have to process all of it. */
   private void fetchAhead() {
     if (isFetching
+        || isEvaluating.getAsBoolean()
         || isEpochFetched
         || isClosed
         || (!inputs.isEmpty()

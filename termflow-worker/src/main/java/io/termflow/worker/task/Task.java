@@ -98,6 +98,7 @@ final class Task implements Scheduler.Job {
             mode,
             evaluator.openInputAccount(),
             state.getProgram().hasSuperlinearExpressions(),
+            evaluator::isEvaluating,
             wake,
             error -> handleLogFailure(mode, error));
     viewSources =

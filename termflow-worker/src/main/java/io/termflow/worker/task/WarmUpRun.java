@@ -70,6 +70,7 @@ final class WarmUpRun implements Scheduler.Job, TaskProgram.ExchangeOutput {
             new RestoreMode.WarmUp(requireNonNull(input.restoredEpoch()).offsets()),
             evaluator.openInputAccount(),
             program.hasSuperlinearExpressions(),
+            evaluator::isEvaluating,
             this::wakeJob,
             _ -> endRun());
     wakeJob();
