@@ -1,7 +1,7 @@
 # Bugs by id
 
 Each file names who found the bug, its cause, its fix and its test. An open one is fixed in part or not at all;
-the [known issues](../docs/known-issues.md) says what remains.
+the [known issues](../docs/known-issues.md) say what remains.
 
 ## Lost data
 
@@ -12,25 +12,25 @@ the [known issues](../docs/known-issues.md) says what remains.
 | LOSS-3 | Fixed | [the write id of a failed block discarded a later INSERT](loss-3-write-id-of-failed-block.md) |
 | LOSS-4 | Fixed | [a repeated block dropped its table again](loss-4-repeated-block-drops-table.md) |
 | LOSS-5 | Fixed | [a block's DROP removed a table that had been renamed](loss-5-block-drops-renamed-table.md) |
-| LOSS-6 | **Open** | [a view created during ALTER TABLE made backups unrestorable](loss-6-view-bound-during-alter.md) |
+| LOSS-6 | Fixed | [a view created during ALTER TABLE made backups unrestorable](loss-6-view-bound-during-alter.md) |
 | LOSS-7 | Fixed | [large tables could not be backed up or restored](loss-7-backup-size.md) |
 | LOSS-8 | Fixed | [a first-release view with a literal left of `->>` made backups unrestorable](loss-8-stored-json-operator.md) |
 | LOSS-9 | Fixed | [writes went to another log group at a reused address](loss-9-reused-log-address.md) |
 | LOSS-10 | Fixed | [new log servers replaced the live group](loss-10-log-group-without-join.md) |
 | LOSS-11 | Fixed | [a corrupt length cut off acknowledged Raft entries](loss-11-corrupt-raft-length.md) |
-| LOSS-12 | **Open** | [a member with an older directory voted without its entries](loss-12-older-member-votes.md) |
+| LOSS-12 | Fixed | [a member with an older directory voted without its entries](loss-12-older-member-votes.md) |
 | LOSS-13 | Fixed | [a restored replica became ALIVE without some rows](loss-13-restored-member-lacks-rows.md) |
-| LOSS-14 | **Open** | [a single coordinator or log server accepted an older copy](loss-14-older-copy-of-single-node.md) |
-| LOSS-15 | **Open** | [a wrong clock let retention remove new rows](loss-15-wrong-clock.md) |
-| LOSS-16 | **Open** | [records were skipped after a broker lost its tail](loss-16-kafka-truncation.md) |
-| LOSS-17 | **Open** | [another topic of the same name went unreported](loss-17-kafka-topic-id.md) |
+| LOSS-14 | Fixed | [a single coordinator or log server accepted an older copy](loss-14-older-copy-of-single-node.md) |
+| LOSS-15 | Fixed | [a wrong clock let retention remove new rows](loss-15-wrong-clock.md) |
+| LOSS-16 | Fixed | [records were skipped after a broker lost its tail](loss-16-kafka-truncation.md) |
+| LOSS-17 | Fixed | [another topic of the same name went unreported](loss-17-kafka-topic-id.md) |
 | LOSS-18 | Fixed | [lost copies of a subscriber's history were not replaced](loss-18-history-repair.md) |
 | LOSS-19 | Fixed | [a short disk removed the input of a view that only waited](loss-19-waiting-view.md) |
 | LOSS-20 | Fixed | [damage to the last journal frame was taken for a torn write](loss-20-last-journal-frame.md) |
 | LOSS-21 | Fixed | [checkpoints stayed on too few copies, and a corrupt record hid later chunks](loss-21-chunk-repair.md) |
-| LOSS-22 | **Open** | [compaction removed records without a report](loss-22-compacted-topics.md) |
-| LOSS-22 | **Open** | [COPY dropped a last CSV row `\.`](loss-22-csv-end-marker.md) |
-| LOSS-22 | **Open** | [a Debezium key change lost its row](loss-22-debezium-key-change.md) |
+| LOSS-22 | Fixed | [compaction removed records without a report](loss-22-compacted-topics.md) |
+| LOSS-22 | Fixed | [COPY dropped a last CSV row `\.`](loss-22-csv-end-marker.md) |
+| LOSS-22 | Fixed | [a Debezium key change lost its row](loss-22-debezium-key-change.md) |
 | LOSS-23, LOSS-27, WRONG-25 | Fixed | [Debezium's filler values were taken for data](loss-23-debezium-placeholders.md) |
 | LOSS-24 | Fixed | [a write was acknowledged after its table was archived and dropped](loss-24-commit-to-dropped-table.md) |
 | LOSS-25 | Fixed | [a drain counted a replaced disk as a copy](loss-25-drain-counts-replaced-disk.md) |
@@ -45,24 +45,25 @@ the [known issues](../docs/known-issues.md) says what remains.
 | LOSS-35 | Fixed | [a drain left all copies of a pinned epoch on one host](loss-35-handover-to-one-host.md) |
 | LOSS-36 | Fixed | [the removal of a log group lost updates of keyed tables](loss-36-log-group-removal.md) |
 | LOSS-37 | Fixed | [compaction left an outdated large value without a report](loss-37-compacted-large-value.md) |
-| LOSS-38 | **Open** | [Avro records were skipped while the schema registry lagged](loss-38-lagging-schema-registry.md) |
+| LOSS-38 | Fixed | [Avro records were skipped while the schema registry lagged](loss-38-lagging-schema-registry.md) |
 | LOSS-39 | Fixed | [MySQL changes were skipped after a truncate and a failover](loss-39-mysql-failover-after-truncate.md) |
 | LOSS-40 | Fixed | [another Kafka table made a Debezium table lose rows](loss-40-fetch-size-restarts-reader.md) |
-| LOSS-41 | **Open** | [changes from a replica's binlog were skipped after a truncate](loss-41-replica-binlog-after-truncate.md) |
+| LOSS-41 | Fixed | [changes from a replica's binlog were skipped after a truncate](loss-41-replica-binlog-after-truncate.md) |
 | LOSS-42 | Fixed | [a Debezium update from or to a NULL key lost or kept a row](loss-42-debezium-null-key.md) |
 | LOSS-43 | Fixed | [ended Debezium sessions kept their memory, and later transactions lost rows](loss-43-shared-key-reservation.md) |
 | LOSS-44 | Fixed | [a Debezium key change lost its row if the key had a timestamp](loss-44-timestamp-in-key-change.md) |
 | LOSS-45 | Fixed | [changes after a truncate were skipped if the source restarted its GTIDs](loss-45-gtid-reset.md) |
 | LOSS-46 | Fixed | [a key change lost its row if a temporal key field filled a bigint column](loss-46-temporal-key-in-bigint.md) |
 | LOSS-47 | Fixed | [a key change lost its row if its header had a decimal in base64](loss-47-decimal-in-key-change.md) |
-| LOSS-48 | **Open** | [a new snapshot within a minute of a truncate is skipped](loss-48-snapshot-after-truncate.md) |
+| LOSS-48 | Fixed | [a new snapshot within a minute of a truncate is skipped](loss-48-snapshot-after-truncate.md) |
 | LOSS-49 | Fixed | [a key change lost its row if a key column was named schema](loss-49-key-column-named-schema.md) |
 | LOSS-50 | Fixed | [a change that was skipped when read again after a truncate had no report](loss-50-order-report-after-rewind.md) |
 | LOSS-51 | Fixed | [a truncate was misordered with snapshot events without a source time](loss-51-snapshot-without-source-time.md) |
 | LOSS-52 | Fixed | [a Debezium key change lost its row across `ADD COLUMN`](loss-52-key-change-across-add-column.md) |
 | LOSS-53 | Fixed | [a snapshot row was skipped after a truncate that the connector had read late](loss-53-snapshot-after-late-truncate.md) |
 | LOSS-54 | Fixed | [compacted tombstones were not reported after a failure within a partition's first poll](loss-54-first-poll-misses-compaction-gap.md) |
-| LOSS-55 | **Open** | [a key change without headers loses its row at a reader's restart](loss-55-headerless-key-change-across-restart.md) |
+| LOSS-55 | Fixed | [a key change without headers loses its row at a reader's restart](loss-55-headerless-key-change-across-restart.md) |
+| LOSS-60 | **Open** | [a drop can precede the rest of its batch (open)](loss-60-drop-before-fenced-read.md) |
 
 ## Wrong answers
 
@@ -73,7 +74,7 @@ the [known issues](../docs/known-issues.md) says what remains.
 | WRONG-3 | Fixed | [a canceled INSERT ... RETURNING had stored its rows](wrong-3-canceled-returning.md) |
 | WRONG-4 | Fixed | [a catalog change reported 57P03 and was applied](wrong-4-unanswered-catalog-change.md) |
 | WRONG-5 | Fixed | [a block read one value of its own UPDATE and committed another](wrong-5-block-reads-uncommitted-value.md) |
-| WRONG-6 | **Open** | [a batch that failed halfway left rows](wrong-6-implicit-transactions.md) |
+| WRONG-6 | Fixed | [a batch that failed halfway left rows](wrong-6-implicit-transactions.md) |
 | WRONG-7 | Fixed | [a view created or replaced during a rename read another column or table](wrong-7-view-reads-other-column.md) |
 | WRONG-8 | Fixed | [CREATE OR REPLACE reverted acknowledged changes](wrong-8-replacement-reverts-changes.md) |
 | WRONG-9 | Fixed | [during a replacement, FLUSH returned early and a snapshot went backwards](wrong-9-flush-during-replacement.md) |
@@ -85,20 +86,20 @@ the [known issues](../docs/known-issues.md) says what remains.
 | WRONG-15 | Fixed | [a Debezium truncate kept its rows, or was visible in part](wrong-15-debezium-truncate.md) |
 | WRONG-16 | Fixed | [a subscription resumed on another view that had taken the name](wrong-16-subscription-resumes-on-other-view.md) |
 | WRONG-17 | Fixed | [duplicate keys and cursors under savepoints](wrong-17-savepoints.md) |
-| WRONG-18 | **Open** | [a defective stored plan kept serving wrong rows](wrong-18-defective-plan-serves-rows.md) |
+| WRONG-18 | Fixed | [a defective stored plan kept serving wrong rows](wrong-18-defective-plan-serves-rows.md) |
 | WRONG-19, HANG-3 | Fixed | [patterns matched other text than in PostgreSQL, or never returned](wrong-19-regular-expressions.md) |
 | WRONG-20 | Fixed | [LIMIT and aggregates sorted the elements of an array](wrong-20-element-order.md) |
 | WRONG-21 | Fixed | [row counts near 2^63 wrapped](wrong-21-wrapped-row-counts.md) |
 | WRONG-22 | Fixed | [a producer's writes out of order, and one backup instant per group](wrong-22-producer-order.md) |
 | WRONG-23 | Fixed | [a lease served a superseded epoch after a hidden pause](wrong-23-leases-trust-clocks.md) |
-| WRONG-24 | **Open** | [the last bit of a power, and zones before 1970](wrong-24-last-bits-and-zones.md) |
+| WRONG-24 | Fixed | [the last bit of a power, and zones before 1970](wrong-24-last-bits-and-zones.md) |
 | WRONG-26 | Fixed | [an applied write reported 53200](wrong-26-applied-write-refused.md) |
 | WRONG-27 | Fixed | [a worker's directory from a previous cluster was accepted](wrong-27-directory-of-previous-cluster.md) |
 | WRONG-28 | Fixed | [a restore on top of a previous cluster's log duplicated every row](wrong-28-restore-over-old-log.md) |
 | WRONG-29 | Fixed | [a JSON member left its column NULL](wrong-29-member-names.md) |
 | WRONG-30 | Fixed | [statement_timestamp() did not advance in a block, and two more session errors](wrong-30-statement-timestamp.md) |
 | WRONG-31 | Fixed | [a statement that was bound again lost its write id](wrong-31-rebound-statement-loses-write-id.md) |
-| WRONG-32 | **Open** | [a retry with a write id was stored twice during a table rotation](wrong-32-write-during-rename.md) |
+| WRONG-32 | Fixed | [a retry with a write id was stored twice during a table rotation](wrong-32-write-during-rename.md) |
 | WRONG-33 | Fixed | [an upgraded view with a case-insensitive pattern counted deleted rows](wrong-33-changed-case-folding.md) |
 | WRONG-34 | Fixed | [a block lost its pin when another relation took the name](wrong-34-pin-of-reused-name.md) |
 | WRONG-35 | Fixed | [UNION ALL and windows lost the order of their inputs](wrong-35-order-of-union-inputs.md) |
@@ -111,14 +112,14 @@ the [known issues](../docs/known-issues.md) says what remains.
 | WRONG-42 | Fixed | [a plain view read another column of a pinned view](wrong-42-pinned-column-after-rename.md) |
 | WRONG-43 | Fixed | [a view created after a restore accepts an epoch of the source cluster](wrong-43-view-created-after-restore.md) |
 | WRONG-44 | Fixed | [a regclass constant in a plain view did not follow a rename](wrong-44-regclass-after-rename.md) |
-| WRONG-45 | **Open** | [a Debezium update of the table's key kept the old row](wrong-45-debezium-update-of-key.md) |
+| WRONG-45 | Fixed | [a Debezium update of the table's key kept the old row](wrong-45-debezium-update-of-key.md) |
 | WRONG-46 | Fixed | [a tombstone missed its row if the key was a jsonb object](wrong-46-jsonb-tombstone.md) |
 | WRONG-47 | Fixed | [a repeated write reported the row count of its whole batch](wrong-47-row-count-of-repeat.md) |
 | WRONG-48 | Fixed | [a cursor saw writes that followed its opening](wrong-48-cursor-sees-later-writes.md) |
 | WRONG-49 | Fixed | [a query after an UPDATE saw part of a concurrent write](wrong-49-scans-of-changed-table.md) |
 | WRONG-50 | Fixed | [the repeat of a block read its inserted rows twice](wrong-50-repeated-block-reads-rows-twice.md) |
 | WRONG-51 | Fixed | [an emptied log server brought a previous cluster's rows into a new one](wrong-51-emptied-member-copies-previous-cluster.md) |
-| WRONG-52 | **Open** | [a Debezium timestamp(3) beside a timestamp(6) was stored in 1970](wrong-52-mixed-timestamp-precisions.md) |
+| WRONG-52 | Fixed | [a Debezium timestamp(3) beside a timestamp(6) was stored in 1970](wrong-52-mixed-timestamp-precisions.md) |
 | WRONG-53 | Fixed | [SET TIME ZONE INTERVAL had the opposite sign](wrong-53-interval-time-zone.md) |
 | WRONG-54 | Fixed | [`INSERT ... SELECT` stored values from a discarded run of an earlier `UPDATE`](wrong-54-insert-from-discarded-run.md) |
 | WRONG-55 | Fixed | [an open Kafka transaction moved a table's start back](wrong-55-kafka-start-in-open-transaction.md) |
@@ -132,12 +133,16 @@ the [known issues](../docs/known-issues.md) says what remains.
 | WRONG-64 | Fixed | [casts from `"char"` and `oid` back to an integer failed](wrong-64-casts-back-to-integer.md) |
 | WRONG-65 | Fixed | [a portal returned a write that followed its Bind](wrong-65-replayed-portal.md) |
 | WRONG-66 | Fixed | [a block read older rows after ROLLBACK TO](wrong-66-block-reads-backwards.md) |
-| WRONG-67 | **Open** | [a MySQL failover kept a truncated row without a report](wrong-67-failover-keeps-truncated-row.md) |
-| WRONG-68 | **Open** | [a constant expression as a key of grouping sets makes equal expressions NULL](wrong-68-constant-expression-in-rollup.md) |
+| WRONG-67 | Fixed | [a MySQL failover kept a truncated row without a report](wrong-67-failover-keeps-truncated-row.md) |
+| WRONG-68 | Fixed | [a constant expression as a key of grouping sets makes equal expressions NULL](wrong-68-constant-expression-in-rollup.md) |
 | WRONG-69 | Fixed | [running nodes did not stop an older copy of the only coordinator with a lower term](wrong-69-older-copy-with-lower-term.md) |
 | WRONG-70 | Fixed | [an upgrade made a view wrong if a `ROLLUP` key was a stable function of literals](wrong-70-stable-rollup-key.md) |
-| WRONG-71 | **Open** | [`COPY ... ENCODING` maps a few East Asian characters to other code points](wrong-71-copy-encoding-code-points.md) |
-| WRONG-72 | **Open** | [a snapshot row survives a truncate of the same millisecond](wrong-72-snapshot-row-of-truncate-millisecond.md) |
+| WRONG-71 | Fixed | [`COPY ... ENCODING` maps a few East Asian characters to other code points](wrong-71-copy-encoding-code-points.md) |
+| WRONG-72 | Fixed | [a snapshot row survives a truncate of the same millisecond](wrong-72-snapshot-row-of-truncate-millisecond.md) |
+| WRONG-90 | **Open** | [an upsert key in two partitions keeps its older row (open)](wrong-90-upsert-key-in-two-partitions.md) |
+| WRONG-91 | **Open** | [a Debezium column that no event has is NULL (open)](wrong-91-column-that-no-event-has.md) |
+| WRONG-92 | **Open** | [a source column that is dropped and added again keeps its old values (open)](wrong-92-source-column-added-again.md) |
+| WRONG-105 | **Open** | [an operand beside a `"char"`, `name` or `oid` keeps its own type](wrong-105-operand-beside-catalog-type.md) |
 
 ## Security
 
@@ -177,7 +182,8 @@ the [known issues](../docs/known-issues.md) says what remains.
 | CRASH-24 | Fixed | [the cached results of expensive calls exhausted a worker's heap](crash-24-cached-call-results.md) |
 | CRASH-25 | Fixed | [canceled dry runs ended the frontend](crash-25-canceled-dry-runs.md) |
 | CRASH-26 | **Open** | [one large `INSERT` ends small workers with many join views](crash-26-unreserved-channel-data.md) |
-| CRASH-27 | **Open** | [a log server of a previous cluster stops the only coordinator of a new one](crash-27-leftover-log-server.md) |
+| CRASH-27 | Fixed | [a log server of a previous cluster stops the only coordinator of a new one](crash-27-leftover-log-server.md) |
+| CRASH-50 | **Open** | [views that split one large text end a small worker](crash-50-expanded-arrays.md) |
 
 ## Hangs
 
@@ -239,7 +245,7 @@ the [known issues](../docs/known-issues.md) says what remains.
 | HANG-54 | Fixed | [one view on many views stalled the coordinator leader](hang-54-view-on-many-views.md) |
 | HANG-55 | Fixed | [an Avro reader never advanced while one of two registry instances was frozen](hang-55-registry-behind-round-robin.md) |
 | HANG-56 | Fixed | [an abandoned replacement caused `40001` until an operator dropped it](hang-56-abandoned-replacement-causes-conflicts.md) |
-| HANG-57 | **Open** | [a coordinator's copy from before `add-coordinators` hides the other coordinators](hang-57-copy-from-before-growth.md) |
+| HANG-57 | Fixed | [a coordinator's copy from before `add-coordinators` hides the other coordinators](hang-57-copy-from-before-growth.md) |
 | HANG-58 | Fixed | [an Avro reader of two schemas never advanced while one of two registry instances was frozen](hang-58-two-schemas-behind-round-robin.md) |
 | HANG-59 | Fixed | [an Avro reader of two schemas never advanced while every second registry request failed](hang-59-registry-bad-gateway.md) |
 
@@ -294,7 +300,7 @@ the [known issues](../docs/known-issues.md) says what remains.
 | PROMISE-42 | Fixed | [pgJDBC could not bind an interval or a date before year 1](promise-42-interval-and-era-parameters.md) |
 | PROMISE-43 | Fixed | [a valid write was checked against the catalog from before a skipped `COMMENT`](promise-43-speculation-reads-old-comment.md) |
 | PROMISE-44 | Fixed | [a short partition between the coordinators and all workers reset views](promise-44-short-outage-of-all-workers.md) |
-| PROMISE-45 | **Open** | [a script with FLUSH ignores a cancel request during its check](promise-45-speculation-ignores-cancel.md) |
+| PROMISE-45 | Fixed | [a script with FLUSH ignores a cancel request during its check](promise-45-speculation-ignores-cancel.md) |
 | PROMISE-46 | **Open** | [a firewall at both leaders delays views by over 2 s](promise-46-firewall-at-both-leaders.md) |
 | PROMISE-47 | **Open** | [a large write waits behind the slow views of another table](promise-47-large-responses-share-a-queue.md) |
 | PROMISE-48 | **Open** | [the abandoned replacement of a dropped view prevented the drop of its input](promise-48-orphaned-replacement-blocks-drop.md) |
@@ -302,3 +308,5 @@ the [known issues](../docs/known-issues.md) says what remains.
 | PROMISE-50 | Fixed | [views on a table with added partitions reset after an outage](promise-50-added-partitions-reset-views.md) |
 | PROMISE-51 | Fixed | [some views of `6d0b823e` could not be bound after the upgrade](promise-51-second-release-views-cannot-be-bound.md) |
 | PROMISE-52 | **Open** | [slow views that hold the fetch limit delay the views of another table](promise-52-slow-views-hold-fetch-limit.md) |
+| PROMISE-60 | **Open** | [a new view fails only after its batch's writes are stored (open)](promise-60-view-on-pending-writes.md) |
+| PROMISE-61 | **Open** | [a flushed row fails an earlier replacement of its batch (open)](promise-61-flushed-row-fails-replacement.md) |
