@@ -554,6 +554,7 @@ public final class RemoteLogClient implements LogClient {
         data.nextOffset(),
         data.isStatementEnd(),
         data.endOffset(),
-        batchesByScan);
+        batchesByScan,
+        data.requiredBytes());
   }
 }

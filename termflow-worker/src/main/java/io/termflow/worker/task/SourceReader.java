@@ -19,8 +19,7 @@ import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.timing.WorkerTiming;
-import io.termflow.worker.runtime.EvaluationInputMemory;
-import io.termflow.worker.runtime.EvaluationInputMemory.InputSummary;
+import io.termflow.worker.runtime.CreditPool;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -38,6 +37,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class SourceReader {
   private static final int READ_AHEAD_RESPONSE_COUNT = 2;
+
+  /** Room for a block's other rows, so that a large value which they share is fetched once. */
+  private static final long SHARED_VALUE_MARGIN_BYTES = 64 << 10;
+
+  /** Twice the log's usual limit for a response, because the partitions share a credit equally. */
+  private static final long MAX_FETCH_BYTES = 8 << 20;
 
   /**
    * An epoch processes every response that it has fetched. If the cost of a row depends on its
@@ -64,6 +69,9 @@ final class SourceReader {
 
     /** Whether the previous epoch ended before its target. */
     boolean hadBacklog;
+
+    /** The credit for the row at {@code offset} after a fetch had too little for it, or 0. */
+    long requiredBytes;
 
     Partition(Relation.Table table, int index, List<Integer> sourceIndexes, List<ScanSpec> scans) {
       tableId = table.id();
@@ -106,14 +114,28 @@ final class SourceReader {
     }
   }
 
+  private record Read(Partition partition, long targetRowCount) {
+    PartitionRead createRequest(long creditBytes) {
+      return new PartitionRead(
+          partition.tableId,
+          partition.index,
+          partition.offset,
+          partition.targetOffset > partition.offset ? partition.targetOffset : -1,
+          partition.scans,
+          partition.missingValues,
+          targetRowCount,
+ /* readsState= */ false,
+          creditBytes);
+    }
+  }
+
   /** {@code fetchNumber} counts the requests. */
   private record Input(
       int fetchNumber, int sourceIndex, boolean isKeyed, long byteCount, Iterator<Batch> batches) {}
 
   private final EventLoop loop;
   private final LogClient log;
-  private final FetchMemory memory;
-  private final EvaluationInputMemory.Account evaluationMemory;
+  private final CreditPool.Account account;
   private final long maxResponseRowCount;
   private final int sourceCount;
   private final Deploy deployment;
@@ -132,6 +154,12 @@ final class SourceReader {
   /** The time limit of an epoch. It starts low, so that readers soon see progress after a reset. */
   private long epochMillis = WorkerTiming.FIRST_EPOCH.getMillis() / 2;
 
+  /** The credit that the next fetch asks for. It follows the size of the recent responses. */
+  private long desiredBytes = CreditPool.EXCLUSIVE_BYTES;
+
+  /** The size of the input that the program has received, and that still holds its credit. */
+  private long fedBytes;
+
   private long maxRowCount;
   private long fetchedRowCount;
   private int epochCount;
@@ -146,14 +174,17 @@ final class SourceReader {
       WorkerServices services,
       Deploy deployment,
       RestoreMode mode,
-      EvaluationInputMemory.Account evaluationMemory,
       boolean hasSuperlinearExpressions,
       Runnable onReady,
       Consumer<TermflowException> onFailure) {
     loop = services.loop();
     log = services.log();
-    memory = new FetchMemory(services.memory());
-    this.evaluationMemory = evaluationMemory;
+    account =
+        services
+            .memory()
+            .getCredits()
+            .openAccount(
+                new CreditPool.Stage(0, hasSuperlinearExpressions), CreditPool.EXCLUSIVE_BYTES);
     maxResponseRowCount =
         hasSuperlinearExpressions ? MAX_SUPERLINEAR_RESPONSE_ROW_COUNT : Long.MAX_VALUE;
     this.onReady = onReady;
@@ -205,7 +236,7 @@ final class SourceReader {
 
   /** Starts the fetch of the first epoch, whose barrier has arrived, while the task restores. */
   void prefetchEpoch(EpochInput input, long rowLimit) {
-    if (!isPrefetched && memory.canFetchAhead()) {
+    if (!isPrefetched) {
       beginEpoch(input, rowLimit);
       isPrefetched = true;
     }
@@ -257,8 +288,7 @@ final class SourceReader {
     Batch batch = input.batches().next();
 
     if (!input.batches().hasNext()) {
-      memory.releaseInput(inputs.remove().byteCount());
-      evaluationMemory.recordFedInput(input.byteCount());
+      fedBytes += inputs.remove().byteCount();
       fetchAhead();
     }
     if (netInput != null && input.isKeyed()) {
@@ -267,6 +297,15 @@ final class SourceReader {
       program.addInput(input.sourceIndex(), batch);
     }
     return true;
+  }
+
+  /** Returns the credit of the input that the program has received. It must have consumed that. */
+  void releaseConsumedInput() {
+    if (fedBytes > 0) {
+      account.releaseBytes(fedBytes);
+      fedBytes = 0;
+      fetchAhead();
+    }
   }
 
   List<PartitionRange> getOffsets() {
@@ -306,7 +345,7 @@ final class SourceReader {
 
   void close() {
     isClosed = true;
-    memory.close();
+    account.close();
     inputs.clear();
     if (netInput != null) {
       netInput.close();
@@ -318,8 +357,7 @@ final class SourceReader {
         || isEpochFetched
         || isClosed
         || (!inputs.isEmpty()
-            && (fetchCount - inputs.element().fetchNumber() + 1 >= READ_AHEAD_RESPONSE_COUNT
-                || !memory.canFetchAhead()))) {
+            && fetchCount - inputs.element().fetchNumber() + 1 >= READ_AHEAD_RESPONSE_COUNT)) {
       return;
     }
     boolean isOverdue =
@@ -334,12 +372,11 @@ final class SourceReader {
         backloggedCount += partition.hadBacklog ? 1 : 0;
       }
     }
-    List<Partition> unfinished = new ArrayList<>();
-    List<PartitionRead> reads = new ArrayList<>();
+    List<Read> reads = new ArrayList<>();
     // The log fills a response in order, so rotating the partitions shares it between them.
-    fetchCount++;
     for (int position = 0; position < partitions.size(); position++) {
-      Partition partition = partitions.get(Math.floorMod(position + fetchCount, partitions.size()));
+      Partition partition =
+          partitions.get(Math.floorMod(position + fetchCount + 1, partitions.size()));
       // A busy worker has time for one fetch, so idle partitions must not dilute a backlog's share.
       long readRowCount =
           Math.ceilDiv(
@@ -351,74 +388,54 @@ final class SourceReader {
               && readRowCount == 0
               && partition.isStatementEnd
               && partition.offset >= 0)) {
-        unfinished.add(partition);
-        reads.add(
-            new PartitionRead(
-                partition.tableId,
-                partition.index,
-                partition.offset,
-                partition.targetOffset > partition.offset ? partition.targetOffset : -1,
-                partition.scans,
-                partition.missingValues,
-                isLimited ? readRowCount : Long.MAX_VALUE));
+        reads.add(new Read(partition, isLimited ? readRowCount : Long.MAX_VALUE));
       }
     }
     isEpochFetched = reads.isEmpty();
-    isFetching = !isEpochFetched;
-    if (isFetching) {
-      sendFetch(unfinished, reads);
+    if (!isEpochFetched) {
+      acquireCredit(reads);
     }
   }
 
-  private void sendFetch(List<Partition> requested, List<PartitionRead> reads) {
-    memory.reserveResponse(
-        () ->
-            loop.observe(
-                log.fetch(reads),
-                response -> admitResponse(requested, reads, response),
-                this::handleFailure));
-  }
-
-  /** The size of a response is unknown in advance, so one that does not fit is fetched again. */
-  private void admitResponse(
-      List<Partition> requested, List<PartitionRead> reads, List<PartitionData> response) {
-    if (isClosed) {
-      isFetching = false;
+  /** Sends the fetch unless it must wait for the release of this task's earlier input. */
+  private void acquireCredit(List<Read> reads) {
+    long minReadBytes = 1;
+    for (Read read : reads) {
+      minReadBytes = Math.max(minReadBytes, read.partition().requiredBytes);
+    }
+    long requiredBytes = minReadBytes;
+    boolean isEmpty = account.getHeldBytes() == 0;
+    // Half of the limit remains for the fetch that overlaps the processing of this one.
+    long fetchBytes =
+        Math.max(CreditPool.EXCLUSIVE_BYTES, Math.min(desiredBytes, account.getLimitBytes() / 2));
+    long creditBytes = account.acquireAvailableBytes(fetchBytes);
+    if (creditBytes >= Math.max(requiredBytes, isEmpty ? 0 : fetchBytes / 2)) {
+      sendFetch(reads, requiredBytes, creditBytes);
       return;
     }
-    InputSummary input = summarizeResponse(requested, response);
-    Runnable repeatFetch = () -> sendFetch(requested, reads);
-    if (!memory.tryRetainResponse(input.byteCount(), input.rowCount(), repeatFetch)) {
-      return;
-    }
-    if (evaluationMemory.tryRetainInput(input)) {
-      handleResponse(requested, response);
-    } else {
-      memory.releaseInput(input.byteCount());
-      evaluationMemory.awaitAdmission(input, repeatFetch);
+    account.releaseBytes(creditBytes);
+    if (isEmpty) {
+      isFetching = true;
+      account.acquireBytes(requiredBytes, () -> sendFetch(reads, requiredBytes, requiredBytes));
     }
   }
 
-  private static InputSummary summarizeResponse(
-      List<Partition> requested, List<PartitionData> response) {
-    long rowCount = 0;
-    long totalBytes = 0;
-    long maxScanBytes = 0;
-    long tableId = 0;
-    for (int index = 0; index < requested.size(); index++) {
-      for (List<Batch> batches : response.get(index).batches()) {
-        if (!batches.isEmpty()) {
-          long scanBytes = DecodingList.estimateBytes(batches);
-          rowCount += DecodingList.countRows(batches);
-          totalBytes += scanBytes;
-          if (scanBytes > maxScanBytes) {
-            maxScanBytes = scanBytes;
-            tableId = requested.get(index).tableId;
-          }
-        }
-      }
+  /** Divides {@code creditBytes} among as many reads as can each have {@code minReadBytes}. */
+  private void sendFetch(List<Read> reads, long minReadBytes, long creditBytes) {
+    isFetching = true;
+    fetchCount++;
+    List<Read> sent = reads.subList(0, (int) Math.min(reads.size(), creditBytes / minReadBytes));
+    List<PartitionRead> requests = new ArrayList<>(sent.size());
+    for (Read read : sent) {
+      requests.add(read.createRequest(creditBytes / sent.size()));
     }
-    return new InputSummary(tableId, rowCount, totalBytes);
+    loop.observe(
+        log.fetch(requests),
+        response -> handleResponse(sent, creditBytes, response),
+        failure -> {
+          account.releaseBytes(creditBytes);
+          handleFailure(failure);
+        });
   }
 
   /**
@@ -441,10 +458,16 @@ final class SourceReader {
         && !(partition.isResized && epochCount == 1 && mode instanceof RestoreMode.NewView);
   }
 
-  private void handleResponse(List<Partition> requested, List<PartitionData> response) {
+  private void handleResponse(
+      List<Read> requested, long creditBytes, List<PartitionData> response) {
     isFetching = false;
+    if (isClosed) {
+      return;
+    }
+    long responseBytes = 0;
+    desiredBytes /= 2;
     for (int index = 0; index < requested.size(); index++) {
-      Partition partition = requested.get(index);
+      Partition partition = requested.get(index).partition();
       PartitionData data = response.get(index);
       if (partition.offset < 0) {
         partition.startOffset = data.startOffset();
@@ -457,10 +480,14 @@ final class SourceReader {
       if (partition.targetOffset < 0) {
         partition.targetOffset = data.endOffset();
       }
+      partition.requiredBytes =
+          data.requiredBytes() == 0 ? 0 : data.requiredBytes() + SHARED_VALUE_MARGIN_BYTES;
+      long partitionBytes = 0;
       for (int scan = 0; scan < data.batches().size(); scan++) {
         List<Batch> batches = data.batches().get(scan);
         if (!batches.isEmpty()) {
           long byteCount = DecodingList.estimateBytes(batches);
+          partitionBytes += byteCount;
           fetchedRowCount += DecodingList.countRows(batches);
           inputs.add(
               new Input(
@@ -471,7 +498,13 @@ final class SourceReader {
                   batches.iterator()));
         }
       }
+      responseBytes += partitionBytes;
+      desiredBytes =
+          partition.hasReachedTarget()
+              ? Math.clamp(4 * partitionBytes * partitions.size(), desiredBytes, MAX_FETCH_BYTES)
+              : MAX_FETCH_BYTES;
     }
+    account.releaseBytes(creditBytes - responseBytes);
     fetchAhead();
     onReady.run();
   }

@@ -91,29 +91,22 @@ final class Task implements Scheduler.Job {
     evaluator.attachProgram(state.getProgram());
     RestoreMode mode = state.getRestoreMode(deployment);
     timeline = new RecoveryTimeline(services.loop(), deployment, mode);
+    boolean isSuperlinear = state.getProgram().hasSuperlinearExpressions();
     sources =
         new SourceReader(
             services,
             deployment,
             mode,
-            evaluator.openInputAccount(),
-            state.getProgram().hasSuperlinearExpressions(),
+            isSuperlinear,
             wake,
             error -> handleLogFailure(mode, error));
     viewSources =
         new ViewSourceReader(
             services,
             deployment,
-            evaluator.openInputAccount(),
+            isSuperlinear,
             wake,
-            error -> failTask(FailureKind.QUERY, error, null),
-            () ->
-                failTask(
-                    FailureKind.CAPACITY,
-                    new TermflowException(
-                        SqlState.OUT_OF_MEMORY,
-                        "a stalled task keeps rows of its input views in memory that other views need"),
-                    null));
+            error -> failTask(FailureKind.QUERY, error, null));
     checkpoints =
         state.obtainWriter(
             deployment,
@@ -138,8 +131,10 @@ final class Task implements Scheduler.Job {
     channels.open(
         services.loop(),
         services.peers(),
+        services.memory().getCredits(),
         deployment.members(),
-        state.getProgram().getExchangeCount());
+        state.getProgram().getExchangeCount(),
+        isSuperlinear);
     memory =
         new TaskMemory(
             services.loop(),
@@ -189,6 +184,7 @@ final class Task implements Scheduler.Job {
     return !restorer.isFinished()
         || sources.isFetching()
         || viewSources.isFetching()
+        || channels.isAwaitingCredit()
         || checkpoints.isWriting();
   }
 
@@ -423,11 +419,18 @@ final class Task implements Scheduler.Job {
     if (program.runStep()) {
       return true;
     }
-    evaluator.releaseProcessedInput();
+    if (!evaluator.isEvaluating() && channels.releaseConsumedInput()) {
+      releaseSourceInput();
+    }
     return channels.feedProgram(program, deployment.plan().sources().size())
         || viewSources.feedProgram(program)
         || sources.feedProgram(program, viewSources.isFinished())
         || program.isEpochComplete();
+  }
+
+  private void releaseSourceInput() {
+    sources.releaseConsumedInput();
+    viewSources.releaseConsumedInput();
   }
 
   /**
@@ -475,7 +478,8 @@ final class Task implements Scheduler.Job {
 
   private void finishEpoch(Barrier barrier) {
     runningBarrier = null;
-    evaluator.releaseProcessedInput();
+    channels.finishEpoch();
+    releaseSourceInput();
     TaskProgram program = state.getProgram();
     StateDelta delta = program.takeDelta();
     state.createSavepoint(committedEpoch);
