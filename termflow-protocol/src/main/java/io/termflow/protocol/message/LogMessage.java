@@ -473,8 +473,18 @@ public sealed interface LogMessage extends Message {
         long toOffset,
         List<ScanSpec> scans,
         List<Expression.Literal> missingValues,
-        long targetRowCount, boolean readsState) {
-      this(tableId, partition, fromOffset, toOffset, scans, missingValues, targetRowCount, readsState, Long.MAX_VALUE);
+        long targetRowCount,
+        boolean readsState) {
+      this(
+          tableId,
+          partition,
+          fromOffset,
+          toOffset,
+          scans,
+          missingValues,
+          targetRowCount,
+          readsState,
+          Long.MAX_VALUE);
     }
 
     public PartitionRead(
@@ -484,14 +494,7 @@ public sealed interface LogMessage extends Message {
         long toOffset,
         List<ScanSpec> scans,
         List<Expression.Literal> missingValues) {
-      this(
-          tableId,
-          partition,
-          fromOffset,
-          toOffset,
-          scans,
-          missingValues,
-Long.MAX_VALUE, false);
+      this(tableId, partition, fromOffset, toOffset, scans, missingValues, Long.MAX_VALUE, false);
     }
 
     /** A read of columns that every stored row has. */

@@ -124,7 +124,7 @@ final class SourceReader {
           partition.scans,
           partition.missingValues,
           targetRowCount,
- /* readsState= */ false,
+          /* readsState= */ false,
           creditBytes);
     }
   }
