@@ -59,11 +59,13 @@ proctype Row(bit view; byte epoch; bit worker) {
   byte stage;
   bit target, hasOverdraft, hasNextOverdraft;
 
-  epoch == 1 || HAS_FINISHED_EPOCH(worker);
-  acquireCredit(worker, 0, hasOverdraft);
+  atomic {
+    epoch == 1 || HAS_FINISHED_EPOCH(worker);
+    acquireCredit(worker, 0, hasOverdraft)
+  }
   do
-  :: stage <= view ->
-     atomic {
+  :: atomic {
+       stage <= view;
        if :: target = 0 :: target = 1 fi;
        if
        :: view == 0 && epoch == 1 -> unreadCount--; expectedCounts[target]++
@@ -71,11 +73,11 @@ proctype Row(bit view; byte epoch; bit worker) {
        :: else
        fi
      }
-#ifndef WITHOUT_EPOCH_CHECK
-     /* A demand waits behind the barrier of the previous epoch. */
-     epoch == 1 || HAS_FINISHED_EPOCH(target);
-#endif
      atomic {
+#ifndef WITHOUT_EPOCH_CHECK
+       /* A demand waits behind the barrier of the previous epoch. */
+       epoch == 1 || HAS_FINISHED_EPOCH(target);
+#endif
        acquireCredit(target, stage + 1, hasNextOverdraft);
        if :: view == 1 && stage == 0 -> blockedCounts[worker]-- :: else fi;
        releaseCredit();
@@ -84,12 +86,12 @@ proctype Row(bit view; byte epoch; bit worker) {
      }
   :: else -> break
   od;
-  epoch == 1 || HAS_FINISHED_EPOCH(worker);
-#ifdef WITHOUT_RELEASE_BY_STAGE
-  /* The task releases nothing while any of its exchanges is blocked, even an earlier one. */
-  view == 0 || blockedCounts[worker] == 0;
-#endif
   atomic {
+    epoch == 1 || HAS_FINISHED_EPOCH(worker);
+#ifdef WITHOUT_RELEASE_BY_STAGE
+    /* The task releases nothing while any of its exchanges is blocked, even an earlier one. */
+    view == 0 || blockedCounts[worker] == 0;
+#endif
     releaseCredit();
     if :: view == 0 && epoch == 1 -> expectedCounts[worker]-- :: else fi;
     consumedCount++;
