@@ -41,9 +41,6 @@ final class SourceReader {
   /** Room for a block's other rows, so that a large value which they share is fetched once. */
   private static final long SHARED_VALUE_MARGIN_BYTES = 64 << 10;
 
-  /** Twice the log's usual limit for a response, because the partitions share a credit equally. */
-  private static final long MAX_FETCH_BYTES = 8 << 20;
-
   /**
    * An epoch processes every response that it has fetched. If the cost of a row depends on its
    * values, earlier rows do not predict it, and only small responses keep the epoch's time limit.
@@ -136,6 +133,7 @@ final class SourceReader {
   private final EventLoop loop;
   private final LogClient log;
   private final CreditPool.Account account;
+  private final FetchSize fetchSize = new FetchSize();
   private final long maxResponseRowCount;
   private final int sourceCount;
   private final Deploy deployment;
@@ -154,8 +152,8 @@ final class SourceReader {
   /** The time limit of an epoch. It starts low, so that readers soon see progress after a reset. */
   private long epochMillis = WorkerTiming.FIRST_EPOCH.getMillis() / 2;
 
-  /** The credit that the next fetch asks for. It follows the size of the recent responses. */
-  private long desiredBytes = CreditPool.EXCLUSIVE_BYTES;
+  /** When the task began to consume the input whose credit it releases next. */
+  private long consumptionStartMillis;
 
   /** The size of the input that the program has received, and that still holds its credit. */
   private long fedBytes;
@@ -245,6 +243,7 @@ final class SourceReader {
   /** Over a backlog, the epoch ends after about {@code rowLimit} rows. */
   void beginEpoch(EpochInput input, long rowLimit) {
     epochStartMillis = loop.getMonotonicMillis();
+    consumptionStartMillis = epochStartMillis;
     if (isPrefetched) {
       isPrefetched = false;
       return;
@@ -302,6 +301,9 @@ final class SourceReader {
   /** Returns the credit of the input that the program has received. It must have consumed that. */
   void releaseConsumedInput() {
     if (fedBytes > 0) {
+      long nowMillis = loop.getMonotonicMillis();
+      fetchSize.recordConsumption(fedBytes, nowMillis - consumptionStartMillis);
+      consumptionStartMillis = nowMillis;
       account.releaseBytes(fedBytes);
       fedBytes = 0;
       fetchAhead();
@@ -407,7 +409,9 @@ final class SourceReader {
     boolean isEmpty = account.getHeldBytes() == 0;
     // Half of the limit remains for the fetch that overlaps the processing of this one.
     long fetchBytes =
-        Math.max(CreditPool.EXCLUSIVE_BYTES, Math.min(desiredBytes, account.getLimitBytes() / 2));
+        Math.max(
+            CreditPool.EXCLUSIVE_BYTES,
+            Math.min(fetchSize.getDesiredBytes(), account.getLimitBytes() / 2));
     long creditBytes = account.acquireAvailableBytes(fetchBytes);
     if (creditBytes >= Math.max(requiredBytes, isEmpty ? 0 : fetchBytes / 2)) {
       sendFetch(reads, requiredBytes, creditBytes);
@@ -465,7 +469,10 @@ final class SourceReader {
       return;
     }
     long responseBytes = 0;
-    desiredBytes /= 2;
+    long maxPartitionBytes = 0;
+    if (inputs.isEmpty() && fedBytes == 0) {
+      consumptionStartMillis = loop.getMonotonicMillis();
+    }
     for (int index = 0; index < requested.size(); index++) {
       Partition partition = requested.get(index).partition();
       PartitionData data = response.get(index);
@@ -499,11 +506,9 @@ final class SourceReader {
         }
       }
       responseBytes += partitionBytes;
-      desiredBytes =
-          partition.hasReachedTarget()
-              ? Math.clamp(4 * partitionBytes * partitions.size(), desiredBytes, MAX_FETCH_BYTES)
-              : MAX_FETCH_BYTES;
+      maxPartitionBytes = Math.max(maxPartitionBytes, partitionBytes);
     }
+    fetchSize.recordResponse(maxPartitionBytes * partitions.size(), hasBacklog());
     account.releaseBytes(creditBytes - responseBytes);
     fetchAhead();
     onReady.run();
