@@ -21,7 +21,8 @@ task's program has no step left, no evaluation in progress, and no blocked excha
 - **Borrowing.** The pool is a third of the heap. An input borrows an eighth of its free bytes, or half
   for what cannot be divided. With `n` backlogged inputs, about `8 / (n + 8)` of the pool stays free.
 - **The log** gets a credit with each `PartitionRead`. If the first row exceeds it, the response has only
-  that row's size. A reader asks for a multiple of its recent responses, so idle views borrow nothing.
+  that row's size. A reader asks for a multiple of its recent responses, and for no more than it
+  consumes in a second (`FetchSize`), so idle and slow views borrow nothing.
 - **A channel** asks for a window with a `ChannelDemand`, which is queued with its data. The window ends
   at the epoch's barrier, because granted credit cannot be revoked. An exchange that exceeds its
   exclusive credit therefore pays one round trip per epoch. The sender is charged for what it keeps.
@@ -50,7 +51,22 @@ overdrafts apart from those of other plans.
 
 ## Measurements
 
-MEASUREMENTS
+Single runs of `termflow-bench --scenario catch-up` with 30 views and 3 workers, on four cores that other
+work also used. All but the last precede the rate limit of `FetchSize`.
+
+| Load | Code | Workers' cores | Staleness, p50 and p99 | Catch-up, median view |
+|---|---|---|---|---|
+| 100,000 events/s | `9ed61b1f` | 0.39 | 0.17 s, 0.33 s | 19.3 times the input rate |
+| | Credits | 0.35 | 0.15 s, 0.33 s | 18.1 |
+| 300,000 events/s, parallelism 2 | `9ed61b1f` | 0.65 | 0.21 s, 0.63 s | 5.5 |
+| | Credits | 0.58 | 0.28 s, 3.5 s | 10.9 |
+| | Credits, under less other load | 0.63 | 0.19 s, 0.35 s | 12.2 |
+
+The cause of the p99 of 3.5 s was not isolated.
+
+With 90 slow views in the script of PROMISE-52, no worker ended, but the healthy views fell 15 s behind.
+The guess that slow views held the pool led to the rate limit of `FetchSize`, which changed nothing there.
+In that run the heap was 40% full, and a worker's loop got 5% of a core on the overloaded machine.
 
 ## Limits
 
