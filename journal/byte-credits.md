@@ -49,6 +49,18 @@ for an epoch that the receiver has not begun, or if a blocked exchange delays th
 An evaluation can hold an overdraft for hours. Plans with superlinear expressions therefore have
 overdrafts apart from those of other plans.
 
+That was not enough: 36 slow views of one table held the pool and their stage's overdraft, and a fast
+pattern on another table never got its large row ([HANG-45](hang-45-input-of-unrelated-views.md) again).
+
+| Option | Result, by the pool's rules |
+|---|---|
+| Limit a relation's share of the pool | Views of the same table wait sooner, and a row above half of the remainder still waits |
+| One overdraft per stage and relation | The excess grows with the number of tables |
+| The same, while all overdrafts total under a quarter of the pool (chosen) | The excess grows by at most that quarter and one row |
+
+A stage without a holder still always grants, so the model's argument holds; it does not model the further
+holders. A fetch counts for the table of its large row. Input views and exchanges count for the set of the plan's sources.
+
 ## Measurements
 
 Single runs of `termflow-bench --scenario catch-up` with 30 views and 3 workers, on four cores that other
@@ -71,7 +83,7 @@ In that run the heap was 40% full, and a worker's loop got 5% of a core on the o
 ## Limits
 
 - Credit cannot be taken back from a running evaluation. Once long evaluations on large rows hold the
-  pool, another view with a superlinear expression waits for them if its row exceeds half of the free
-  bytes ([HANG-44](hang-44-input-of-same-table.md)).
+  pool, another view of the same relation with a superlinear expression waits for them if its row exceeds half of the free
+  bytes ([HANG-44](hang-44-input-of-same-table.md)). So do views of other relations once overdrafts total a quarter of the pool.
 - Credit counts input, not what operators make of it: the decoded copy of the current batch, a join's
-  output, or a checkpoint's chunks.
+  output, or a checkpoint's chunks. See [CRASH-35](crash-35-table-functions-on-large-text.md).

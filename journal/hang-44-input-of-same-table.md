@@ -18,6 +18,7 @@ or one input of any size, whatever the other tasks retain. A wrong estimate can 
 reserves. Any view gets a row that fits half of the pool's free bytes, and linear tasks have an overdraft of their own.
 
 **Limits.** By the pool's rules, about 30 slow views on a value of 3 MB fill the pool of a 256 MB worker. A view that has one of those calls itself then waits
-for a similar value, of any table. A task with a long evaluation would have to release its input and repeat its epoch, which was not attempted.
+for a similar value of the same table. Other tables wait only once the overdrafts total a quarter of the pool. A task with a long evaluation would have to release its input and repeat its epoch, which was not attempted.
 
 **Tests.** `slow_views_block_input_of_same_table.py` and `slow_patterns_block_input_of_fast_pattern.py` in `reproductions/guards`.
+`tests/memory/test_credit_isolation.py` has the open case.

@@ -21,6 +21,7 @@ import io.termflow.worker.runtime.Peers;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -48,20 +49,30 @@ public final class TaskChannels implements TaskProgram.ExchangeOutput {
     this.onReady = onReady;
   }
 
-  /** {@code isSuperlinear} is that of the task's {@link CreditPool.Stage}s. */
+  /**
+   * {@code isSuperlinear} is that of the task's {@link CreditPool.Stage}s, and {@code relationIds}
+   * are the sources of its plan.
+   */
   public void open(
       EventLoop loop,
       Peers peers,
       CreditPool credits,
       List<WorkerEndpoint> members,
       int exchangeCount,
-      boolean isSuperlinear) {
+      boolean isSuperlinear,
+      Set<Long> relationIds) {
     ChannelLimits limits = ChannelLimits.fromTaskCount(members.size());
     Supplier<List<CreditPool.Account>> accountFactory =
         () ->
             IntStream.rangeClosed(1, exchangeCount)
                 .mapToObj(index -> new CreditPool.Stage(index, isSuperlinear))
-                .map(stage -> credits.openAccount(stage, limits.exclusiveCost()))
+                .map(
+                    stage -> {
+                      CreditPool.Account account =
+                          credits.openAccount(stage, limits.exclusiveCost());
+                      account.setRelationIds(relationIds);
+                      return account;
+                    })
                 .toList();
     for (int exchange = 0; exchange < exchangeCount; exchange++) {
       awaitedSources.add(new BitSet());

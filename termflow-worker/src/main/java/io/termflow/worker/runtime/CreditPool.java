@@ -4,8 +4,8 @@ import io.termflow.core.Checks;
 import io.termflow.core.budget.Budget;
 import io.termflow.core.budget.Reservation;
 import io.termflow.protocol.runtime.EventLoop;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,9 +20,10 @@ import java.util.Set;
  *   <li>Each {@link Account} has an exclusive credit, so divisible input never waits for another
  *       view.
  *   <li>An account borrows at most a fixed share of the pool's free bytes, so some remain free.
- *   <li>Indivisible input that exceeds its share waits for the overdraft of its {@link Stage},
- *       which has one holder at a time. A holder waits only for later stages, so waits form no
- *       cycle, even across workers. {@code model/credits.pml} checks that.
+ *   <li>Indivisible input that exceeds its share waits for an overdraft. A {@link Stage} without a
+ *       holder always grants one, and a holder waits only for later stages, so waits form no cycle,
+ *       even across workers. {@code model/credits.pml} checks that. Input of other relations than
+ *       those of the stage's holders gets one too, while the total of all overdrafts is small.
  * </ol>
  */
 public final class CreditPool {
@@ -34,8 +35,11 @@ public final class CreditPool {
 
   private static final int INDIVISIBLE_SHARE_DIVISOR = 2;
 
+  /** A stage gets a further holder only while overdrafts total less than capacity / this. */
+  private static final int OVERDRAFT_SHARE_DIVISOR = 4;
+
   /**
-   * The inputs that share one overdraft.
+   * The inputs that queue for the same overdrafts.
    *
    * @param index 0 for tables and input views, and {@code e + 1} for exchange {@code e}; rows move
    *     only to higher indexes
@@ -48,7 +52,8 @@ public final class CreditPool {
   private final EventLoop loop;
   private final Budget budget;
   private final Reservation reservation;
-  private final Set<Stage> overdrawnStages = new HashSet<>();
+  private final long maxOverdrawnBytes;
+  private final Set<Account> overdrawnAccounts = new LinkedHashSet<>();
   private final Map<Account, Request> requests = new LinkedHashMap<>();
   private long freeBytes;
   private boolean isGrantScheduled;
@@ -59,6 +64,7 @@ public final class CreditPool {
     this.budget = budget;
     reservation = budget.createReservation("input credits");
     freeBytes = capacityBytes;
+    maxOverdrawnBytes = capacityBytes / OVERDRAFT_SHARE_DIVISOR;
   }
 
   public Account openAccount(Stage stage, long exclusiveBytes) {
@@ -88,6 +94,7 @@ public final class CreditPool {
   public final class Account {
     private final Stage stage;
     private final long exclusiveBytes;
+    private Set<Long> relationIds = Set.of();
     private long heldBytes;
     private boolean hasOverdraft;
     private boolean isClosed;
@@ -95,6 +102,11 @@ public final class CreditPool {
     private Account(Stage stage, long exclusiveBytes) {
       this.stage = stage;
       this.exclusiveBytes = exclusiveBytes;
+    }
+
+    /** Sets the relations from which the account's indivisible input comes. */
+    public void setRelationIds(Set<Long> relationIds) {
+      this.relationIds = relationIds;
     }
 
     public long getHeldBytes() {
@@ -164,7 +176,7 @@ public final class CreditPool {
       heldBytes = byteCount;
       if (hasOverdraft && heldBytes <= exclusiveBytes) {
         hasOverdraft = false;
-        overdrawnStages.remove(stage);
+        overdrawnAccounts.remove(this);
       }
       freeBytes -= getBorrowedBytes();
       reservation.releaseBytes(releasedBytes);
@@ -183,13 +195,30 @@ public final class CreditPool {
       if (tryAcquireBytes(byteCount)) {
         return true;
       }
-      if (isClosed || !overdrawnStages.add(stage)) {
+      if (isClosed || !canOverdraw()) {
         return false;
       }
+      overdrawnAccounts.add(this);
       freeBytes += getBorrowedBytes();
       hasOverdraft = true;
       setHeldBytes(heldBytes + byteCount);
       return true;
+    }
+
+    /** All views of a relation receive its large row, so they count as one holder of a stage. */
+    private boolean canOverdraw() {
+      boolean isStageOverdrawn = false;
+      long overdrawnBytes = 0;
+      for (Account holder : overdrawnAccounts) {
+        if (holder.stage.equals(stage)) {
+          if (holder.relationIds.equals(relationIds)) {
+            return false;
+          }
+          isStageOverdrawn = true;
+        }
+        overdrawnBytes += holder.heldBytes;
+      }
+      return !isStageOverdrawn || overdrawnBytes < maxOverdrawnBytes;
     }
 
     /** The holder of an overdraft borrows nothing, so that it must release the overdraft. */

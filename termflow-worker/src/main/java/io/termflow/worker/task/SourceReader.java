@@ -26,6 +26,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -402,8 +403,12 @@ final class SourceReader {
   /** Sends the fetch unless it must wait for the release of this task's earlier input. */
   private void acquireCredit(List<Read> reads) {
     long minReadBytes = 1;
+    long tableId = reads.getFirst().partition().tableId;
     for (Read read : reads) {
-      minReadBytes = Math.max(minReadBytes, read.partition().requiredBytes);
+      if (read.partition().requiredBytes > minReadBytes) {
+        minReadBytes = read.partition().requiredBytes;
+        tableId = read.partition().tableId;
+      }
     }
     long requiredBytes = minReadBytes;
     boolean isEmpty = account.getHeldBytes() == 0;
@@ -420,6 +425,7 @@ final class SourceReader {
     account.releaseBytes(creditBytes);
     if (isEmpty) {
       isFetching = true;
+      account.setRelationIds(Set.of(tableId));
       account.acquireBytes(requiredBytes, () -> sendFetch(reads, requiredBytes, requiredBytes));
     }
   }

@@ -26,8 +26,10 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -92,6 +94,10 @@ final class Task implements Scheduler.Job {
     RestoreMode mode = state.getRestoreMode(deployment);
     timeline = new RecoveryTimeline(services.loop(), deployment, mode);
     boolean isSuperlinear = state.getProgram().hasSuperlinearExpressions();
+    Set<Long> relationIds =
+        deployment.plan().sources().stream()
+            .map(source -> source.relationId())
+            .collect(Collectors.toUnmodifiableSet());
     sources =
         new SourceReader(
             services,
@@ -105,6 +111,7 @@ final class Task implements Scheduler.Job {
             services,
             deployment,
             isSuperlinear,
+            relationIds,
             wake,
             error -> failTask(FailureKind.QUERY, error, null));
     checkpoints =
@@ -134,7 +141,8 @@ final class Task implements Scheduler.Job {
         services.memory().getCredits(),
         deployment.members(),
         state.getProgram().getExchangeCount(),
-        isSuperlinear);
+        isSuperlinear,
+        relationIds);
     memory =
         new TaskMemory(
             services.loop(),

@@ -18,6 +18,7 @@ import io.termflow.worker.runtime.CreditPool;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -72,6 +73,7 @@ final class ViewSourceReader {
       WorkerServices services,
       Deploy deployment,
       boolean isSuperlinear,
+      Set<Long> relationIds,
       Runnable onReady,
       Consumer<TermflowException> onFailure) {
     account =
@@ -79,6 +81,7 @@ final class ViewSourceReader {
             .memory()
             .getCredits()
             .openAccount(new CreditPool.Stage(0, isSuperlinear), CreditPool.EXCLUSIVE_BYTES);
+    account.setRelationIds(relationIds);
     partCredit = new PartCredit(account, services.memory().getMaxPartBytes());
     netInput = new NetInput(services.memory().getBufferPool()::createSpace);
     this.services = services;

@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -116,7 +117,13 @@ class ChannelCreditTest {
       random = worker.random;
       channels = new TaskChannels(task, () -> {});
       channels.open(
-          worker.loop, worker.peers, worker.credits, List.of(SELF), EXCHANGE_COUNT, false);
+          worker.loop,
+          worker.peers,
+          worker.credits,
+          List.of(SELF),
+          EXCHANGE_COUNT,
+          false,
+          Set.of());
       worker.gate.raiseFence(task.viewId(), task.term());
       worker.gate.admitTask(task, channels);
       channels.beginEpoch(epoch);

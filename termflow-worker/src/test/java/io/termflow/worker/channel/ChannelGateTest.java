@@ -30,6 +30,7 @@ import io.termflow.worker.runtime.CreditPool;
 import io.termflow.worker.runtime.Peers;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -71,7 +72,7 @@ class ChannelGateTest {
   private void deployTerm(long term) {
     TaskId task = new TaskId(VIEW_ID, term, 0);
     TaskChannels channels = new TaskChannels(task, () -> wakeCount++);
-    channels.open(loop, peers, credits, List.of(SELF), 1, false);
+    channels.open(loop, peers, credits, List.of(SELF), 1, false, Set.of());
     gate.raiseFence(VIEW_ID, term);
     gate.admitTask(task, channels);
   }

@@ -20,6 +20,7 @@ import io.termflow.worker.runtime.Peers;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class TaskChannelsTest {
@@ -48,7 +49,8 @@ class TaskChannelsTest {
         new CreditPool(loop, Budget.createMemoryBudget("worker-0", 1 << 30), 1 << 20),
         List.of(self, self),
         1,
-        false);
+        false,
+        Set.of());
     channels.beginEpoch(1);
   }
 

@@ -12,6 +12,7 @@ import io.termflow.worker.runtime.CreditPool.Account;
 import io.termflow.worker.runtime.CreditPool.Stage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class CreditPoolTest {
@@ -81,6 +82,24 @@ class CreditPoolTest {
     requestBytes("source", SOURCES, OVERSIZED_BYTES);
     requestBytes("exchange", new Stage(1, false), OVERSIZED_BYTES);
     assertEquals(List.of("slow source", "source", "exchange"), grantedNames);
+  }
+
+  @Test
+  void relationsGetOneOverdraftEachUntilTheirTotalReachesItsLimit() {
+    // With a full budget, every large row needs an overdraft.
+    budget.createReservation("tasks").setReservedBytes(budget.getCapacityBytes());
+    List<Account> accounts = new ArrayList<>();
+    for (long relationId : new long[] {1, 1, 2, 2, 3, 4}) {
+      Account account = pool.openAccount(SOURCES, EXCLUSIVE_BYTES);
+      account.setRelationIds(Set.of(relationId));
+      account.acquireBytes(CAPACITY_BYTES / 10, () -> grantedNames.add("table " + relationId));
+      accounts.add(account);
+    }
+    assertEquals(List.of("table 1", "table 2", "table 3"), grantedNames);
+    requestBytes("exchange", new Stage(1, false), OVERSIZED_BYTES).close();
+    accounts.get(4).close();
+    cluster.runFor(1);
+    assertEquals(List.of("table 1", "table 2", "table 3", "exchange", "table 4"), grantedNames);
   }
 
   @Test
