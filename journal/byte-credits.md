@@ -85,5 +85,6 @@ In that run the heap was 40% full, and a worker's loop got 5% of a core on the o
 - Credit cannot be taken back from a running evaluation. Once long evaluations on large rows hold the
   pool, another view of the same relation with a superlinear expression waits for them if its row exceeds half of the free
   bytes ([HANG-44](hang-44-input-of-same-table.md)). So do views of other relations once overdrafts total a quarter of the pool.
+- A part of an input view is not divided to fit the available credit, so it waits like a large row, even if its rows are small.
 - Credit counts input, not what operators make of it: the decoded copy of the current batch, a join's
   output, or a checkpoint's chunks. See [CRASH-35](crash-35-table-functions-on-large-text.md).
