@@ -21,16 +21,22 @@ public final class Ports {
   private static final int END_PORT = 16_000;
   private static final int MAX_ATTEMPT_COUNT = 200;
 
+  /** Starts at a random position, so that concurrent processes rarely select the same ports. */
+  private static int nextPort = ThreadLocalRandom.current().nextInt(FIRST_PORT, END_PORT);
+
   private Ports() {}
 
   /**
-   * Returns the first of {@code portCount} consecutive free loopback ports, at a random position.
+   * Returns the first of {@code portCount} consecutive free loopback ports. Successive calls return
+   * disjoint ranges until all ports were used, because a starting process has not bound its own
+   * yet.
    */
-  public static int findFreeRange(int portCount) {
+  public static synchronized int findFreeRange(int portCount) {
     for (int attempt = 0;
         attempt < MAX_ATTEMPT_COUNT && portCount < END_PORT - FIRST_PORT;
         attempt++) {
-      int first = ThreadLocalRandom.current().nextInt(FIRST_PORT, END_PORT - portCount);
+      int first = nextPort + portCount <= END_PORT ? nextPort : FIRST_PORT;
+      nextPort = first + portCount;
       if (IntStream.range(first, first + portCount)
           .allMatch(port -> findBindFailure(new Address(LOOPBACK, port)) == null)) {
         return first;
