@@ -27,7 +27,7 @@ public final class FreightGenerator implements StepSource {
     rows =
         switch (workload) {
           case FREIGHT, EXAMPLES -> new IntegerKeyRows(hash, traffic);
-          case UNTUNED, IDIOMS, HOLDOUT -> new TextKeyRows(hash, traffic);
+          case UNTUNED, OPERATIONS, IDIOMS, HOLDOUT -> new TextKeyRows(hash, traffic);
         };
     rows.getReferenceTables()
         .forEach(table -> traffic.scheduleReferenceCopy(table.name(), table.rowCount()));

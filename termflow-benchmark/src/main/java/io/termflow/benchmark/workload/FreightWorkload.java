@@ -11,6 +11,8 @@ public enum FreightWorkload {
   EXAMPLES("freight"),
   /** 300 views with text keys, written without regard to the planner. */
   UNTUNED("untuned"),
+  /** 300 other such views, of which over a third cover all regions. */
+  OPERATIONS("untuned"),
   /** One view for each common way of writing a query. */
   IDIOMS("untuned"),
   /** 300 more such views. They are run only to report, never to find what to optimize. */

@@ -80,7 +80,7 @@ final class AnswerCheckerTest {
 
   /** A view of rare events can be empty at this rate. */
   @ParameterizedTest
-  @EnumSource(names = {"UNTUNED", "HOLDOUT"})
+  @EnumSource(names = {"UNTUNED", "OPERATIONS", "HOLDOUT"})
   void everyShapeWithTextKeysCanBeEvaluated(FreightWorkload workload) throws Exception {
     List<String> emptyViews = findEmptyViews(workload, ".*", 5);
     assertTrue(emptyViews.size() <= 20, emptyViews::toString);
