@@ -28,7 +28,9 @@ final class ArrayBinder {
 
   /** {@code castType} is the element type of a cast that encloses the constructor. */
   Expression bindConstructor(ExpressionNode.ArrayConstructor node, @Nullable DataType castType) {
-    List<Expression> elements = binder.bindAll(node.elements());
+    List<Expression> values = binder.bindAll(node.elements());
+    List<Expression> elements =
+        castType == null ? context.getCatalogTypes().convertAlternatives(values) : values;
     if (elements.isEmpty() && castType == null) {
       throw Errors.createError(
           SqlState.INDETERMINATE_DATATYPE, "cannot determine type of empty array");
@@ -38,12 +40,16 @@ final class ArrayBinder {
     }
     DataType type = castType == null ? BindContext.findCommonType("ARRAY", elements) : castType;
     CastContext castContext = castType == null ? CastContext.IMPLICIT : CastContext.EXPLICIT;
-    return elements.isEmpty()
-        ? createEmptyArray(type.getArrayType())
-        : new Expression.Call(
-            Expressions.ARRAY,
-            elements.stream().map(element -> context.coerceTo(element, type, castContext)).toList(),
-            type.getArrayType());
+    Expression array =
+        elements.isEmpty()
+            ? createEmptyArray(type.getArrayType())
+            : new Expression.Call(
+                Expressions.ARRAY,
+                elements.stream()
+                    .map(element -> context.coerceTo(element, type, castContext))
+                    .toList(),
+                type.getArrayType());
+    return castType == null ? context.getCatalogTypes().inheritType(array, elements) : array;
   }
 
   Expression bindSubscript(ExpressionNode.Subscript node) {
@@ -61,15 +67,17 @@ final class ArrayBinder {
       throw Errors.createError(
           SqlState.DATATYPE_MISMATCH, "type " + type + " does not support this subscript");
     }
-    return node.upper() == null
-        ? Expressions.createCall(
-            Expressions.SUBSCRIPT, type.getElementType(), operand, coerceSubscript(lower))
-        : Expressions.createCall(
-            Expressions.SUBSCRIPT,
-            type,
-            operand,
-            coerceSubscript(lower),
-            coerceSubscript(binder.bindExpression(node.upper())));
+    Expression result =
+        node.upper() == null
+            ? Expressions.createCall(
+                Expressions.SUBSCRIPT, type.getElementType(), operand, coerceSubscript(lower))
+            : Expressions.createCall(
+                Expressions.SUBSCRIPT,
+                type,
+                operand,
+                coerceSubscript(lower),
+                coerceSubscript(binder.bindExpression(node.upper())));
+    return context.getCatalogTypes().inheritType(result, List.of(operand));
   }
 
   /** Returns the elements of a constructor or a constant, and null for any other array. */

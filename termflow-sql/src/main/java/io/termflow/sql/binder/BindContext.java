@@ -129,7 +129,9 @@ final class BindContext {
   List<Assignment> createAssignments(List<? extends Expression> expressions) {
     List<Assignment> assignments = new ArrayList<>(expressions.size());
     for (Expression expression : expressions) {
-      assignments.add(new Assignment(createColumn(expression.type()), expression));
+      Column column = createColumn(expression.type());
+      assignments.add(
+          new Assignment(catalogTypes.inheritType(column, List.of(expression)), expression));
     }
     return assignments;
   }
@@ -396,7 +398,7 @@ final class BindContext {
     }
     call = parameters.inferParameters(call, arguments);
     if (groupingSetDepth == 0) {
-      return call;
+      return catalogTypes.inheritFromCall(call, name, arguments);
     }
     if (SIMPLIFIED_CALLS.contains(name)
         && (arguments.contains(call)
@@ -404,7 +406,8 @@ final class BindContext {
             || Expressions.getArguments(call).size() < arguments.size())) {
       simplifiedValues.add(call);
     }
-    return Volatility.markCall(name, arguments, call);
+    return catalogTypes.inheritFromCall(
+        Volatility.markCall(name, arguments, call), name, arguments);
   }
 
   /** Returns whether a query with grouping sets has a call that was reduced to {@code value}. */

@@ -221,14 +221,16 @@ final class CallBinder {
     }
     Expression filter =
         modifiers.filter() == null ? null : input.bindCondition(modifiers.filter(), "FILTER");
-    return grouping.addAggregate(
-        new Grouping.Call(
-            name,
-            coerced.subList(0, directCount),
-            modifiers.isDistinct(),
-            filter,
-            order,
-            signature.resultType()));
+    Expression result =
+        grouping.addAggregate(
+            new Grouping.Call(
+                name,
+                coerced.subList(0, directCount),
+                modifiers.isDistinct(),
+                filter,
+                order,
+                signature.resultType()));
+    return context.getCatalogTypes().inheritFromCall(result, name, arguments);
   }
 
   /** The row in count(DISTINCT (a, b)) is never NULL, so it becomes TRUE and then its fields. */

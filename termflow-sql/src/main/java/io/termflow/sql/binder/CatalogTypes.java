@@ -1,5 +1,7 @@
 package io.termflow.sql.binder;
 
+import static java.util.Objects.requireNonNull;
+
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Value;
@@ -7,21 +9,26 @@ import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.plan.Expression.Column;
 import io.termflow.dataflow.plan.Expression.Literal;
 import io.termflow.sql.analysis.Lists;
 import io.termflow.sql.analysis.PlanDefect;
 import io.termflow.sql.ast.TypeName;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Binds the catalog types name and "char", which are represented by text, and oid, which is
- * represented by bigint. Only the result of a cast is known to have such a type. If a statement
- * passes that result on, it may not contain an operation for which the type would matter.
+ * represented by bigint. The result of a cast has such a type, and so have the columns and calls
+ * that return it. If a statement passes that result on, it may not contain an operation on a value
+ * of unknown origin for which the type would matter.
  */
 final class CatalogTypes {
   private enum Type {
@@ -30,9 +37,12 @@ final class CatalogTypes {
     OID
   }
 
-  /** The result of a cast. */
+  /** A value of a catalog type. */
   private static final class Result {
     final Type type;
+
+    /** False if the value has inherited its type. */
+    final boolean isCast;
 
     /** The value without the check that a "char" sorts like its text. */
     final Expression uncheckedValue;
@@ -43,8 +53,10 @@ final class CatalogTypes {
     /** Whether an operation that knows the type has consumed it. */
     boolean isConsumed;
 
-    Result(Type type, Expression uncheckedValue, boolean canWrap) {
+    Result(Type type, boolean isCast, Expression uncheckedValue, boolean canWrap) {
       this.type = type;
+      this.isCast = isCast;
+      this.isConsumed = !isCast;
       this.uncheckedValue = uncheckedValue;
       this.canWrap = canWrap;
     }
@@ -55,12 +67,20 @@ final class CatalogTypes {
   private static final Set<TypeKind> SIGNED_KINDS = Set.of(TypeKind.SMALLINT, TypeKind.INTEGER);
   private static final Set<TypeKind> TEXT_KINDS =
       Set.of(TypeKind.UNKNOWN, TypeKind.TEXT, TypeKind.VARCHAR, TypeKind.CHAR);
+  private static final Map<Type, Set<TypeKind>> IMPLICIT_SOURCES =
+      Map.of(
+          Type.NAME,
+          TEXT_KINDS,
+          Type.OID,
+          Set.of(TypeKind.SMALLINT, TypeKind.INTEGER, TypeKind.BIGINT));
   private static final Set<String> EQUALITIES =
       Set.of(Expressions.IN, Expressions.IS_NOT_DISTINCT, Expressions.NULLIF, "!=");
   private static final String JSON_CONVERSIONS =
       "(array_)?to_jsonb?|jsonb?_(build_\\w+|(object_)?agg)";
 
   private final BindContext context;
+
+  private final Map<Column, Result> resultsByColumn = new HashMap<>();
 
   @SuppressWarnings("IdentityHashMapUsage") // An equal expression can have another type.
   private final Map<Expression, Result> results = new IdentityHashMap<>();
@@ -85,14 +105,14 @@ final class CatalogTypes {
   Expression bindCast(Expression operand, TypeName name) {
     DataType type = TypeBinder.bindType(name);
     Type target = TYPES_BY_NAME.get(name.name());
-    Result source = results.get(operand);
+    Result source = findResult(operand);
     Expression value = source == null ? operand : source.uncheckedValue;
     if (source != null) {
       source.isConsumed = true;
     }
     if (target != null) {
       return canConvert(target, value) || context.hasStrictInput()
-          ? convertTo(target, value, type)
+          ? convertTo(target, value, type, /* isCast= */ true)
           : context.resolveCast(value, type);
     }
     if (type.getElementType().kind() == TypeKind.INTEGER) {
@@ -120,13 +140,120 @@ final class CatalogTypes {
     if (Expressions.isComparison(name) || EQUALITIES.contains(name)) {
       return convertOperands(arguments, name.equals(Expressions.NULLIF));
     }
-    return name.matches(JSON_CONVERSIONS)
-        ? Lists.mapList(arguments, this::convertForJson)
-        : arguments;
+    if (name.matches(JSON_CONVERSIONS)) {
+      return Lists.mapList(arguments, this::convertForJson);
+    }
+    PolymorphicCall call = PolymorphicCall.create(name, arguments);
+    List<Expression> values = Lists.mapList(call.indexes(), arguments::get);
+    if (findCommonType(values) instanceof Type type) {
+      List<Expression> converted = new ArrayList<>(arguments);
+      boolean hasArray = values.stream().anyMatch(value -> value.type().kind().isArray());
+      for (int index : call.indexes()) {
+        boolean isArray = call.isArray(index, hasArray);
+        converted.set(index, convertAlternative(type, arguments.get(index), isArray));
+      }
+      return converted;
+    }
+    return arguments;
+  }
+
+  /** Gives {@code result} the catalog type of the converted {@code arguments} that it returns. */
+  <T extends Expression> T inheritFromCall(T result, String name, List<Expression> arguments) {
+    if (results.isEmpty()) {
+      return result;
+    }
+    PolymorphicCall call = PolymorphicCall.create(name, arguments);
+    List<Expression> values = Lists.mapList(call.indexes(), arguments::get);
+    // PostgreSQL computes the extremes of name and "char" as text.
+    boolean isExtreme = name.equals("min") || name.equals("max");
+    return isExtreme && findCommonType(values) != Type.OID ? result : inheritType(result, values);
+  }
+
+  /** Gives {@code result}, which is one of {@code values} or holds them, their catalog type. */
+  <T extends Expression> T inheritType(T result, List<? extends Expression> values) {
+    if (findCommonType(values) instanceof Type type
+        && result.type().getElementType().kind() == getRepresentation(type).kind()
+        && findResult(result) == null) {
+      Result inherited = new Result(type, /* isCast= */ false, result, type == Type.OID);
+      if (result instanceof Column column) {
+        resultsByColumn.put(column, inherited);
+      } else {
+        results.put(result, inherited);
+      }
+    }
+    return result;
+  }
+
+  /** Converts the alternative {@code values} of one result to their common catalog type. */
+  List<Expression> convertAlternatives(List<Expression> values) {
+    if (findCommonType(values) instanceof Type type) {
+      boolean isArray = values.stream().anyMatch(value -> value.type().kind().isArray());
+      return Lists.mapList(values, value -> convertAlternative(type, value, isArray));
+    }
+    return values;
+  }
+
+  /** Converts {@code operand}, an array if {@code isArray}, for a comparison with {@code other}. */
+  Expression convertOperand(Expression operand, boolean isArray, Expression other) {
+    if (findResult(other) instanceof Result known
+        && (known.type == Type.OID
+            ? canBeNegativeInteger(operand) || isUntypedLiteral(operand)
+            : BindContext.isUntyped(operand))) {
+      DataType type = getRepresentation(known.type);
+      Expression converted =
+          convertTo(known.type, operand, isArray ? type.getArrayType() : type, known.isCast);
+      results.remove(converted);
+      return converted;
+    }
+    return operand;
+  }
+
+  private @Nullable Result findResult(Expression value) {
+    return value instanceof Column column ? resultsByColumn.get(column) : results.get(value);
+  }
+
+  /** Returns null unless PostgreSQL resolves {@code values} to a catalog type. */
+  private @Nullable Type findCommonType(List<? extends Expression> values) {
+    if (results.isEmpty()) {
+      return null;
+    }
+    Type common = null;
+    Set<TypeKind> otherKinds = EnumSet.noneOf(TypeKind.class);
+    for (Expression value : values) {
+      Result result = findResult(value);
+      if (result == null) {
+        otherKinds.add(value.type().getElementType().kind());
+      } else if (common == null) {
+        // The types name and text convert to each other, so the earlier one prevails.
+        if (otherKinds.contains(TypeKind.TEXT)) {
+          return null;
+        }
+        common = result.type;
+      } else if (common != result.type) {
+        return null;
+      }
+    }
+    otherKinds.remove(TypeKind.UNKNOWN);
+    return common != null && IMPLICIT_SOURCES.getOrDefault(common, Set.of()).containsAll(otherKinds)
+        ? common
+        : null;
+  }
+
+  private Expression convertAlternative(Type type, Expression value, boolean isArray) {
+    if (findResult(value) != null || value.equals(Expressions.createNull(DataType.UNKNOWN))) {
+      return value;
+    }
+    DataType element = getRepresentation(type);
+    DataType target =
+        BindContext.isUntyped(value) && isArray
+            ? element.getArrayType()
+            : withShapeOf(value, element);
+    return convertTo(type, value, target, /* isCast= */ false);
   }
 
   private List<Expression> convertOperands(List<Expression> operands, boolean isReturned) {
-    List<Result> known = operands.stream().map(results::get).filter(Objects::nonNull).toList();
+    List<Expression> known =
+        operands.stream().filter(operand -> findResult(operand) != null).toList();
     if (known.isEmpty()) {
       if (operands.stream().anyMatch(operand -> operand.type().kind() == TypeKind.BIGINT)
           && operands.stream().anyMatch(CatalogTypes::canBeNegativeInteger)) {
@@ -134,26 +261,15 @@ final class CatalogTypes {
       }
       return operands;
     }
-    known.forEach(result -> result.isConsumed |= !isReturned);
-    Type type = known.getFirst().type;
+    known.forEach(operand -> requireNonNull(findResult(operand)).isConsumed |= !isReturned);
+    Expression first = known.getFirst();
     return Lists.mapList(
-        operands,
-        operand -> {
-          if (type == Type.OID
-              ? canBeNegativeInteger(operand)
-              : operand instanceof Literal && BindContext.isUntyped(operand)) {
-            Expression converted =
-                convertTo(type, operand, type == Type.OID ? DataType.BIGINT : DataType.TEXT);
-            results.remove(converted);
-            return converted;
-          }
-          return operand;
-        });
+        operands, operand -> convertOperand(operand, first.type().kind().isArray(), first));
   }
 
   /** An oid is a string in JSON. */
   private Expression convertForJson(Expression argument) {
-    if (results.get(argument) instanceof Result result && result.type == Type.OID) {
+    if (findResult(argument) instanceof Result result && result.type == Type.OID) {
       result.isConsumed = true;
       context.getAvoidedDefects().add(PlanDefect.CATALOG_TYPE_CONVERSION);
       return context.resolveCast(argument, withShapeOf(argument, DataType.TEXT));
@@ -173,7 +289,8 @@ final class CatalogTypes {
         || (target == Type.OID && (source == TypeKind.SMALLINT || source == TypeKind.BIGINT));
   }
 
-  private Expression convertTo(Type target, Expression operand, DataType type) {
+  /** Without {@code isCast}, release 9ed61b1f omitted the conversion. */
+  private Expression convertTo(Type target, Expression operand, DataType type, boolean isCast) {
     TypeKind source = operand.type().getElementType().kind();
     boolean isText = TEXT_KINDS.contains(source);
     if (!canConvert(target, operand)) {
@@ -187,7 +304,7 @@ final class CatalogTypes {
     boolean isScalarText =
         (isText || target == Type.NAME) && target != Type.OID && !type.kind().isArray();
     PlanDefect defect =
-        isScalarText ? PlanDefect.CATALOG_TYPE_RANGE : PlanDefect.CATALOG_TYPE_CONVERSION;
+        isScalarText && isCast ? PlanDefect.CATALOG_TYPE_RANGE : PlanDefect.CATALOG_TYPE_CONVERSION;
     Expression value =
         switch (target) {
           case NAME ->
@@ -207,7 +324,8 @@ final class CatalogTypes {
         target == Type.CHAR && context.hasStrictInput()
             ? foldLiteral(context.resolveCall(Expressions.CHECK_ASCII_CHAR, value))
             : value;
-    results.put(checked, new Result(target, value, target == Type.OID && canWrap(operand, value)));
+    results.put(
+        checked, new Result(target, isCast, value, target == Type.OID && canWrap(operand, value)));
     return checked;
   }
 
@@ -244,6 +362,14 @@ final class CatalogTypes {
       throw TermflowException.createUnsupported(
           operation + " in a statement that passes on a value of type " + typeName);
     }
+  }
+
+  private static boolean isUntypedLiteral(Expression operand) {
+    return operand instanceof Literal && BindContext.isUntyped(operand);
+  }
+
+  private static DataType getRepresentation(Type type) {
+    return type == Type.OID ? DataType.BIGINT : DataType.TEXT;
   }
 
   private static boolean canBeNegativeInteger(Expression operand) {

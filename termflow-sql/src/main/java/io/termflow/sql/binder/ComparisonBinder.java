@@ -117,8 +117,12 @@ final class ComparisonBinder {
   }
 
   Expression bindArrayComparison(ArrayComparison comparison) {
-    Expression left = binder.bindExpression(comparison.left());
-    Expression array = bindComparedArray(comparison, left.type());
+    Expression operand = binder.bindExpression(comparison.left());
+    Expression array = bindComparedArray(comparison, operand);
+    Expression left =
+        Expressions.isComparison(comparison.symbol())
+            ? context.getCatalogTypes().convertOperand(operand, /* isArray= */ false, array)
+            : operand;
     List<Expression> elements = ArrayBinder.findElements(array);
     if (elements == null || elements.isEmpty()) {
       Expression element = Expressions.createNull(array.type().getElementType());
@@ -175,13 +179,17 @@ final class ComparisonBinder {
   }
 
   /** An untyped array takes the element type that the operator expects. */
-  private Expression bindComparedArray(ArrayComparison comparison, DataType leftType) {
+  private Expression bindComparedArray(ArrayComparison comparison, Expression left) {
+    DataType leftType = left.type();
     ExpressionNode node = comparison.array();
     if ((node instanceof ExpressionNode.Cast cast ? cast.operand() : node)
         instanceof ExpressionNode.ParameterReference(int number)) {
       context.getParameters().markInlined(number);
     }
     Expression array = binder.bindExpression(node);
+    if (Expressions.isComparison(comparison.symbol())) {
+      array = context.getCatalogTypes().convertOperand(array, /* isArray= */ true, left);
+    }
     if (BindContext.isUntyped(array)) {
       DataType elementType =
           Expressions.isComparison(comparison.symbol()) && leftType.kind() != TypeKind.VARCHAR

@@ -180,8 +180,11 @@ final class ExpressionBinder {
       case ArrayConstructor array -> new ArrayBinder(this).bindConstructor(array, null);
       case ExpressionNode.ArraySubquery array -> {
         Expression elements = clause.getSubquery(node, () -> bindArraySubquery(array)).value();
+        Expression empty = ArrayBinder.createEmptyArray(elements.type());
         yield context.resolveCall(
-            Expressions.COALESCE, elements, ArrayBinder.createEmptyArray(elements.type()));
+            Expressions.COALESCE,
+            elements,
+            context.getCatalogTypes().inheritType(empty, List.of(elements)));
       }
       case ExpressionNode.Subscript subscript -> new ArrayBinder(this).bindSubscript(subscript);
       case StringConstant _, NumberConstant _, BooleanConstant _, ParameterReference _ ->
@@ -268,6 +271,7 @@ final class ExpressionBinder {
     AggregateFunction function =
         new AggregateFunction(
             context.createColumn(element.type().getArrayType()), "array_agg", List.of(element));
+    context.getCatalogTypes().inheritType(function.column(), List.of(element));
     LogicalPlan plan = new LogicalPlan.Aggregate(relation.plan(), List.of(), List.of(function));
     return addApply(
         LogicalPlan.Apply.Kind.SCALAR,

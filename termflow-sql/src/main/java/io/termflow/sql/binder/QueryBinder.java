@@ -147,6 +147,8 @@ final class QueryBinder {
       Clause clause = new Clause(environment, Scope.EMPTY, "VALUES");
       rows.add(new Row(new ExpressionBinder(clause).bindAll(nodes), clause));
     }
+    List<List<Expression>> columnValues =
+        convertCatalogTypes(rows.stream().map(Row::values).toList(), context);
     List<DataType> types = new ArrayList<>();
     List<String> names = new ArrayList<>();
     for (int index = 0; index < values.rows().getFirst().size(); index++) {
@@ -163,7 +165,36 @@ final class QueryBinder {
       types.add(type);
       names.add("column" + (column + 1));
     }
-    return new BoundRelation(createValuesPlan(rows, types, context), names, Map.of());
+    return createRelation(createValuesPlan(rows, types, context), names, columnValues, context);
+  }
+
+  /** Converts each column of {@code rows} in place, and returns the values by column. */
+  private static List<List<Expression>> convertCatalogTypes(
+      List<List<Expression>> rows, BindContext context) {
+    List<List<Expression>> columnValues = new ArrayList<>();
+    for (int index = 0; index < rows.getFirst().size(); index++) {
+      int column = index;
+      List<Expression> values =
+          context
+              .getCatalogTypes()
+              .convertAlternatives(rows.stream().map(row -> row.get(column)).toList());
+      for (int row = 0; row < rows.size(); row++) {
+        rows.get(row).set(column, values.get(row));
+      }
+      columnValues.add(values);
+    }
+    return columnValues;
+  }
+
+  private static BoundRelation createRelation(
+      LogicalPlan plan,
+      List<String> names,
+      List<List<Expression>> columnValues,
+      BindContext context) {
+    for (int index = 0; index < names.size(); index++) {
+      context.getCatalogTypes().inheritType(plan.getColumns().get(index), columnValues.get(index));
+    }
+    return new BoundRelation(plan, names, Map.of());
   }
 
   private static BoundRelation bindSetOperation(SetOperation operation, Environment environment) {
@@ -273,6 +304,7 @@ final class QueryBinder {
     String construct = operation.operator().name();
     List<String> names = inputs.getFirst().names();
     List<List<Expression>> values = inputs.stream().map(BoundRelation::getValues).toList();
+    List<List<Expression>> columnValues = convertCatalogTypes(values, context);
     List<DataType> types =
         IntStream.range(0, names.size())
             .mapToObj(
@@ -294,11 +326,12 @@ final class QueryBinder {
               .toList();
       plans.add(coerced.equals(input.getColumns()) ? input : context.createProject(input, coerced));
     }
-    return new BoundRelation(
+    return createRelation(
         combineInputs(
             LogicalPlan.SetOperation.Kind.valueOf(construct), operation.isAll(), plans, context),
         names,
-        Map.of());
+        columnValues,
+        context);
   }
 
   private static LogicalPlan combineInputs(

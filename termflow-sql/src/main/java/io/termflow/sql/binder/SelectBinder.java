@@ -184,6 +184,11 @@ final class SelectBinder {
     if (columns.size() > names.size()) {
       plan = context.createProject(plan, columns.subList(0, names.size()));
     }
+    for (int index = 0; index < names.size(); index++) {
+      context
+          .getCatalogTypes()
+          .inheritType(plan.getColumns().get(index), List.of(outputValues.get(index)));
+    }
     return new BoundRelation(plan, names, untypedValues);
   }
 

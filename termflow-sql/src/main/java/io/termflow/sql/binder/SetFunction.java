@@ -94,7 +94,9 @@ record SetFunction(
       throw createUndefined("unnest", arrays);
     }
     if (arrays.size() == 1) {
-      return expandArray(arrays.getFirst());
+      return expandArray(arrays.getFirst())
+          .withProjection(
+              element -> List.of(context.getCatalogTypes().inheritType(element, arrays)));
     }
     Expression length =
         context.resolveCall(
@@ -106,8 +108,15 @@ record SetFunction(
                 arrays.stream()
                     .<Expression>map(
                         array ->
-                            Expressions.createCall(
-                                Expressions.SUBSCRIPT, array.type().getElementType(), array, index))
+                            context
+                                .getCatalogTypes()
+                                .inheritType(
+                                    Expressions.createCall(
+                                        Expressions.SUBSCRIPT,
+                                        array.type().getElementType(),
+                                        array,
+                                        index),
+                                    List.of(array)))
                     .toList());
   }
 

@@ -139,7 +139,7 @@ final class WindowBinder {
               .add(
                   new WindowFunction(
                       column, name, bound.arguments(), bound.filter(), bound.frame()));
-          return column;
+          return context.getCatalogTypes().inheritFromCall(column, name, arguments);
         });
   }
 
