@@ -308,7 +308,7 @@ def test_last_write_is_the_position_of_the_preceding_write(client, mode):
     assert results[1::2] == [[("0:1",)], [("0:2",)], [("0:3",)]]
 
 
-@pytest.mark.open_bug("LOSS-60")
+@pytest.mark.open_bug("PROMISE-62")
 def test_read_under_the_name_of_a_dropped_table_keeps_that_table(client):
     script = "DROP TABLE archive; ALTER TABLE events RENAME TO archive; BEGIN; TABLE archive; SELECT 1 / 0"
     assert run_script(client, script, "query") in ("22012", "40003")

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Commits {@link StagedDefinitions} in one catalog change, after a {@link ViewBuilder} has done all
@@ -33,13 +34,18 @@ public final class Publication {
   private final ViewBuilder views;
   private final Cancellation cancellation;
 
+  private final @Nullable DeferredDrops deferredDrops;
+
   private long publishedVersion;
 
+  /** With {@code deferredDrops}, the publication destroys no data. */
   public Publication(
       Services services,
       StagedDefinitions definitions,
       ViewBuilder views,
+      @Nullable DeferredDrops deferredDrops,
       Cancellation cancellation) {
+    this.deferredDrops = deferredDrops;
     this.services = services;
     this.definitions = definitions;
     this.views = views;
@@ -72,7 +78,11 @@ public final class Publication {
   private void publishWithRetries(ReplaceViews replacements) {
     CatalogVersion committed = services.catalogCache().getCached();
     while (true) {
-      PublishDefinitions change = createChange(definitions.getCatalog(committed), replacements);
+      CatalogVersion catalog = definitions.getCatalog(committed);
+      if (deferredDrops != null) {
+        catalog = deferredDrops.retainData(catalog, replacements.replacementIds().keySet());
+      }
+      PublishDefinitions change = createChange(catalog, replacements);
       if (change.hasOnlyDrops() && change.droppedIds().isEmpty()) {
         return;
       }

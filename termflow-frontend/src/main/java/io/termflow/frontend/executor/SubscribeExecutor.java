@@ -105,6 +105,7 @@ final class SubscribeExecutor {
     }
     execution.checkPlanDefects(subscribe.view());
     EpochSteps next = awaitStep(sentEpoch, /* hasSentHeader= */ false);
+    execution.session.getTransaction().commitDeferredDrops();
     client.beginCopyOut(
         subscribe.options().format() == CopyOptions.Format.BINARY, 2 + viewTypes.size());
     client.sendCopyData(encoder::writeHeader);

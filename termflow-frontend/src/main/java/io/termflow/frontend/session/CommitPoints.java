@@ -321,7 +321,7 @@ final class CommitPoints {
     if (!canCommitEarly()) {
       throw createBlockError(problem);
     }
-    transaction.commitEarly(/* publishesDefinitions= */ true);
+    transaction.publishWithoutDrops();
   }
 
   private static TermflowException createBlockError(String problem) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.frontend.definition.DeferredDrops;
 import io.termflow.frontend.definition.StagedDefinitions;
 import io.termflow.frontend.definition.ViewBuilder;
 import io.termflow.frontend.settings.Settings;
@@ -15,6 +16,7 @@ import io.termflow.protocol.message.CatalogMessage.CatalogChange;
 import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.model.Relation;
 import io.termflow.sql.ast.StatementNode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
@@ -40,11 +42,15 @@ public final class Transaction {
   private final StagedDefinitions definitions;
   private final TransactionWrites writes;
 
+  /** The relations and columns that an early publication has renamed instead of dropping them. */
+  private final List<String> retainedNames = new ArrayList<>();
+
   private @Nullable TransactionBlock block;
   private @Nullable Start start;
   private @Nullable WriteIdScope scope;
   private @Nullable Long startMicros;
   private boolean hasCommittedEarly;
+  private boolean hasDeferredDrops;
   private boolean hasDependentStatement;
   private boolean isCommitUnrepeatable;
 
@@ -248,11 +254,42 @@ public final class Transaction {
 
   /** Commits the changes so far, although more statements follow. */
   void commitEarly(boolean publishesDefinitions) {
+    runEarlyCommit(() -> hasCommittedEarly |= commitChanges(publishesDefinitions));
+  }
+
+  /** Commits the changes so far, except that those which destroy data remain staged. */
+  void publishWithoutDrops() {
+    if (!definitions.hasDestructiveChange()) {
+      commitEarly(/* publishesDefinitions= */ true);
+      return;
+    }
+    runEarlyCommit(
+        () -> {
+          DeferredDrops drops = new DeferredDrops(definitions);
+          hasCommittedEarly |= commitChanges(/* publishesDefinitions= */ true, drops);
+          hasDeferredDrops = true;
+          retainedNames.addAll(drops.listDescriptions());
+          recordStart(session.getPendingWriteId().peekId());
+          try {
+            drops.stageDrops(session.services.catalogCache().getCached());
+          } catch (TermflowException failure) {
+            throw UnknownOutcomes.createError("the definitions were applied in part", failure);
+          }
+        });
+  }
+
+  /** Follows the start of a subscription, after which the batch can only end with an error. */
+  public void commitDeferredDrops() {
+    if (hasDeferredDrops && (block == null || !block.hasOwnChanges())) {
+      commitEarly(/* publishesDefinitions= */ true);
+    }
+  }
+
+  private void runEarlyCommit(Runnable commit) {
     if (block == null) {
-      session.batch.commitChanges(
-          session, () -> hasCommittedEarly |= commitChanges(publishesDefinitions));
+      session.batch.commitChanges(session, commit);
     } else {
-      hasCommittedEarly |= commitChanges(publishesDefinitions);
+      commit.run();
       block.handleEarlyCommit();
     }
   }
@@ -298,18 +335,27 @@ public final class Transaction {
 
   /** Returns whether other sessions can see a change. */
   private boolean commitChanges(boolean publishesDefinitions) {
+    return commitChanges(publishesDefinitions, /* deferredDrops= */ null);
+  }
+
+  private boolean commitChanges(
+      boolean publishesDefinitions, @Nullable DeferredDrops deferredDrops) {
     if (isCommitUnrepeatable) {
       markIncomplete();
     }
     boolean hasWrites = !writes.listWrites().isEmpty();
     boolean hasVisibleEffect = false;
     if (hasWrites || (publishesDefinitions && !definitions.isEmpty())) {
-      TransactionCommit commit = new TransactionCommit(session, writes, definitions);
+      TransactionCommit commit = new TransactionCommit(session, writes, definitions, deferredDrops);
       commit.commitChanges(publishesDefinitions);
       hasVisibleEffect = commit.hasVisibleEffect();
     }
     if (publishesDefinitions) {
       definitions.clear();
+      if (deferredDrops == null) {
+        hasDeferredDrops = false;
+        retainedNames.clear();
+      }
     }
     if (block != null) {
       writes.clear();
@@ -399,7 +445,11 @@ public final class Transaction {
     return hasCommittedEarly
         ? UnknownOutcomes.createError(
             "a part of the query or pipeline was applied before it failed with "
-                + failure.getSqlState().getCode(),
+                + failure.getSqlState().getCode()
+                + (retainedNames.isEmpty()
+                    ? ""
+                    : ", and the data that it drops remains in "
+                        + String.join(", ", retainedNames)),
             failure)
         : failure;
   }
@@ -415,6 +465,7 @@ public final class Transaction {
   void finishBatch() {
     scope = null;
     hasCommittedEarly = false;
+    retainedNames.clear();
     if (block == null) {
       startMicros = null;
     }
@@ -423,5 +474,6 @@ public final class Transaction {
   void discardChanges() {
     writes.close();
     definitions.clear();
+    hasDeferredDrops = false;
   }
 }

@@ -6,6 +6,7 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.cluster.CatalogVersion;
+import io.termflow.frontend.definition.DeferredDrops;
 import io.termflow.frontend.definition.Publication;
 import io.termflow.frontend.definition.StagedDefinitions;
 import io.termflow.frontend.definition.ViewBuilder;
@@ -18,6 +19,7 @@ import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.SqlRole;
 import io.termflow.sql.ast.UtilityStatement;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One commit of a {@link Transaction}. No commit spans two tables' logs or the catalog, so it first
@@ -28,9 +30,15 @@ final class TransactionCommit {
   private final Session session;
   private final TransactionWrites writes;
   private final StagedDefinitions definitions;
+  private final @Nullable DeferredDrops deferredDrops;
   private boolean hasVisibleEffect;
 
-  TransactionCommit(Session session, TransactionWrites writes, StagedDefinitions definitions) {
+  TransactionCommit(
+      Session session,
+      TransactionWrites writes,
+      StagedDefinitions definitions,
+      @Nullable DeferredDrops deferredDrops) {
+    this.deferredDrops = deferredDrops;
     this.session = session;
     this.writes = writes;
     this.definitions = definitions;
@@ -87,7 +95,7 @@ final class TransactionCommit {
       writes.commitTables(visibleWrites);
     }
     try {
-      new Publication(session.services, definitions, views, cancellation)
+      new Publication(session.services, definitions, views, deferredDrops, cancellation)
           .publishDefinitions(/* followsWrites= */ !visibleWrites.isEmpty());
     } catch (TermflowException failure) {
       throw visibleWrites.isEmpty()
