@@ -38,3 +38,14 @@ assumed a repeat, and if a limit has split an attempt, since the other attempt c
 
 **Tests.** `tests/write_ids/`: 34 of its first 38 cases fail with `9ed61b1f`; the other four check what must keep working.
 `DiskFormatTest` repeats ids that earlier releases stored without a digest.
+
+## What the first digests missed
+
+An independent tester lost rows in two more ways, both through tables that the batch creates and that therefore have no stored id.
+
+- `CREATE TABLE staging; INSERT INTO staging ...; INSERT INTO events TABLE staging` with other rows and the same id skipped the second write, whose text was equal.
+  Its digest now includes the writes to the batch's new tables. A digest in the derived producer's name would have added a producer to the log for each load.
+- The repeat of a block skips all of its tables and definitions, but compared only the first table's writes. The digest now covers the others too.
+
+A restore also gave the derived producers of all dropped tables one name, and failed on their sequences. It now omits them.
+`tests/write_ids/test_reuse_with_new_tables.py` and `tests/backup/test_derived_write_ids.py` show the three.

@@ -1,14 +1,16 @@
-# WRONG-105: an operand beside a `"char"`, `name` or `oid` keeps its own type
+# WRONG-105: an operand beside a `"char"`, `name` or `oid` kept its own type
 
-**Found by** an independent tester of the SQL. It is open.
+**Found by** an independent tester of the SQL.
 
-**Symptom.** `coalesce(s::"char", 'abc')` gives `abc` instead of `a`, and `greatest(n::oid, -5)` treats -5 as negative. So do `CASE`, `UNION`, and a
-comparison with a subquery's column of such a type. Only a value outside the type's range shows it. Cast that operand too.
+**Symptom.** `coalesce(s::"char", 'abc')` gave `abc` instead of `a`, and `greatest(n::oid, -5)` treated -5 as negative. So did `CASE`, `UNION`, and a
+comparison with a subquery's column of such a type.
 
-**Cause.** These types are represented by `text` and `bigint`. `CatalogTypes` knows the type only of a cast's direct result, and converts the other
-operands only in comparisons and JSON functions.
+**Cause.** These types are represented by `text` and `bigint`, and `CatalogTypes` knew the type only of a cast's direct result.
 
-**Not chosen.** Refusing each comparison with a longer literal in a statement that passes on a `"char"` would also refuse comparisons of unrelated text
-columns, such as `nspname = 'public'` in a catalog query. A fix must carry the type with the columns of subqueries and set operations.
+**Fix.** The columns of subqueries, set operations and `VALUES` inherit the type, and so do the calls in `PolymorphicCall`.
 
-**Test.** `tests/sql/test_catalog_types.py`.
+**Not chosen.** Refusing each comparison with a longer literal would also refuse `nspname = 'public'` in a catalog query. Three more kinds of `DataType` would
+need a case in every operator and stored plan, for types that no table has.
+
+**Test.** `tests/sql/test_catalog_types.py` compares 680 combinations of a source and a use with PostgreSQL. The first version of the fix missed `unnest` of
+several arrays, and `ARRAY(SELECT ...)`, whose empty result was an array of `text`.

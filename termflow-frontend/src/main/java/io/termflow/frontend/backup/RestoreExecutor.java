@@ -30,7 +30,6 @@ import io.termflow.protocol.message.LogMessage.ProducerPosition;
 import io.termflow.protocol.message.LogMessage.RecordWriteId;
 import io.termflow.protocol.message.LogMessage.StoreState;
 import io.termflow.protocol.message.LogMessage.WriteId;
-import io.termflow.protocol.message.LogMessage.WriteResult;
 import io.termflow.protocol.model.InputBinding;
 import io.termflow.protocol.model.Predecessor;
 import io.termflow.protocol.model.Relation;
@@ -176,7 +175,13 @@ final class RestoreExecutor {
   }
 
   /** Retention and Kafka input start only once the rows, positions and views are complete. */
-  private void createTable(Relation.Table saved) {
+  private void createTable(Relation.Table backedUp) {
+    // Until its connector is attached, a read would fence the log at the rename count, which the
+    // connector's error reports lack.
+    Relation.Table saved =
+        backedUp.kafka() == null
+            ? backedUp
+            : backedUp.withSchema(backedUp.name(), backedUp.columns(), 0);
     Relation.Table template = saved.withId(0).withRetention(-1).withKafka(null);
     tables.put(
         saved.id(),
@@ -222,17 +227,15 @@ final class RestoreExecutor {
             producers.stream().map(this::writeProducer).toArray(CompletableFuture<?>[]::new)));
   }
 
-  private CompletableFuture<WriteResult> writeProducer(ProducerPosition saved) {
+  private CompletableFuture<?> writeProducer(ProducerPosition saved) {
     Relation.Table table = getTable(saved.tableId());
     var mutation = new RecordWriteId(saved.rowCount(), saved.outcomes());
     if (table.kafka() == null) {
-      return cluster.startWrite(
-          table,
-          mutation,
-          new WriteId(
-                  WriteIdScope.translateProducer(saved.producer(), this::getNewId),
-                  saved.sequence())
-              .withDigest(saved.digest()));
+      String producer = WriteIdScope.translateProducer(saved.producer(), this::getNewId);
+      return producer == null
+          ? CompletableFuture.completedFuture(null)
+          : cluster.startWrite(
+              table, mutation, new WriteId(producer, saved.sequence()).withDigest(saved.digest()));
     }
     int groupCount = cluster.getLogGroupCount(table);
     return cluster.startWrite(

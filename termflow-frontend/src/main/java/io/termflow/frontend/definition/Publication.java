@@ -59,11 +59,15 @@ public final class Publication {
    */
   public void publishDefinitions(boolean followsWrites) {
     boolean canResumeInput = definitions.hasRuntimeChange();
+    // The new views were built while a renamed input still took writes under its old name.
+    boolean renamesInput =
+        definitions.hasViews()
+            && definitions.findRenamedTable(definitions.listViewInputs()) != null;
     views.checkAfterWrites();
     views.switchViews(this::publishWithRetries);
     try {
       services.catalogCache().getAtLeast(publishedVersion, new Cancellation());
-      if (canResumeInput || (followsWrites && views.hasPendingInput())) {
+      if (canResumeInput || renamesInput || (followsWrites && views.hasPendingInput())) {
         views.awaitViews();
       }
     } catch (TermflowException failure) {

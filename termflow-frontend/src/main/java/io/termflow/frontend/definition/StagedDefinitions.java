@@ -298,6 +298,41 @@ public final class StagedDefinitions implements TableResolver {
     return changes.stream().anyMatch(change -> change.affectedIds().contains(table.id()));
   }
 
+  /** Returns the first committed table among {@code relations} whose new name is only staged. */
+  public Relation.@Nullable Table findRenamedTable(List<Relation> relations) {
+    for (Relation relation : relations) {
+      if (relation instanceof Relation.Table table
+          && !ProvisionalIds.isProvisional(table)
+          && !table.name().equals(getCommittedName(table))) {
+        return table;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the relations that a materialized view reads, if a table's rename is staged. */
+  public List<Relation> listViewInputs() {
+    if (changes.stream().noneMatch(StagedChange::renamesCommittedTable)) {
+      return List.of();
+    }
+    CatalogVersion catalog = rebaseChanges(services.catalogCache().getCached());
+    return catalog.getRelations().stream()
+        .flatMap(relation -> RelationCatalog.listInputIds(relation).stream())
+        .distinct()
+        .map(catalog::getRelation)
+        .toList();
+  }
+
+  /** Returns whether {@code table} lacks a committed column that has a default or is NOT NULL. */
+  public boolean dropsRequiredColumn(Relation.Table table) {
+    return !ProvisionalIds.isProvisional(table)
+        && findCommitted(table) instanceof Relation.Table committed
+        && committed.listVisiblePositions().stream()
+            .filter(position -> table.columns().get(position).isDropped())
+            .map(committed.columns()::get)
+            .anyMatch(column -> column.isNotNull() || column.defaultValue() != null);
+  }
+
   @Override
   public String getCommittedName(Relation.Table table) {
     return findCommitted(table) instanceof Relation.Table committed

@@ -343,14 +343,15 @@ final class WriteExecutor {
   private Result bufferWrite(Relation.Table table, Function<PendingWrites, Result> statement) {
     Function<PendingWrites, Result> addition =
         writes -> {
-          if (digest == null || writes.getWriteId() == null) {
+          if (digest == null) {
             return statement.apply(writes);
           }
-          if (!execution.plan.binding().statement().returning().isEmpty()) {
+          if (writes.getWriteId() != null
+              && !execution.plan.binding().statement().returning().isEmpty()) {
             writes.prepareReturning();
           }
           Result result = statement.apply(writes);
-          writes.recordRequest(digest.getValue(), session.getCreatedTables().containsTable(table));
+          transaction.recordRequest(writes, table, digest.getValue());
           return result;
         };
     execution.cancellation.throwIfCanceled();

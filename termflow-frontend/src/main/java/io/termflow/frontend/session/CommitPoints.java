@@ -13,9 +13,9 @@ import io.termflow.frontend.write.PendingWrites;
 import io.termflow.protocol.model.Relation;
 import io.termflow.sql.ast.UtilityStatement;
 import io.termflow.sql.binder.BoundStatement;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Commits the earlier changes of a {@link Transaction} for the statements that cannot run without.
@@ -47,7 +47,7 @@ final class CommitPoints {
   void prepareUtility(UtilityStatement statement) {
     if (session.isInBlock()) {
       if (statement instanceof UtilityStatement.Flush && hasOnlyInheritedChanges()) {
-        commitWithoutDrops();
+        commitForFlush();
       }
       return;
     }
@@ -84,7 +84,15 @@ final class CommitPoints {
     if (session.batch.isSpeculating() || !transaction.hasChangesToFlush()) {
       transaction.buildViews();
     } else {
-      commitWithoutDrops();
+      commitForFlush();
+    }
+  }
+
+  /** The views must then contain every write that used the old name of a renamed input. */
+  private void commitForFlush() {
+    commitWithoutDrops();
+    if (definitions.findRenamedTable(definitions.listViewInputs()) != null) {
+      publishRenames(definitions.listViewInputs());
     }
   }
 
@@ -193,38 +201,70 @@ final class CommitPoints {
       transaction.buildViews();
       return NextStep.BIND_TO_RUNNING_VIEWS;
     }
-    return tryPublishRenames(execution)
+    return tryPublishRenames(listObservedRelations(execution)) || tryPublishColumnDrops(statement)
         ? NextStep.BIND_AGAIN
         : prepareViews(execution, allowsEvaluation);
   }
 
   /**
-   * Only the committed name of a table fences the writers of the old one, whose rows the query
-   * would miss. The rest of the batch first runs on the staged definitions, so that its errors
-   * change nothing.
+   * Returns the relations whose latest rows {@code execution} depends on. A committed view can lag
+   * behind its inputs until a FLUSH, but a staged one cannot.
    */
-  private boolean tryPublishRenames(Execution execution) {
-    if (findRenamedTable(execution) == null || speculation.trySkipPublication()) {
+  private List<Relation> listObservedRelations(Execution execution) {
+    List<Relation> relations = new ArrayList<>(execution.getRelations());
+    for (Relation.View view : new StagedViewReads(transaction, execution.plan).listViews()) {
+      relations.addAll(execution.plan.catalog().listUpstream(view));
+    }
+    switch (execution.plan.binding().statement()) {
+      case BoundStatement.Update update -> relations.add(update.table());
+      case BoundStatement.Delete delete -> relations.add(delete.table());
+      case BoundStatement.Insert insert when insert.onConflict() != null ->
+          relations.add(insert.table());
+      default -> {}
+    }
+    return relations;
+  }
+
+  /**
+   * Only the committed name of a table fences the writers of the old one, whose rows a statement on
+   * {@code relations} would miss. The rest of the batch first runs on the staged definitions, so
+   * that its errors change nothing.
+   */
+  private boolean tryPublishRenames(List<Relation> relations) {
+    if (definitions.findRenamedTable(relations) == null || speculation.trySkipPublication()) {
       return false;
     }
-    if (definitions.hasDestructiveChange() || !canCommitEarly()) {
-      transaction.publishRenames();
-    }
-    if (findRenamedTable(execution) instanceof Relation.Table table) {
-      publishDefinitions("table \"" + table.name() + "\" cannot be read under its new name");
-    }
+    publishRenames(relations);
     return true;
   }
 
-  private Relation.@Nullable Table findRenamedTable(Execution execution) {
-    for (Relation relation : execution.getRelations()) {
-      if (relation instanceof Relation.Table table
-          && !ProvisionalIds.isProvisional(table)
-          && !table.name().equals(definitions.getCommittedName(table))) {
-        return table;
-      }
+  private void publishRenames(List<Relation> relations) {
+    if (definitions.hasDestructiveChange() || !canCommitEarly()) {
+      transaction.publishRenames();
     }
-    return null;
+    if (definitions.findRenamedTable(relations) instanceof Relation.Table table) {
+      publishDefinitions("table \"" + table.name() + "\" cannot be read under its new name");
+    }
+  }
+
+  /**
+   * A new row has NULL in a dropped column. If the row were stored and the drop were not, it would
+   * violate the column's default or constraint.
+   */
+  private boolean tryPublishColumnDrops(BoundStatement statement) {
+    Relation.Table table =
+        switch (statement) {
+          case BoundStatement.Insert insert -> insert.table();
+          case BoundStatement.CopyFrom copy -> copy.table();
+          default -> null;
+        };
+    if (table == null
+        || !definitions.dropsRequiredColumn(table)
+        || speculation.trySkipPublication()) {
+      return false;
+    }
+    publishDefinitions("table \"" + table.name() + "\" cannot be written without its column");
+    return true;
   }
 
   /** Publishes the changes that affect how the committed views run. */

@@ -403,6 +403,9 @@ public final class Session implements AutoCloseable {
       try {
         Result result = executor.executeStatement(execution);
         commitPoints.finishStatement(execution);
+        if (statement.parsed.definitionDigest != 0) {
+          transaction.recordDefinition(statement.parsed.definitionDigest);
+        }
         return result;
       } catch (TermflowException failure) {
         if (execution.hasOnlyStaged()) {

@@ -9,6 +9,7 @@ import io.termflow.frontend.definition.StagedDefinitions;
 import io.termflow.frontend.definition.ViewBuilder;
 import io.termflow.frontend.settings.Settings;
 import io.termflow.frontend.write.PendingWrites;
+import io.termflow.frontend.write.RequestDigest;
 import io.termflow.frontend.write.TransactionLimitException;
 import io.termflow.frontend.write.UnknownOutcomes;
 import io.termflow.frontend.write.WriteIdScope;
@@ -49,6 +50,13 @@ public final class Transaction {
   private @Nullable Start start;
   private @Nullable WriteIdScope scope;
   private @Nullable Long startMicros;
+
+  /**
+   * Covers the definitions and the writes without an id of their own, all of which the repeat of a
+   * block skips. It is 0 without any.
+   */
+  private long otherDigest;
+
   private boolean hasCommittedEarly;
   private boolean hasDeferredDrops;
   private boolean hasDependentStatement;
@@ -92,7 +100,10 @@ public final class Transaction {
    * Returns false if a FLUSH has nothing to commit, because a drop keeps the definitions staged.
    */
   boolean hasChangesToFlush() {
-    return hasWrites() || !definitions.hasDestructiveChange() || definitions.hasRuntimeChange();
+    return hasWrites()
+        || !definitions.hasDestructiveChange()
+        || definitions.hasRuntimeChange()
+        || definitions.findRenamedTable(definitions.listViewInputs()) != null;
   }
 
   ViewBuilder createViewBuilder() {
@@ -188,6 +199,26 @@ public final class Transaction {
               : WriteIdScope.fromTableId(writeId, definitions.prepareWrite(table).id());
     }
     return pending;
+  }
+
+  /** Follows a write statement that a write id covers. */
+  public void recordRequest(PendingWrites pending, Relation.Table table, long requestDigest) {
+    if (pending.getWriteId() == null) {
+      otherDigest = RequestDigest.combineValues(otherDigest, requestDigest);
+      return;
+    }
+    long digest = requestDigest;
+    if (scope != null && session.getCreatedTables().hasStatement(table.name())) {
+      scope = scope.addInput(requestDigest);
+    } else if (scope != null) {
+      digest = scope.extendDigest(requestDigest);
+    }
+    pending.recordRequest(digest, session.getCreatedTables().containsTable(table));
+  }
+
+  /** Follows a definition, also one that IF EXISTS has skipped. */
+  void recordDefinition(long textDigest) {
+    otherDigest = RequestDigest.combineValues(otherDigest, textDigest);
   }
 
   /**
@@ -402,6 +433,11 @@ public final class Transaction {
   public void finishExplicitly(boolean isCommit) {
     try {
       if (isCommit && block != null) {
+        for (PendingWrites pending : writes.listWrites()) {
+          if (pending.getWriteId() != null && TransactionWrites.isStaged(pending)) {
+            pending.coverStatements(otherDigest);
+          }
+        }
         commitChanges(/* publishesDefinitions= */ true);
       }
     } finally {
@@ -468,6 +504,7 @@ public final class Transaction {
     retainedNames.clear();
     if (block == null) {
       startMicros = null;
+      otherDigest = 0;
     }
   }
 
@@ -475,5 +512,6 @@ public final class Transaction {
     writes.close();
     definitions.clear();
     hasDeferredDrops = false;
+    otherDigest = 0;
   }
 }

@@ -3,6 +3,7 @@ package io.termflow.frontend.statement;
 import io.termflow.core.budget.HeapSizes;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.compatibility.ClientQueries;
+import io.termflow.frontend.write.RequestDigest;
 import io.termflow.protocol.model.Relation;
 import io.termflow.sql.ast.StatementNode;
 import io.termflow.sql.ast.UtilityStatement;
@@ -17,6 +18,9 @@ public final class StatementCache {
   private static final int MAX_SQL_LENGTH = 2048;
   private static final int ENTRY_BYTES = 256;
 
+  /** The log stores digests, so none may derive from a password. */
+  private static final long ROLE_DIGEST = 1;
+
   /** One statement of a query string. */
   public static final class ParsedStatement {
     /** Null for an empty query string. */
@@ -24,6 +28,9 @@ public final class StatementCache {
 
     /** The text of an INSERT, UPDATE, DELETE or COPY FROM; empty for any other statement. */
     public final String writeText;
+
+    /** The {@link RequestDigest} of a definition's text; 0 for any other statement. */
+    public final long definitionDigest;
 
     public final boolean isCacheable;
 
@@ -38,6 +45,19 @@ public final class StatementCache {
                   || node instanceof StatementNode.CopyFrom
               ? text
               : "";
+      definitionDigest =
+          switch (node) {
+            case null -> 0;
+            case UtilityStatement.RoleStatement _ -> ROLE_DIGEST;
+            case StatementNode.Query _,
+                StatementNode.CopyTo _,
+                StatementNode.Explain _,
+                StatementNode.ExplainView _,
+                UtilityStatement _ ->
+                0;
+            default ->
+                writeText.isEmpty() ? RequestDigest.fromStatement(text, List.of()).getValue() : 0;
+          };
       isCacheable = sql.length() <= MAX_SQL_LENGTH;
     }
   }

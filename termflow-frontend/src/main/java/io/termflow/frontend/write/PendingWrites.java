@@ -152,6 +152,11 @@ public final class PendingWrites {
     }
   }
 
+  /** Precedes the commit of a block, whose other statements have {@code otherDigest}. */
+  public void coverStatements(long otherDigest) {
+    digest = RequestDigest.combineValues(digest, otherDigest);
+  }
+
   /** Records that the batch has more writes to the table, which a limit separates from these. */
   public void markIncomplete() {
     isIncomplete = true;

@@ -39,7 +39,7 @@ public final class RequestDigest {
   }
 
   /** Returns the digest of the statements of {@code earlier}, followed by that of {@code next}. */
-  static long combineValues(long earlier, long next) {
+  public static long combineValues(long earlier, long next) {
     var digest = new RequestDigest();
     // A CRC is linear. Without the multiplication, equal changes in two statements could cancel.
     digest.addLong(earlier * 0x9E3779B97F4A7C15L);
