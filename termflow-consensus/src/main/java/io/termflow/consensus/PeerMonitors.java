@@ -306,22 +306,31 @@ final class PeerMonitors {
     }
   }
 
-  /** Probes the peer as soon as a read waits. The renewals repeat a round whose probe fails. */
+  /**
+   * Probes a selected peer as soon as a read waits. The renewals repeat a round whose probe fails.
+   */
   private void confirmRounds(int peerIndex, DivisionInfo info, Thread monitor) {
+    rounds.registerConfirmer(peerIndex);
     try {
       for (long probedRound = 0; monitor.isAlive(); ) {
-        long round = rounds.awaitRoundAfter(probedRound, CONFIRMER_EXIT_CHECK_MILLIS);
-        long term = info.getCurrentTerm();
-        if (round > probedRound && owner.isLeading(term) && requestLease(peerIndex, term) == null) {
-          Thread.sleep(RENEWAL_INTERVAL_MILLIS);
+        long round = rounds.getLatestRound();
+        if (round > probedRound && rounds.isSelected(peerIndex)) {
+          probedRound = round;
+          long term = info.getCurrentTerm();
+          if (owner.isLeading(term) && requestLease(peerIndex, term) == null) {
+            Thread.sleep(RENEWAL_INTERVAL_MILLIS);
+          }
+        } else {
+          LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(CONFIRMER_EXIT_CHECK_MILLIS));
         }
-        probedRound = round;
         resignIfRenewalsAreOverdue();
       }
     } catch (InterruptedException | RuntimeException failure) {
       if (info.isAlive()) {
         owner.handleFailure(failure);
       }
+    } finally {
+      rounds.unregisterConfirmer(peerIndex);
     }
   }
 

@@ -500,7 +500,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener, Pe
     CompletableFuture<Boolean> result = new CompletableFuture<>();
     // Set first, because the grant can arrive before the read is queued.
     hasWaitingReads = true;
-    long round = monitors.getRounds().startRound();
+    long round = monitors.getRounds().startRound(members.getLoggedMembers());
     if (isConfirmed(round)) {
       result.complete(true);
     } else {

@@ -311,13 +311,13 @@ class VoteGuardTest {
     VoteGuard guard = createGuard(3, true);
     reportPeers(guard);
     var rounds = new ConfirmationRounds();
-    long round = rounds.startRound();
+    long round = rounds.startRound(createMembers(3));
     assertTrue(guard.grantLease(5, 5));
     rounds.addGrant(1, 5, round);
     assertTrue(rounds.isConfirmed(5, round, createMembers(3)));
     assertFalse(rounds.isConfirmed(6, round, createMembers(3)));
     assertFalse(rounds.isConfirmed(5, round, createMembers(5)));
-    assertFalse(rounds.isConfirmed(5, rounds.startRound(), createMembers(3)));
+    assertFalse(rounds.isConfirmed(5, rounds.startRound(createMembers(3)), createMembers(3)));
 
     while (!guard.admitVote(6, LATEST_ENTRY, false)) {
       nowMillis++;

@@ -29,7 +29,7 @@ public final class EpochClient {
   private static final long TIMEOUT_MILLIS = 30_000;
 
   /** Each request costs a round of probes among the coordinators. */
-  private static final long BATCH_INTERVAL_MILLIS = 4;
+  private static final long BATCH_INTERVAL_MILLIS = 1;
 
   private final EventLoop loop;
   private final CoordinatorClient coordinator;
