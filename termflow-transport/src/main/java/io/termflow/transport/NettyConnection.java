@@ -203,7 +203,11 @@ final class NettyConnection extends FramedConnection {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-      runOnOwnerLoop(() -> consumeBytes((ByteBuf) message));
+      if (loop.getNettyLoop().inEventLoop()) {
+        consumeBytes((ByteBuf) message);
+      } else {
+        runOnOwnerLoop(() -> consumeBytes((ByteBuf) message));
+      }
     }
 
     private void consumeBytes(ByteBuf input) {

@@ -93,7 +93,7 @@ final class NettyEventLoop implements EventLoop {
   @Override
   public void execute(Runnable action) {
     try {
-      nettyLoop.execute(() -> runOrHalt(action));
+      nettyLoop.execute(new GuardedAction(action));
     } catch (RejectedExecutionException stopped) {
       // The node is stopping, so nothing needs the action's result.
     }
@@ -118,7 +118,7 @@ final class NettyEventLoop implements EventLoop {
   @Override
   public Timer schedule(long delayMillis, Runnable action) {
     Future<?> future =
-        nettyLoop.schedule(() -> runOrHalt(action), delayMillis, TimeUnit.MILLISECONDS);
+        nettyLoop.schedule(new GuardedAction(action), delayMillis, TimeUnit.MILLISECONDS);
     return () -> future.cancel(false);
   }
 
@@ -250,11 +250,21 @@ final class NettyEventLoop implements EventLoop {
     return group.shutdownGracefully(0, 1, TimeUnit.SECONDS);
   }
 
-  private void runOrHalt(Runnable action) {
-    try {
-      action.run();
-    } catch (RuntimeException | Error unexpected) {
-      haltNode(unexpected);
+  /** Not a lambda, which C1 code allocates through a native call. */
+  private final class GuardedAction implements Runnable {
+    private final Runnable action;
+
+    GuardedAction(Runnable action) {
+      this.action = action;
+    }
+
+    @Override
+    public void run() {
+      try {
+        action.run();
+      } catch (RuntimeException | Error unexpected) {
+        haltNode(unexpected);
+      }
     }
   }
 }

@@ -14,7 +14,7 @@ import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,10 +31,13 @@ import org.jspecify.annotations.Nullable;
  * from nodes of older builds.
  */
 public final class RecordCodec {
-  private interface Codec {
-    void write(ByteWriter output, Object value);
+  /**
+   * A class, because a call through an interface searches a table, which is rarely in the cache.
+   */
+  private abstract static class Codec {
+    abstract void write(ByteWriter output, Object value);
 
-    Object read(ByteReader input);
+    abstract Object read(ByteReader input);
   }
 
   private static final ClassValue<Codec> CODECS =
@@ -46,7 +49,7 @@ public final class RecordCodec {
           } else if (type.isRecord() && type != Batch.class) {
             return new ComponentCodec(type);
           }
-          return type.isSealed() ? new SubtypeCodec(type) : Scalar.forType(type);
+          return type.isSealed() ? new SubtypeCodec(type) : new Scalar(type);
         }
       };
 
@@ -91,41 +94,38 @@ public final class RecordCodec {
     return CODECS.get((Class<?>) type);
   }
 
-  private static <T> T lookUpTag(Map<Integer, T> targets, int tag) {
-    T target = targets.get(tag);
-    if (target == null) {
-      throw new TermflowException(SqlState.DATA_CORRUPTED, "encoded data has unknown tag " + tag);
+  private static final class Scalar extends Codec {
+    private enum Kind {
+      BOOLEAN,
+      INT,
+      LONG,
+      DOUBLE,
+      STRING,
+      BYTES,
+      LONGS,
+      BATCH
     }
-    return target;
-  }
 
-  private enum Scalar implements Codec {
-    BOOLEAN,
-    INT,
-    LONG,
-    DOUBLE,
-    STRING,
-    BYTES,
-    LONGS,
-    BATCH;
+    private final Kind kind;
 
-    static Scalar forType(Class<?> type) {
-      return switch (type.getSimpleName()) {
-        case "boolean", "Boolean" -> BOOLEAN;
-        case "int", "Integer" -> INT;
-        case "long", "Long" -> LONG;
-        case "double", "Double" -> DOUBLE;
-        case "String" -> STRING;
-        case "byte[]" -> BYTES;
-        case "long[]" -> LONGS;
-        case "Batch" -> BATCH;
-        default -> throw new IllegalArgumentException("no encoding for " + type);
-      };
+    Scalar(Class<?> type) {
+      kind =
+          switch (type.getSimpleName()) {
+            case "boolean", "Boolean" -> Kind.BOOLEAN;
+            case "int", "Integer" -> Kind.INT;
+            case "long", "Long" -> Kind.LONG;
+            case "double", "Double" -> Kind.DOUBLE;
+            case "String" -> Kind.STRING;
+            case "byte[]" -> Kind.BYTES;
+            case "long[]" -> Kind.LONGS;
+            case "Batch" -> Kind.BATCH;
+            default -> throw new IllegalArgumentException("no encoding for " + type);
+          };
     }
 
     @Override
-    public void write(ByteWriter output, Object value) {
-      switch (this) {
+    void write(ByteWriter output, Object value) {
+      switch (kind) {
         case BOOLEAN -> output.writeByte((Boolean) value ? 1 : 0);
         case INT, LONG -> output.writeVarLong(((Number) value).longValue());
         case DOUBLE -> output.writeLong(Double.doubleToRawLongBits((Double) value));
@@ -141,8 +141,8 @@ public final class RecordCodec {
     }
 
     @Override
-    public Object read(ByteReader input) {
-      return switch (this) {
+    Object read(ByteReader input) {
+      return switch (kind) {
         case BOOLEAN -> input.readByte() != 0;
         case INT -> input.readVarInt();
         case LONG -> input.readVarLong();
@@ -155,9 +155,15 @@ public final class RecordCodec {
     }
   }
 
-  private record ListCodec(Codec elementCodec) implements Codec {
+  private static final class ListCodec extends Codec {
+    private final Codec elementCodec;
+
+    ListCodec(Codec elementCodec) {
+      this.elementCodec = elementCodec;
+    }
+
     @Override
-    public void write(ByteWriter output, Object value) {
+    void write(ByteWriter output, Object value) {
       List<?> elements = (List<?>) value;
       output.writeVarLong(elements.size());
       for (Object element : elements) {
@@ -166,7 +172,7 @@ public final class RecordCodec {
     }
 
     @Override
-    public Object read(ByteReader input) {
+    Object read(ByteReader input) {
       int size = input.readVarInt();
       List<Object> elements = new ArrayList<>(Math.min(size, input.getRemaining()));
       for (int index = 0; index < size; index++) {
@@ -176,9 +182,17 @@ public final class RecordCodec {
     }
   }
 
-  private record MapCodec(Codec keyCodec, Codec valueCodec) implements Codec {
+  private static final class MapCodec extends Codec {
+    private final Codec keyCodec;
+    private final Codec valueCodec;
+
+    MapCodec(Codec keyCodec, Codec valueCodec) {
+      this.keyCodec = keyCodec;
+      this.valueCodec = valueCodec;
+    }
+
     @Override
-    public void write(ByteWriter output, Object value) {
+    void write(ByteWriter output, Object value) {
       Map<?, ?> entries = (Map<?, ?>) value;
       output.writeVarLong(entries.size());
       for (Map.Entry<?, ?> entry : entries.entrySet()) {
@@ -188,7 +202,7 @@ public final class RecordCodec {
     }
 
     @Override
-    public Object read(ByteReader input) {
+    Object read(ByteReader input) {
       Map<Object, Object> entries = new LinkedHashMap<>();
       for (int remaining = input.readVarInt(); remaining > 0; remaining--) {
         entries.put(keyCodec.read(input), valueCodec.read(input));
@@ -197,8 +211,8 @@ public final class RecordCodec {
     }
   }
 
-  private static final class EnumCodec implements Codec {
-    private final Map<Integer, Object> constants = new HashMap<>();
+  private static final class EnumCodec extends Codec {
+    private final TagTable<Object> constants = new TagTable<>();
     private final int[] tagsByOrdinal;
     private final int[] sinceVersionsByOrdinal;
 
@@ -211,12 +225,12 @@ public final class RecordCodec {
         tagsByOrdinal[ordinal] = tag;
         sinceVersionsByOrdinal[ordinal] =
             SchemaAnnotations.getSinceVersion((Enum<?>) values[ordinal]);
-        Checks.checkState(constants.put(tag, values[ordinal]) == null, "duplicate tag in " + type);
+        Checks.checkState(constants.tryAdd(tag, values[ordinal]), "duplicate tag in " + type);
       }
     }
 
     @Override
-    public void write(ByteWriter output, Object value) {
+    void write(ByteWriter output, Object value) {
       Enum<?> constant = (Enum<?>) value;
       int ordinal = constant.ordinal();
       if (sinceVersionsByOrdinal[ordinal] != 0) {
@@ -226,14 +240,14 @@ public final class RecordCodec {
     }
 
     @Override
-    public Object read(ByteReader input) {
-      return lookUpTag(constants, input.readInt());
+    Object read(ByteReader input) {
+      return constants.getTarget(input.readInt());
     }
   }
 
-  private static final class SubtypeCodec implements Codec {
-    private final Map<Integer, ComponentCodec> codecsByTag = new HashMap<>();
-    private final Map<Class<?>, ComponentCodec> codecsByClass = new HashMap<>();
+  private static final class SubtypeCodec extends Codec {
+    private final TagTable<ComponentCodec> codecsByTag = new TagTable<>();
+    private final Map<Class<?>, ComponentCodec> codecsByClass = new IdentityHashMap<>();
 
     SubtypeCodec(Class<?> type) {
       addSubtypes(type);
@@ -247,13 +261,12 @@ public final class RecordCodec {
       } else if (!codecsByClass.containsKey(type)) {
         ComponentCodec codec = (ComponentCodec) CODECS.get(type);
         codecsByClass.put(type, codec);
-        Checks.checkState(
-            codecsByTag.put(codec.tag, codec) == null, "two subtypes have the same tag");
+        Checks.checkState(codecsByTag.tryAdd(codec.tag, codec), "two subtypes have the same tag");
       }
     }
 
     @Override
-    public void write(ByteWriter output, Object value) {
+    void write(ByteWriter output, Object value) {
       ComponentCodec codec = requireNonNull(codecsByClass.get(value.getClass()));
       if (codec.sinceVersion != 0) {
         FeatureVersion.checkActive(codec.sinceVersion, codec.type.getSimpleName());
@@ -263,8 +276,8 @@ public final class RecordCodec {
     }
 
     @Override
-    public Object read(ByteReader input) {
-      return lookUpTag(codecsByTag, input.readInt()).read(input);
+    Object read(ByteReader input) {
+      return codecsByTag.getTarget(input.readInt()).read(input);
     }
   }
 
@@ -287,7 +300,7 @@ public final class RecordCodec {
    * Encodes a record as a bit mask of its null components, followed by the others. The bit of an
    * {@link Added} component is inverted, so that a mask from before its addition marks it absent.
    */
-  private static final class ComponentCodec implements Codec {
+  private static final class ComponentCodec extends Codec {
     private record Layout(
         RecordAccessor accessor,
         Codec[] codecs,
@@ -341,7 +354,7 @@ public final class RecordCodec {
     }
 
     @Override
-    public void write(ByteWriter output, Object value) {
+    void write(ByteWriter output, Object value) {
       Layout layout = getLayout();
       @Nullable Object[] components = new @Nullable Object[layout.codecs.length];
       layout.accessor.copyComponents(value, components);
@@ -364,10 +377,10 @@ public final class RecordCodec {
     }
 
     @Override
-    public Object read(ByteReader input) {
+    Object read(ByteReader input) {
       Layout layout = getLayout();
       long nullMask = input.readVarLong() ^ layout.addedMask;
-      @Nullable Object[] components = layout.defaults.clone();
+      @Nullable Object[] components = new @Nullable Object[layout.codecs.length];
       if (nullMask >>> components.length != 0) {
         throw new TermflowException(
             SqlState.DATA_CORRUPTED,
@@ -378,9 +391,10 @@ public final class RecordCodec {
                 + " components");
       }
       for (int index = 0; index < components.length; index++) {
-        if ((nullMask >> index & 1) == 0) {
-          components[index] = layout.codecs[index].read(input);
-        }
+        components[index] =
+            (nullMask >> index & 1) == 0
+                ? layout.codecs[index].read(input)
+                : layout.defaults[index];
       }
       return layout.accessor.createRecord(components);
     }

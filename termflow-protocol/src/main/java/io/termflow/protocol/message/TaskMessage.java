@@ -19,7 +19,21 @@ import org.jspecify.annotations.Nullable;
  */
 public sealed interface TaskMessage extends Message {
   /** Task {@code taskIndex} of a view in one term. */
-  record TaskId(long viewId, long term, int taskIndex) {}
+  record TaskId(long viewId, long term, int taskIndex) {
+    // The generated methods use method handles, which are slow in C1 code.
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof TaskId task
+          && viewId == task.viewId
+          && term == task.term
+          && taskIndex == task.taskIndex;
+    }
+
+    @Override
+    public int hashCode() {
+      return 31 * (31 * Long.hashCode(viewId) + Long.hashCode(term)) + taskIndex;
+    }
+  }
 
   /**
    * Fences the view's older terms, restores {@code restoredEpoch} and opens the channels. Barriers

@@ -2,6 +2,7 @@ package io.termflow.protocol.model;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import org.jspecify.annotations.Nullable;
 
 /** A host name or IP address, and a TCP port. */
 public record Address(String host, int port) {
@@ -14,6 +15,17 @@ public record Address(String host, int port) {
           SqlState.INVALID_PARAMETER_VALUE, "address \"" + text + "\" is not HOST:PORT");
     }
     return new Address(text.substring(0, separator), Integer.parseInt(port));
+  }
+
+  // The generated methods use method handles, which are slow in C1 code.
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Address address && port == address.port && host.equals(address.host);
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * host.hashCode() + port;
   }
 
   @Override

@@ -195,55 +195,58 @@ public abstract class FramedConnection implements Connection {
     if (!isOpen()) {
       return;
     }
-    Runnable action;
+    int kind;
+    long callId;
+    Object payload;
     try {
-      action = decodeFrame(frame);
+      kind = frame.readByte();
+      callId = frame.readVarLong();
+      payload = decodePayload(kind, callId, frame);
     } catch (RuntimeException malformed) {
       LOGGER.warn(
           "closing the connection with {}: malformed frame: {}", peerName, malformed.toString());
       closeWithReason("malformed frame");
       return;
     }
-    action.run();
+    if (payload == null) {
+      return;
+    }
+    switch (kind & ~IDENTITY_FLAG) {
+      case MESSAGE -> handler.handleMessage(this, (Message) payload);
+      case REQUEST -> answerRequest(callId, (Request<?>) payload);
+      case CANCEL -> cancelResponse(callId);
+      case ERROR -> handleError(callId, (RemoteError) payload);
+      default -> completeCall(callId, (Message) payload);
+    }
   }
 
-  private Runnable decodeFrame(ByteReader frame) {
-    int kind = frame.readByte();
-    long callId = frame.readVarLong();
+  /** Returns null for a greeting, and for a frame of a refused peer. */
+  private @Nullable Object decodePayload(int kind, long callId, ByteReader frame) {
     if (!isPeerAccepted) {
       Checks.checkState(kind == HELLO, "the first frame is not a greeting");
       acceptPeer(callId, frame);
-      return () -> {};
+      return null;
     }
     if ((kind & IDENTITY_FLAG) != 0) {
-      kind &= ~IDENTITY_FLAG;
       identities.recordPeer(RecordCodec.read(frame, PeerIdentity.class));
     }
     if (!checkPeer()) {
-      return () -> {};
+      return null;
     }
-    if (kind == ERROR) {
-      RemoteError error = RecordCodec.read(frame, RemoteError.class);
-      return () -> handleError(callId, error);
-    }
-    Message message = RecordCodec.read(frame, Message.class);
-    return switch (kind) {
-      case MESSAGE -> () -> handler.handleMessage(this, message);
-      case REQUEST -> {
-        Request<?> request = (Request<?>) message;
-        yield () -> answerRequest(callId, request);
-      }
-      case CANCEL -> () -> cancelResponse(callId);
-      case RESPONSE ->
-          () -> {
-            CompletableFuture<Message> future = removeCall(callId);
-            if (future != null) {
-              future.complete(message);
-            }
-          };
+    return switch (kind & ~IDENTITY_FLAG) {
+      case ERROR -> RecordCodec.read(frame, RemoteError.class);
+      case REQUEST -> (Request<?>) RecordCodec.read(frame, Message.class);
+      case MESSAGE, CANCEL, RESPONSE -> RecordCodec.read(frame, Message.class);
       default ->
           throw new TermflowException(SqlState.PROTOCOL_VIOLATION, "unknown frame kind " + kind);
     };
+  }
+
+  private void completeCall(long callId, Message response) {
+    CompletableFuture<Message> future = removeCall(callId);
+    if (future != null) {
+      future.complete(response);
+    }
   }
 
   private void acceptPeer(long protocolVersion, ByteReader hello) {
