@@ -50,6 +50,7 @@ import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.protocol.runtime.NodeEnvironment;
 import io.termflow.worker.channel.ChannelGate;
 import io.termflow.worker.channel.ChannelHold;
+import io.termflow.worker.checkpoint.ChunkCompressor;
 import io.termflow.worker.checkpoint.ChunkCopier;
 import io.termflow.worker.read.ResultServer;
 import io.termflow.worker.runtime.DiskReporter;
@@ -89,6 +90,7 @@ public final class WorkerNode {
 
   private WorkerNode(NodeEnvironment environment, TaskProgram.Factory programs) {
     NodeConfig config = environment.getConfig();
+    ChunkCompressor.loadLibrary();
     isFaultInjectionEnabled = config.isFaultInjectionEnabled();
     EventLoop loop = environment.createEventLoop("worker");
     CoordinatorClient coordinator = new LeaderClient(loop, environment.getCoordinators());

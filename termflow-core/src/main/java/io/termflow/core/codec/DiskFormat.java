@@ -25,7 +25,8 @@ public enum DiskFormat {
   COORDINATOR_STATE(3, 6),
   /** The log server's frames, entries and snapshots. */
   LOG(1, 4),
-  CHECKPOINT_SEGMENT(1, 1),
+  /** From version 2, a chunk can be compressed. */
+  CHECKPOINT_SEGMENT(1, 2),
   /** The header of a chunk, and the state tables of every operator. */
   CHECKPOINT_CHUNK(2, 3),
   BACKUP(2, 5);

@@ -60,7 +60,7 @@ public final class ChainReader {
       advancePosition();
     }
     fetchAhead();
-    return chunk;
+    return chunk == null ? null : ChunkCompressor.decompressChunk(chunk);
   }
 
   public boolean isFinished() {

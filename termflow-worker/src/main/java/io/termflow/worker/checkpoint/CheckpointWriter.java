@@ -33,6 +33,7 @@ public final class CheckpointWriter {
   private final ChunkChain chain;
   private final ChunkFetcher fetcher;
   private final ChainRepair repair;
+  private final ChunkCompressor compressor = new ChunkCompressor();
   private final Queue<PendingDelta> pendingDeltas = new ArrayDeque<>();
   private Consumer<TermflowException> onFailure;
   private List<WorkerEndpoint> checkpointWorkers;
@@ -96,7 +97,9 @@ public final class CheckpointWriter {
   }
 
   private void startUpload(
-      StateDelta delta, long stateBytes, boolean isBulk, Consumer<Checkpoint> onDurable) {
+      StateDelta plain, long stateBytes, boolean isBulk, Consumer<Checkpoint> onDurable) {
+    StateDelta delta =
+        new StateDelta(compressor.compressChunks(plain.chunks()), plain.chainLength());
     DeltaUpload upload =
         new DeltaUpload(
             loop,
