@@ -36,7 +36,9 @@ import io.termflow.protocol.runtime.ConnectionPool;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.simulation.SimulatedProcess;
 import io.termflow.testkit.simulation.Workload.Event;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -178,7 +180,7 @@ final class SimulatedClient {
                             Value.of(event.key()),
                             Value.of(event.value()),
                             Value.of(event.timeMicros()),
-                            Value.of("x".repeat(event.paddingLength()))))
+                            Value.of(createPadding(event.paddingLength()))))
                 .toList());
     runOperation(
         () ->
@@ -297,5 +299,15 @@ final class SimulatedClient {
             action.run();
           }
         });
+  }
+
+  /** Returns random ASCII text, so that a checkpoint is about as large as its state. */
+  private static String createPadding(int length) {
+    SplittableRandom characters = new SplittableRandom(length);
+    byte[] text = new byte[length];
+    for (int index = 0; index < length; index++) {
+      text[index] = (byte) characters.nextInt(1, 128);
+    }
+    return new String(text, StandardCharsets.US_ASCII);
   }
 }
