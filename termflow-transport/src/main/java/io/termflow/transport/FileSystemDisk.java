@@ -120,8 +120,8 @@ public final class FileSystemDisk implements Disk {
         : Arrays.stream(children).mapToLong(FileSystemDisk::sumFileSizes).sum();
   }
 
-  /** Creates {@code directory} and its missing parents durably. */
-  static void createDirectory(Path directory) throws IOException {
+  /** Creates {@code directory} and its missing parents durably, also for a concurrent caller. */
+  static synchronized void createDirectory(Path directory) throws IOException {
     if (!Files.isDirectory(directory)) {
       Path parent = requireNonNull(directory.toAbsolutePath().getParent());
       createDirectory(parent);

@@ -10,19 +10,31 @@ import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Message.Done;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeEnvironment;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the blocks of uncommitted statements to the {@link RowFiles}, and keeps them in memory for
- * their entries. Blocks that arrive during one sync share the next. It runs on the main loop.
+ * their entries. Several files are written at a time, so that a table waits for no other table's
+ * sync. The blocks that arrive during their file's sync share its next one. It runs on the main
+ * loop.
  */
 public final class PendingBlocks {
   /** Bounds the addresses that a follower remembers of blocks that may never be committed. */
   private static final int MAX_EVICTED_COUNT = 1 << 16;
+
+  /** Each write in progress occupies a thread and two buffers. */
+  private static final int MAX_CONCURRENT_FILE_COUNT = 4;
+
+  private record Group(List<StoreBlock> blocks, CompletableFuture<Done> synced) {}
 
   /** {@code rows} is null if the block is only on disk. */
   public record PendingBlock(@Nullable EncodedBatch rows, CompletableFuture<Done> synced) {}
@@ -31,17 +43,19 @@ public final class PendingBlocks {
   private final EventLoop loop;
   private final RowFiles files;
   private final long capacityBytes;
-  private final DiskQueue queue;
+  private final Queue<DiskQueue> idleQueues = new ArrayDeque<>();
+  private final Set<Long> busyFileIds = new HashSet<>();
+
+  /** By file id, in the order of their first blocks. */
+  private final Map<Long, Group> waitingGroups = new LinkedHashMap<>();
+
   private final Reservation memory;
   private final LinkedHashMap<BlockAddress, PendingBlock> blocks = new LinkedHashMap<>();
   private final LinkedHashMap<BlockAddress, PendingBlock> evictedBlocks = new LinkedHashMap<>();
-  private List<StoreBlock> nextGroup = new ArrayList<>();
-  private CompletableFuture<Done> nextSync = new CompletableFuture<>();
   private @Nullable BlockAddress lastReceived;
   private long lastReceivedMillis;
   private long heldBytes;
   private long unsyncedBytes;
-  private boolean isWriting;
   private boolean isLeading;
 
   public PendingBlocks(
@@ -50,7 +64,9 @@ public final class PendingBlocks {
     this.loop = loop;
     this.files = files;
     this.capacityBytes = capacityBytes;
-    queue = new DiskQueue(loop, environment::halt);
+    while (idleQueues.size() < MAX_CONCURRENT_FILE_COUNT) {
+      idleQueues.add(new DiskQueue(loop, environment::halt));
+    }
     memory = environment.getMemoryBudget().createReservation("replication");
   }
 
@@ -99,13 +115,15 @@ public final class PendingBlocks {
     if (known != null) {
       return known.synced();
     }
-    CompletableFuture<Done> synced = nextSync;
-    blocks.put(block.address(), new PendingBlock(block.rows(), synced));
+    Group group =
+        waitingGroups.computeIfAbsent(
+            block.address().fileId(), _ -> new Group(new ArrayList<>(), new CompletableFuture<>()));
+    blocks.put(block.address(), new PendingBlock(block.rows(), group.synced()));
     heldBytes += block.address().length();
     unsyncedBytes += block.address().length();
-    nextGroup.add(block);
-    writeGroup();
-    return synced;
+    group.blocks().add(block);
+    startWrites();
+    return group.synced();
   }
 
   /** Releases the memory of a block, and remembers that it is stored. */
@@ -135,22 +153,26 @@ public final class PendingBlocks {
     return block == null ? evicted : block;
   }
 
-  private void writeGroup() {
-    if (isWriting || nextGroup.isEmpty()) {
-      return;
+  private void startWrites() {
+    for (var entries = waitingGroups.entrySet().iterator();
+        entries.hasNext() && !idleQueues.isEmpty(); ) {
+      Map.Entry<Long, Group> entry = entries.next();
+      if (busyFileIds.add(entry.getKey())) {
+        writeGroup(entry.getKey(), entry.getValue(), idleQueues.remove());
+        entries.remove();
+      }
     }
-    isWriting = true;
-    List<StoreBlock> group = nextGroup;
-    CompletableFuture<Done> synced = nextSync;
-    nextGroup = new ArrayList<>();
-    nextSync = new CompletableFuture<>();
+  }
+
+  private void writeGroup(long fileId, Group group, DiskQueue queue) {
     loop.observe(
-        queue.submitOperation(() -> files.writeBlocks(group)),
+        queue.submitOperation(() -> files.writeBlocks(group.blocks())),
         _ -> {
-          group.forEach(block -> unsyncedBytes -= block.address().length());
-          isWriting = false;
-          writeGroup();
-          synced.complete(Message.DONE);
+          group.blocks().forEach(block -> unsyncedBytes -= block.address().length());
+          busyFileIds.remove(fileId);
+          idleQueues.add(queue);
+          startWrites();
+          group.synced().complete(Message.DONE);
         },
         environment::halt);
   }

@@ -1,5 +1,7 @@
 package io.termflow.log.storage;
 
+import static java.util.Objects.requireNonNullElseGet;
+
 import io.termflow.core.codec.ByteWriter;
 import io.termflow.core.codec.RecordCodec;
 import io.termflow.logclient.EncodedBatches;
@@ -11,9 +13,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.LongPredicate;
 
 /**
@@ -24,12 +28,15 @@ import java.util.function.LongPredicate;
 public final class RowFiles {
   private static final int MAX_LENGTH_FIELD_BYTES = 5;
 
-  /** Adjacent blocks share a write until it has this size. */
-  private static final int MIN_WRITE_BYTES = 1 << 20;
+  /** Adjacent blocks share a write up to this size, since each write waits in the disk's queue. */
+  private static final int MAX_WRITE_BYTES = 2 << 20;
 
   private final Disk disk;
   private final NumberedFiles files;
-  private final ByteWriter buffer = new ByteWriter(1024);
+  private final Queue<ByteWriter> spareBuffers = new ConcurrentLinkedQueue<>();
+
+  /** A failed sync truncates its file, which must not remove the blocks of another write. */
+  private final Map<Long, Object> writeLocks = new ConcurrentHashMap<>();
 
   /** The files whose directory entries this process has synced. */
   private final Set<Long> durableFileIds = ConcurrentHashMap.newKeySet();
@@ -49,13 +56,22 @@ public final class RowFiles {
         + MAX_LENGTH_FIELD_BYTES * (rows.columns().size() + 4);
   }
 
-  /** Writes {@code blocks} durably, with one sync per file. */
-  synchronized void writeBlocks(List<StoreBlock> blocks) {
+  /** Writes {@code blocks} durably, with one sync per file. Calls may overlap. */
+  void writeBlocks(List<StoreBlock> blocks) {
     Map<Long, List<StoreBlock>> blocksByFile = new TreeMap<>();
     for (StoreBlock block : blocks) {
       blocksByFile.computeIfAbsent(block.address().fileId(), _ -> new ArrayList<>()).add(block);
     }
-    blocksByFile.forEach(this::writeFile);
+    ByteWriter buffer = requireNonNullElseGet(spareBuffers.poll(), () -> new ByteWriter(1024));
+    blocksByFile.forEach(
+        (fileId, fileBlocks) -> {
+          synchronized (writeLocks.computeIfAbsent(fileId, _ -> new Object())) {
+            writeFile(fileId, fileBlocks, buffer);
+          }
+        });
+    if (buffer.getBuffer().length <= 2 * MAX_WRITE_BYTES) {
+      spareBuffers.add(buffer);
+    }
   }
 
   /** Returns whether the block was written here, without a check of its payload. */
@@ -101,12 +117,13 @@ public final class RowFiles {
       if (isUnused.test(fileId)) {
         durableFileIds.remove(fileId);
         createdFileIds.remove(fileId);
+        writeLocks.remove(fileId);
         disk.deleteFile(files.getPath(fileId));
       }
     }
   }
 
-  private void writeFile(long fileId, List<StoreBlock> blocks) {
+  private void writeFile(long fileId, List<StoreBlock> blocks, ByteWriter buffer) {
     String path = files.getPath(fileId);
     try (Disk.File file = disk.openFile(path)) {
       long syncedBytes = file.getSize();
@@ -116,11 +133,11 @@ public final class RowFiles {
       buffer.truncate(0);
       for (int index = 0; index < blocks.size(); index++) {
         BlockAddress address = blocks.get(index).address();
-        appendFrame(blocks.get(index));
+        appendFrame(blocks.get(index), buffer);
         long endPosition = address.position() + address.length();
         if (index + 1 == blocks.size()
             || blocks.get(index + 1).address().position() != endPosition
-            || buffer.getLength() >= MIN_WRITE_BYTES) {
+            || buffer.getLength() + blocks.get(index + 1).address().length() > MAX_WRITE_BYTES) {
           // Recent blocks are read from the heap, so the page cache would only add a copy.
           file.writeUncached(
               endPosition - buffer.getLength(), buffer.getBuffer(), 0, buffer.getLength());
@@ -132,7 +149,7 @@ public final class RowFiles {
     syncName(fileId);
   }
 
-  private void appendFrame(StoreBlock block) {
+  private static void appendFrame(StoreBlock block, ByteWriter buffer) {
     int endPosition = buffer.getLength() + block.address().length();
     Frame.writeFrame(
         buffer,
