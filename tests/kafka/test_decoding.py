@@ -9,6 +9,7 @@ import psycopg
 import pytest
 
 from clients_support import SchemaRegistry, encode_avro, wait_for_offset, wait_for_stop
+from harness import wait_until
 from kafka.tables import create_table, list_errors, wait_for_ids, wait_for_rows, wait_until_running
 
 DEBEZIUM = "envelope = 'debezium'"
@@ -119,7 +120,7 @@ def test_new_table_needs_both_names_of_a_renamed_column(cluster, kafka, create_t
     create_table(cluster, kafka, topic, "id int PRIMARY KEY, cost int", DEBEZIUM)
     wait_for_rows(cluster, "SELECT count(*) FROM t", [(1,)])
     kafka.send_records(topic, [second], 1)
-    assert "can be a rename" in wait_for_stop(cluster, "t")
+    assert wait_until(lambda: "can be a rename" in wait_for_stop(cluster, "t"), 30)
     for aliases in ("price = cost", "cost", "cost = price, id = price"):
         with pytest.raises(psycopg.errors.InvalidParameterValue):
             cluster.run_sql(f"ALTER TABLE t SET (field_aliases = '{aliases}')")
@@ -155,7 +156,7 @@ def test_source_column_with_a_default_stops_the_table(cluster, kafka, create_top
     create_table(cluster, kafka, topic, "id int PRIMARY KEY, note text", options, "optional", record_format)
     wait_for_rows(cluster, "SELECT sum(next_offset) FROM termflow.kafka_partitions", [(2,)])
     kafka.send_records(topic, [second], 1)
-    assert "added it with a default" in wait_for_stop(cluster, "t")
+    assert wait_until(lambda: "added it with a default" in wait_for_stop(cluster, "t"), 30)
     wait_for_rows(cluster, "TABLE optional ORDER BY id", [(1, None), (2, "optional")])
 
 
@@ -294,7 +295,6 @@ def test_upsert_key_in_an_added_partition_has_its_latest_row(cluster, kafka, cre
     assert cluster.run_sql("SELECT v FROM t WHERE id = 2") == [("new",)]
 
 
-@pytest.mark.open_bug("WRONG-91")
 def test_column_that_no_event_has_stops_the_table(cluster, kafka, create_topic):
     topic = create_topic()
     kafka.send_records(topic, [format_event(1, id=1, price=10)])
@@ -302,7 +302,6 @@ def test_column_that_no_event_has_stops_the_table(cluster, kafka, create_topic):
     assert "generated_total" in wait_for_stop(cluster, "t", timeout_seconds=10)
 
 
-@pytest.mark.open_bug("WRONG-92")
 def test_source_column_that_is_added_again_stops_the_table(cluster, kafka, create_topic):
     topic = create_topic()
     for row_id, field_type, value in ((1, "int32", 10), (2, "string", "ten")):

@@ -62,3 +62,16 @@ def test_retry_of_a_reloading_block_keeps_later_writes(connection):
     connection.execute("INSERT INTO t VALUES (2)")
     connection.execute(query)
     assert connection.execute("TABLE t ORDER BY id").fetchall() == [(1,), (2,)]
+
+
+@pytest.mark.parametrize("second_sequence", [2, 1])
+def test_retry_of_a_rotation_keeps_later_writes(connection, second_sequence):
+    producer = uuid.uuid4().hex
+    connection.execute("CREATE TABLE t (id int); CREATE TABLE archive (id int)")
+    for row_id, sequence in enumerate([1, second_sequence]):
+        connection.execute(f"INSERT INTO t VALUES ({row_id})")
+        query = f"""
+            {format_setting(producer, sequence)}; ALTER TABLE t RENAME TO old; CREATE TABLE t (id int);
+            INSERT INTO archive SELECT * FROM old; DROP TABLE old"""
+        try_batch(connection, query)
+    assert connection.execute("TABLE t UNION ALL TABLE archive ORDER BY id").fetchall() == [(0,), (1,)]

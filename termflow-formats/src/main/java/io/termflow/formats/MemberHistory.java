@@ -58,13 +58,17 @@ public final class MemberHistory {
    * @param retiredMembers those that the latest row with a new member lacks
    * @param defaultMembers those that have a value also in the source's rows from before their
    *     addition
+   * @param families for each member whose schema was known, the {@link TypeFamily} of its first
+   *     type
    */
   public record Snapshot(
       List<Appearance> appearances,
       Map<String, Integer> filledColumns,
       List<String> retiredMembers,
-      List<String> defaultMembers) {
-    public static final Snapshot EMPTY = new Snapshot(List.of(), Map.of(), List.of(), List.of());
+      List<String> defaultMembers,
+      Map<String, TypeFamily> families) {
+    public static final Snapshot EMPTY =
+        new Snapshot(List.of(), Map.of(), List.of(), List.of(), Map.of());
   }
 
   private final Relation.Table table;
@@ -79,7 +83,12 @@ public final class MemberHistory {
   private final Map<String, BitSet> seenColumns = new HashMap<>();
   private final Map<String, Integer> filledColumns = new TreeMap<>();
   private final Set<String> defaultMembers = new TreeSet<>();
+  private final Map<String, TypeFamily> families = new TreeMap<>();
   private Set<String> retiredMembers = Set.of();
+
+  /** The latest schema of a JSON row that has passed {@link #recordFamily}. */
+  private @Nullable JsonNode checkedSchema;
+
   private Set<String> avroDefaultMembers = Set.of();
 
   /** Records the new members of the latest row. They do not count if the table stops there. */
@@ -133,7 +142,8 @@ public final class MemberHistory {
               List.copyOf(appearances),
               new LinkedHashMap<>(filledColumns),
               retiredMembers.stream().sorted().toList(),
-              List.copyOf(defaultMembers));
+              List.copyOf(defaultMembers),
+              new LinkedHashMap<>(families));
     }
     return snapshot;
   }
@@ -141,6 +151,7 @@ public final class MemberHistory {
   public void addSnapshot(Snapshot stored) {
     stored.appearances().forEach(this::addAppearance);
     defaultMembers.addAll(stored.defaultMembers());
+    stored.families().forEach(families::putIfAbsent);
     if (stored.filledColumns().size() > filledColumns.size()) {
       retiredMembers = Set.copyOf(stored.retiredMembers());
     }
@@ -149,6 +160,58 @@ public final class MemberHistory {
         .filledColumns()
         .forEach((member, column) -> filledColumns.merge(member, column, Math::min));
     snapshot = null;
+  }
+
+  /** Returns whether it has seen a Debezium row. */
+  public boolean hasMembers() {
+    return !filledColumns.isEmpty();
+  }
+
+  /** Follows a sample of the rows. The others can have had values where the sample has NULL. */
+  public void assumeValues() {
+    filledColumns.replaceAll((member, column) -> column == NO_VALUE ? findColumn(member) : column);
+    snapshot = null;
+  }
+
+  /**
+   * Returns why a column is NULL in all Debezium rows of the topic, or null. A column from ADD
+   * COLUMN is exempt, because it must precede the source's.
+   */
+  public @Nullable String findAbsentColumn() {
+    if (allowsMissingValues || !hasMembers()) {
+      return null;
+    }
+    BitSet seen = seenColumns.getOrDefault("", new BitSet());
+    for (int position : table.listVisiblePositions()) {
+      Relation.ColumnDefinition column = table.columns().get(position);
+      if (column.missingValue() == null && !seen.get(position)) {
+        return "no event has a field for column \""
+            + column.name()
+            + "\", which is misspelled, generated or excluded by the connector; drop the column, or set allow_missing_values = true to accept NULL";
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Fails if a column's {@code member} has had a type of another family. The source has then
+   * converted its values, or dropped and added it, and neither has an event.
+   */
+  public void recordFamily(String member, TypeFamily family) {
+    int column = findColumn(member);
+    if (column < 0 || families.size() >= MAX_MEMBER_COUNT) {
+      return;
+    }
+    TypeFamily first = families.putIfAbsent(member, family);
+    if (first == null) {
+      snapshot = null;
+    } else if (!allowsMissingValues
+        && !first.canBecome(family, table.columns().get(column).type())) {
+      throw RowSplitter.createFormatError(
+          "the source has changed the type of column \""
+              + table.columns().get(column).name()
+              + "\", or has dropped and added it, which changes rows without an event; set allow_missing_values = true and take a new snapshot");
+    }
   }
 
   /** Returns why a column of the table lacks values that stored rows had in the topic, or null. */
@@ -199,6 +262,14 @@ public final class MemberHistory {
    */
   void recordDebeziumRow(JsonNode row, JsonNode schema, JsonNode source) {
     pendingUpdate = null;
+    if (!schema.equals(checkedSchema)) {
+      for (JsonNode field : schema.path("fields")) {
+        recordFamily(
+            field.path("field").asText(),
+            TypeFamily.fromSchema(field.path("type").asText(), field.path("name").asText()));
+      }
+      checkedSchema = schema;
+    }
     BitSet columns = new BitSet();
     Map<String, Integer> newColumns = new HashMap<>();
     for (Map.Entry<String, JsonNode> member : row.properties()) {

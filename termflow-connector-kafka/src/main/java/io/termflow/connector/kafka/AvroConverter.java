@@ -3,6 +3,7 @@ package io.termflow.connector.kafka;
 import io.termflow.core.type.DataType;
 import io.termflow.formats.JsonConverter;
 import io.termflow.formats.MemberHistory;
+import io.termflow.formats.TypeFamily;
 import io.termflow.protocol.model.Relation;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
@@ -11,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.avro.JsonProperties;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +44,7 @@ final class AvroConverter implements JsonConverter, AvroTranscoder.Columns {
     if (schema != checkedSchema) {
       if (isDebezium) {
         memberHistory.setAvroDefaultMembers(listDefaultMembers(schema));
+        streamRowFields(schema).forEach(this::recordFamily);
       } else {
         recordColumns(id, unwrapOptional(schema));
       }
@@ -68,10 +71,23 @@ final class AvroConverter implements JsonConverter, AvroTranscoder.Columns {
         .isEmpty();
   }
 
-  private Set<String> listDefaultMembers(Schema envelope) {
+  private static Stream<Schema.Field> streamRowFields(Schema envelope) {
     return listFields(envelope).stream()
         .filter(row -> row.name().equals("after"))
-        .flatMap(row -> listFields(row.schema()).stream())
+        .flatMap(row -> listFields(row.schema()).stream());
+  }
+
+  private void recordFamily(Schema.Field field) {
+    Schema type = unwrapOptional(field.schema());
+    memberHistory.recordFamily(
+        field.name(),
+        TypeFamily.fromSchema(
+            type.getType().getName(),
+            Objects.requireNonNullElse(type.getProp("connect.name"), "")));
+  }
+
+  private Set<String> listDefaultMembers(Schema envelope) {
+    return streamRowFields(envelope)
         .filter(
             field ->
                 !field.schema().isNullable()

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.termflow.connector.ConnectorContext;
 import io.termflow.dataflow.function.Identifiers;
+import io.termflow.formats.MemberHistory;
 import io.termflow.protocol.message.LogMessage.CheckChanges;
 import io.termflow.protocol.message.LogMessage.MergeProblem;
 import io.termflow.protocol.message.LogMessage.ReturnedRows;
@@ -31,6 +32,7 @@ final class DebeziumCheck {
   private final Relation.Table table;
   private final KafkaSource source;
   private final StopTracker stops;
+  private final MemberHistory members;
   private final Supplier<MergeContext> contexts;
   private long changeNanos = System.nanoTime();
   private long checkNanos = changeNanos - MIN_INTERVAL_NANOS;
@@ -39,16 +41,23 @@ final class DebeziumCheck {
       ConnectorContext cluster,
       Relation.Table table,
       StopTracker stops,
+      MemberHistory members,
       Supplier<MergeContext> contexts) {
     this.cluster = cluster;
     this.table = table;
     this.stops = stops;
+    this.members = members;
     this.contexts = contexts;
     source = requireNonNull(table.kafka());
   }
 
   void recordChange() {
     changeNanos = System.nanoTime();
+  }
+
+  /** The record that stops a partition can have the field that all others lack. */
+  void handlePartitionStop() {
+    stops.clearTableStop(KafkaError.Kind.MISSING_VALUES);
   }
 
   /** Requires that every record of the topic is stored. */
@@ -71,7 +80,8 @@ final class DebeziumCheck {
     List<MergeProblem> problems = returned.rows().stream().map(MergeProblem::fromRow).toList();
     MergeProblem first = problems.isEmpty() ? null : problems.getFirst();
     if (first == null) {
-      stops.reportTableStop(KafkaError.Kind.KEY_CONFLICT, null);
+      stops.reportTableStop(
+          KafkaError.Kind.MISSING_VALUES, source.skipsErrors() ? null : members.findAbsentColumn());
     } else if ((first.kind() == MergeProblem.Kind.MISSING_ROWS && missingRows.endsWith("delete"))
         || (first.kind() == MergeProblem.Kind.UNFINISHED_SNAPSHOT
             && missingRows.equals("force_delete"))) {

@@ -72,7 +72,7 @@ final class DebeziumConverter implements RecordConverter {
         new DebeziumChangeDecoder(
             table, rows, connection.createJsonConverter(table, memberHistory));
     merges = new DebeziumWriter(cluster, table, writers.values(), compactionCheck, metadataRefresh);
-    check = new DebeziumCheck(cluster, table, stops, merges::createContext);
+    check = new DebeziumCheck(cluster, table, stops, memberHistory, merges::createContext);
     eventBytes = EVENT_BYTES + VALUE_BYTES * table.columns().size();
   }
 
@@ -104,6 +104,8 @@ final class DebeziumConverter implements RecordConverter {
         && writers.values().stream()
             .allMatch(writer -> writer.getStop() == null && lags.applyAsLong(writer) == 0)) {
       check.checkIfDue();
+    } else if (writers.values().stream().anyMatch(writer -> writer.getStop() != null)) {
+      check.handlePartitionStop();
     }
   }
 

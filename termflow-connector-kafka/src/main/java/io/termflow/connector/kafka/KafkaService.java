@@ -10,6 +10,7 @@ import io.termflow.protocol.message.KafkaMessage.KafkaReaders;
 import io.termflow.protocol.message.KafkaMessage.KafkaTables;
 import io.termflow.protocol.message.KafkaMessage.ReaderState;
 import io.termflow.protocol.message.KafkaMessage.ReaderStatus;
+import io.termflow.protocol.message.LogMessage.ProducerPosition;
 import io.termflow.protocol.message.MembershipMessage.NodeInfo;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Request;
@@ -105,8 +106,17 @@ public final class KafkaService implements Connection.Handler {
     for (Relation.Table table : cluster.callCoordinator(new GetKafkaTables()).tables()) {
       if (table.id() == altered.id() && table.columns().size() < altered.columns().size()) {
         var history = new MemberHistory(altered);
-        PartitionPosition.addMembers(
-            PartitionWriter.listProducers(cluster, table).values(), history);
+        Map<String, ProducerPosition> producers = PartitionWriter.listProducers(cluster, table);
+        PartitionPosition.addMembers(producers.values(), history);
+        KafkaSource source = Objects.requireNonNull(table.kafka());
+        Map<Integer, Long> endOffsets = LegacyMembers.listEndOffsets(source, history, producers);
+        if (!endOffsets.isEmpty()) {
+          history.addSnapshot(
+              callBrokers(
+                  cluster,
+                  source,
+                  (connection, _) -> LegacyMembers.readMembers(table, connection, endOffsets)));
+        }
         if (history.findUnfilledColumn() instanceof String cause) {
           throw new TermflowException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, cause);
         }

@@ -26,8 +26,6 @@ import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.TimeoutException;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Releases before 9ed61b1f stored a position without its leader epoch, and start offsets without
@@ -35,12 +33,6 @@ import org.jspecify.annotations.Nullable;
  * that the table has read or excluded.
  */
 final class LegacyPositionCheck {
-  private static final Duration TIMEOUT = Duration.ofSeconds(10);
-  private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
-
-  /** The last offsets before a position can be transaction markers or tombstones. */
-  private static final int CHECKED_OFFSET_COUNT = 16;
-
   private final ConnectorContext cluster;
   private final Relation.Table table;
   private final KafkaSource source;
@@ -56,7 +48,7 @@ final class LegacyPositionCheck {
   }
 
   /** The earlier release stored the values at which a table now stops. */
-  private static KafkaSource removeValueChecks(KafkaSource source) {
+  static KafkaSource removeValueChecks(KafkaSource source) {
     Map<String, String> settings =
         new HashMap<>(
             Map.of(KafkaSource.ALLOW_ROUNDING, "true", KafkaSource.DECIMAL_MODE, "string"));
@@ -77,9 +69,11 @@ final class LegacyPositionCheck {
         var partition = new TopicPartition(source.topic(), writer.partition);
         consumer.assign(List.of(partition));
         long firstOffset =
-            requireNonNull(consumer.beginningOffsets(List.of(partition), TIMEOUT).get(partition));
+            requireNonNull(
+                consumer.beginningOffsets(List.of(partition), RecordLookup.TIMEOUT).get(partition));
         long endOffset =
-            requireNonNull(consumer.endOffsets(List.of(partition), TIMEOUT).get(partition));
+            requireNonNull(
+                consumer.endOffsets(List.of(partition), RecordLookup.TIMEOUT).get(partition));
         var lookup = new RecordLookup(consumer, partition, firstOffset);
         if (writer.hasLegacyPosition() && writer.getReadOffset() > endOffset) {
           // The session would find this too, but not the offsets that are already reused.
@@ -100,7 +94,7 @@ final class LegacyPositionCheck {
     long resumeOffset =
         writer.hasLegacyPosition()
             ? findFirstUnreadOffset(writer, lookup, offset)
-            : lookup.firstOffset;
+            : lookup.firstOffset();
     if (resumeOffset == offset) {
       return;
     }
@@ -135,53 +129,6 @@ final class LegacyPositionCheck {
       offset = Math.max(writer.startOffset, lookup.findEpochStart(record));
     } while (table.primaryKey().isEmpty());
     return offset;
-  }
-
-  /** Reads single records of the partition that {@code consumer} is assigned. */
-  private record RecordLookup(
-      Consumer<ByteBuffer, ByteBuffer> consumer, TopicPartition partition, long firstOffset) {
-    @Nullable ConsumerRecord<ByteBuffer, ByteBuffer> findRecordBefore(
-        long endOffset, boolean skipsTombstones) {
-      ConsumerRecord<ByteBuffer, ByteBuffer> latest = null;
-      consumer.seek(partition, Math.max(firstOffset, endOffset - CHECKED_OFFSET_COUNT));
-      for (var record = readRecord(endOffset); record != null; record = readRecord(endOffset)) {
-        latest = skipsTombstones && record.value() == null ? latest : record;
-      }
-      return latest;
-    }
-
-    /**
-     * Returns the offset after the last record with an earlier leader epoch than {@code record}.
-     */
-    long findEpochStart(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
-      long low = firstOffset;
-      long high = record.offset();
-      while (low < high) {
-        long middle = (low + high) >>> 1;
-        consumer.seek(partition, middle);
-        var found = readRecord(high);
-        if (found == null || found.leaderEpoch().equals(record.leaderEpoch())) {
-          high = middle;
-        } else {
-          low = found.offset() + 1;
-        }
-      }
-      return low;
-    }
-
-    /** Returns the next record, or null if there is none below {@code endOffset}. */
-    private @Nullable ConsumerRecord<ByteBuffer, ByteBuffer> readRecord(long endOffset) {
-      long startNanos = System.nanoTime();
-      while (consumer.position(partition, TIMEOUT) < endOffset) {
-        var records = consumer.poll(POLL_TIMEOUT).records(partition);
-        if (!records.isEmpty()) {
-          return records.getFirst().offset() < endOffset ? records.getFirst() : null;
-        } else if (System.nanoTime() - startNanos > TIMEOUT.toNanos()) {
-          throw new TimeoutException("no record of " + partition + " arrived");
-        }
-      }
-      return null;
-    }
   }
 
   /** Returns whether retention can have removed the row of {@code record}. */

@@ -229,6 +229,10 @@ final class ReaderSession implements AutoCloseable {
                 new PartitionWriter(
                     cluster, table, storedId, partition.partition(), producers, errorCount)));
     PartitionPosition.addMembers(producers.values(), memberHistory);
+    Map<Integer, Long> endOffsets = LegacyMembers.listEndOffsets(source, memberHistory, producers);
+    if (!endOffsets.isEmpty()) {
+      memberHistory.addSnapshot(LegacyMembers.readMembers(table, connection, endOffsets));
+    }
     added.forEach(partition -> getWriter(partition).position.members = memberHistory::getSnapshot);
     new StartCheck(cluster, table, connection, admin, errorCount)
         .checkWriters(

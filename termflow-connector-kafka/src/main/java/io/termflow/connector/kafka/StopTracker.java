@@ -76,6 +76,13 @@ final class StopTracker {
                 null);
   }
 
+  /** Ends a stop of the whole table if it has {@code kind}. */
+  void clearTableStop(KafkaError.Kind kind) {
+    if (tableStop != null && tableStop.kind().equals(kind.name())) {
+      tableStop = null;
+    }
+  }
+
   /**
    * Returns whether {@code writer} has stopped since the previous call. Clears a stop whose retry
    * is due.

@@ -15,8 +15,10 @@ import io.termflow.protocol.model.Relation;
 import io.termflow.sql.ast.StatementNode;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
@@ -47,7 +49,8 @@ public final class StagedDefinitions implements TableResolver {
 
   private final Map<Long, ViewCheck> viewChecks = new HashMap<>();
 
-  private boolean allowsRemovedRows;
+  /** The provisional ids of the views that a statement with allow_removed_rows has created. */
+  private final Set<Long> truncatedViewIds = new HashSet<>();
 
   /** It does not decrease with a rollback to a savepoint, so an id has only one meaning. */
   private long lastRelationId = ProvisionalIds.FIRST_ID - 1;
@@ -257,8 +260,8 @@ public final class StagedDefinitions implements TableResolver {
     viewChecks.put(viewId, check);
   }
 
-  public void allowRemovedRows() {
-    allowsRemovedRows = true;
+  public void allowRemovedRows(long viewId) {
+    truncatedViewIds.add(viewId);
   }
 
   public Position getPosition() {
@@ -287,7 +290,7 @@ public final class StagedDefinitions implements TableResolver {
       restorePosition(START);
       hidden.clearReservations();
       viewChecks.clear();
-      allowsRemovedRows = false;
+      truncatedViewIds.clear();
       lastRelationId = ProvisionalIds.FIRST_ID - 1;
       staged = new RelationCatalog();
     }
@@ -420,7 +423,7 @@ public final class StagedDefinitions implements TableResolver {
     return viewChecks.getOrDefault(view.id(), ViewCheck.BEFORE_WRITES);
   }
 
-  boolean allowsRemovedRows() {
-    return allowsRemovedRows;
+  boolean allowsRemovedRows(Relation.View view) {
+    return truncatedViewIds.contains(view.id());
   }
 }

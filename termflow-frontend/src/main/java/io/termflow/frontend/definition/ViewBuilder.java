@@ -50,6 +50,9 @@ public final class ViewBuilder {
   /** By the id of a replaced view, what the coordinator carries over to its successor. */
   private final Map<Long, List<ViewProperty>> keptProperties = new HashMap<>();
 
+  /** The replaced views whose successors may lack the rows that retention has removed. */
+  private final Set<Long> truncatedViewIds = new HashSet<>();
+
   /** The relations on which the replacements depend, with provisional ids. */
   private final Set<Long> replacementInputIds = new HashSet<>();
 
@@ -87,7 +90,8 @@ public final class ViewBuilder {
               catalog.getCommitted(),
               cancellation,
               warningSink,
-              definitions.allowsRemovedRows());
+              /* allowsRemovedRows= */ false);
+      replacement.allowRemovedRows(truncatedViewIds);
       replacement.adoptReplacements(replacements);
       if (!hasPendingReplacementInput) {
         runReplacementStep(replacement::awaitReplacements);
@@ -120,6 +124,9 @@ public final class ViewBuilder {
       if (replaced == null) {
         createdViews.add(view);
         continue;
+      }
+      if (definitions.allowsRemovedRows(view)) {
+        truncatedViewIds.add(replaced.id());
       }
       keptProperties.put(
           replaced.id(), parallelism == 0 ? List.of(ViewProperty.PARALLELISM) : List.of());

@@ -226,7 +226,13 @@ final class CatalogExecutor {
             create.allowsRemovedRows());
     if (execution.isStaged()) {
       replacement.stageChanges(
-          (change, bound) -> changeCatalog(CREATE_VIEW, change, bound).relationId());
+          (change, bound) -> {
+            long relationId = changeCatalog(CREATE_VIEW, change, bound).relationId();
+            if (create.allowsRemovedRows() && change instanceof CatalogMessage.CreateRelation) {
+              transaction.getDefinitions().allowRemovedRows(relationId);
+            }
+            return relationId;
+          });
     }
     List<PartitionRange> ranges =
         replacement.replaceView(
@@ -235,9 +241,6 @@ final class CatalogExecutor {
             create.parallelism(),
             /* keepsErrorPolicy= */ create.skipsFailingRows() == null);
     if (execution.isStaged()) {
-      if (create.allowsRemovedRows()) {
-        transaction.getDefinitions().allowRemovedRows();
-      }
       PendingRowCheck.checkView(session, create.name());
     } else if (!create.allowsRemovedRows()) {
       createViewCheck()

@@ -352,6 +352,7 @@ final class WriteExecutor {
           }
           Result result = statement.apply(writes);
           transaction.recordRequest(writes, table, digest.getValue());
+          transaction.recordInputs(writes, execution.getRelations());
           return result;
         };
     execution.cancellation.throwIfCanceled();

@@ -62,6 +62,8 @@ public final class ViewReplacement {
   /** Covers the writes of a commit. It expires by itself if the frontend fails. */
   private static final long COMMIT_PAUSE_MILLIS = 10_000;
 
+  private static final long PAUSE_LEASE_MILLIS = 1500;
+
   private static final long POLL_NANOS = 10_000_000;
 
   private final CatalogCache catalogCache;
@@ -71,6 +73,9 @@ public final class ViewReplacement {
   private final ClusterGateway cluster;
   private final CatalogVersion oldCatalog;
   private final boolean allowsRemovedRows;
+
+  /** The replaced views to which allow_removed_rows applies without {@link #allowsRemovedRows}. */
+  private Set<Long> truncatedViewIds = Set.of();
 
   private CatalogWriter catalogWriter;
 
@@ -318,6 +323,10 @@ public final class ViewReplacement {
     }
   }
 
+  public void allowRemovedRows(Set<Long> replacedIds) {
+    truncatedViewIds = replacedIds;
+  }
+
   /**
    * Runs {@code commit}, which writes and then calls {@link #switchViews}, while the old views stay
    * at an input that the replacements have reached.
@@ -325,9 +334,10 @@ public final class ViewReplacement {
   public void runWithPausedViews(Runnable commit) {
     List<Long> oldIds = List.copyOf(replacements.keySet());
     long deadlineMillis = cluster.getMonotonicMillis() + COMMIT_PAUSE_MILLIS / 2;
+    var pause = new CatalogMessage.PauseViews(oldIds, PAUSE_LEASE_MILLIS);
+    Thread renewer = Thread.ofVirtual().start(() -> renewPause(pause));
     try {
-      cluster.callCoordinator(
-          new CatalogMessage.PauseViews(oldIds, COMMIT_PAUSE_MILLIS), cancellation);
+      cluster.callCoordinator(pause, cancellation);
       aheadViewIds =
           cluster.callCoordinator(new CatalogMessage.GetViewsAhead(), cancellation).viewIds();
       awaitReplacements();
@@ -338,8 +348,26 @@ public final class ViewReplacement {
       isChecked = true;
       commit.run();
     } catch (TermflowException failure) {
+      renewer.interrupt();
       cluster.notifyCoordinator(new CatalogMessage.PauseViews(oldIds, 0));
       throw failure;
+    } finally {
+      renewer.interrupt();
+    }
+  }
+
+  /** The pause is a short lease, so that it ends soon after this frontend fails. */
+  private void renewPause(CatalogMessage.PauseViews pause) {
+    long intervalMillis = PAUSE_LEASE_MILLIS / 5;
+    try {
+      for (long millis = PAUSE_LEASE_MILLIS;
+          millis < COMMIT_PAUSE_MILLIS;
+          millis += intervalMillis) {
+        Thread.sleep(intervalMillis);
+        cluster.notifyCoordinator(pause);
+      }
+    } catch (InterruptedException _) {
+      // The commit has ended.
     }
   }
 
@@ -613,7 +641,10 @@ public final class ViewReplacement {
   /** {@code newRanges} start at the first offsets that the replacement reads. */
   private void checkRemovedRows(Relation replaced, List<PartitionRange> newRanges) {
     ViewEpoch epoch = findEpoch(replaced.id());
-    if (allowsRemovedRows || epoch == null || epoch.committed() == null) {
+    if (allowsRemovedRows
+        || truncatedViewIds.contains(replaced.id())
+        || epoch == null
+        || epoch.committed() == null) {
       return;
     }
     for (PartitionRange old : epoch.committed().offsets()) {

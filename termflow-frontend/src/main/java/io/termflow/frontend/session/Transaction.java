@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.frontend.cluster.ProvisionalIds;
 import io.termflow.frontend.definition.DeferredDrops;
 import io.termflow.frontend.definition.StagedDefinitions;
 import io.termflow.frontend.definition.ViewBuilder;
@@ -45,6 +46,9 @@ public final class Transaction {
 
   /** The relations and columns that an early publication has renamed instead of dropping them. */
   private final List<String> retainedNames = new ArrayList<>();
+
+  /** The committed tables that a repeated write of the batch has read. */
+  private final List<Relation.Table> uncopiedTables = new ArrayList<>();
 
   private @Nullable TransactionBlock block;
   private @Nullable Start start;
@@ -160,7 +164,33 @@ public final class Transaction {
       block.beginDefinition(command, change, boundRelations);
     }
     recordStart(session.getPendingWriteId().peekId());
-    return definitions.addChange(statement, change, boundRelations);
+    long relationId = definitions.addChange(statement, change, boundRelations);
+    for (Relation.Table table : uncopiedTables) {
+      if (definitions.isDropped(table)) {
+        throw new TermflowException(
+            SqlState.INVALID_PARAMETER_VALUE,
+            "table \""
+                + table.name()
+                + "\" cannot be dropped, because the write that reads it repeats an earlier termflow.write_id and has stored none of its current rows");
+      }
+    }
+    return relationId;
+  }
+
+  /** Follows a write with an id, whose query reads {@code inputs}. */
+  public void recordInputs(PendingWrites pending, List<Relation> inputs) {
+    List<Relation.Table> tables =
+        inputs.stream()
+            .filter(
+                input ->
+                    input instanceof Relation.Table
+                        && input.id() > 0
+                        && !ProvisionalIds.isProvisional(input))
+            .map(Relation.Table.class::cast)
+            .toList();
+    if (!tables.isEmpty() && pending.findOriginal() != null) {
+      uncopiedTables.addAll(tables);
+    }
   }
 
   private void recordStart(@Nullable WriteId writeId) {
@@ -502,6 +532,7 @@ public final class Transaction {
     scope = null;
     hasCommittedEarly = false;
     retainedNames.clear();
+    uncopiedTables.clear();
     if (block == null) {
       startMicros = null;
       otherDigest = 0;

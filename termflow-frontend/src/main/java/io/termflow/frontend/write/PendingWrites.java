@@ -443,8 +443,9 @@ public final class PendingWrites {
     }
     int repeatedCount = isIdDerived ? 0 : 1;
     boolean isOriginalCompatible =
-        stored == null
-            || (stored.isDivisible() && (isIdDerived || stored.firstValue() == own.firstValue()));
+        stored != null
+            && stored.isDivisible()
+            && (isIdDerived || stored.firstValue() == own.firstValue());
     if (!isOriginalCompatible
         || !own.isDivisible()
         || isRead

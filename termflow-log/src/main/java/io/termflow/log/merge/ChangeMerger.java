@@ -246,7 +246,7 @@ public final class ChangeMerger {
     if (existing.origin() instanceof Origin earlier
         && SourceOrder.hasSequence(position)
         && SourceOrder.isSameRecord(position, earlier.position())
-        && getValues(existing).equals(newRow)) {
+        && versions.areEqualRows(getValues(existing), newRow)) {
       // The partition is read again.
       return false;
     }

@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the stored row that an event refers to. */
@@ -159,7 +158,7 @@ final class RowMatcher {
             || findEqualRow(candidates, oldRow) == null);
   }
 
-  private static @Nullable RowVersion findEqualRow(
+  private @Nullable RowVersion findEqualRow(
       List<RowVersion> candidates, @Nullable List<Value> oldRow) {
     if (oldRow == null) {
       return null;
@@ -167,12 +166,13 @@ final class RowMatcher {
     RowVersion match = null;
     for (RowVersion candidate : candidates.reversed()) {
       List<Value> values = getValues(candidate);
-      if (values.equals(oldRow)) {
+      if (versions.areEqualRows(values, oldRow)) {
         return candidate;
       }
       // A row lacks the values of a column that was added after it was stored.
       if (match == null
-          && IntStream.range(0, values.size())
+          && versions
+              .streamVisibleColumns(values)
               .allMatch(
                   column ->
                       values.get(column).isNull()

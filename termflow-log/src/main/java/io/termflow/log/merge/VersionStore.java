@@ -70,6 +70,18 @@ final class VersionStore {
         new SourcePosition(SourcePosition.Log.NONE, 0, 0, 0, nowMicros, nowMicros * 1000, 0, 0));
   }
 
+  /** A stored row keeps its value in a dropped column, where an event has NULL. */
+  IntStream streamVisibleColumns(List<Value> values) {
+    return IntStream.range(0, values.size())
+        .filter(column -> !table.columns().get(column).isDropped());
+  }
+
+  boolean areEqualRows(List<Value> stored, List<Value> other) {
+    return stored.size() == other.size()
+        && streamVisibleColumns(stored)
+            .allMatch(column -> stored.get(column).equals(other.get(column)));
+  }
+
   Untracked getUntracked() {
     return untracked;
   }
