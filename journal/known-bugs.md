@@ -63,7 +63,7 @@ the [known issues](../docs/known-issues.md) say what remains.
 | LOSS-53 | Fixed | [a snapshot row was skipped after a truncate that the connector had read late](loss-53-snapshot-after-late-truncate.md) |
 | LOSS-54 | Fixed | [compacted tombstones were not reported after a failure within a partition's first poll](loss-54-first-poll-misses-compaction-gap.md) |
 | LOSS-55 | Fixed | [a key change without headers loses its row at a reader's restart](loss-55-headerless-key-change-across-restart.md) |
-| LOSS-60 | **Open** | [a drop can precede the rest of its batch (open)](loss-60-drop-before-fenced-read.md) |
+| LOSS-60 | Fixed | [a drop can precede the rest of its batch](loss-60-drop-before-fenced-read.md) |
 
 ## Wrong answers
 
@@ -140,9 +140,9 @@ the [known issues](../docs/known-issues.md) say what remains.
 | WRONG-71 | Fixed | [`COPY ... ENCODING` maps a few East Asian characters to other code points](wrong-71-copy-encoding-code-points.md) |
 | WRONG-72 | Fixed | [a snapshot row survives a truncate of the same millisecond](wrong-72-snapshot-row-of-truncate-millisecond.md) |
 | WRONG-90 | **Open** | [an upsert key in two partitions keeps its older row (open)](wrong-90-upsert-key-in-two-partitions.md) |
-| WRONG-91 | **Open** | [a Debezium column that no event has is NULL (open)](wrong-91-column-that-no-event-has.md) |
-| WRONG-92 | **Open** | [a source column that is dropped and added again keeps its old values (open)](wrong-92-source-column-added-again.md) |
-| WRONG-105 | **Open** | [an operand beside a `"char"`, `name` or `oid` keeps its own type](wrong-105-operand-beside-catalog-type.md) |
+| WRONG-91 | Fixed | [a Debezium column that no event has is NULL](wrong-91-column-that-no-event-has.md) |
+| WRONG-92 | Fixed | [a source column that is dropped and added again keeps its old values](wrong-92-source-column-added-again.md) |
+| WRONG-105 | Fixed | [an operand beside a `"char"`, `name` or `oid` keeps its own type](wrong-105-operand-beside-catalog-type.md) |
 
 ## Security
 
@@ -310,3 +310,4 @@ the [known issues](../docs/known-issues.md) say what remains.
 | PROMISE-52 | **Open** | [slow views that hold the fetch limit delay the views of another table](promise-52-slow-views-hold-fetch-limit.md) |
 | PROMISE-60 | **Open** | [a new view fails only after its batch's writes are stored (open)](promise-60-view-on-pending-writes.md) |
 | PROMISE-61 | **Open** | [a flushed row fails an earlier replacement of its batch (open)](promise-61-flushed-row-fails-replacement.md) |
+| PROMISE-62 | **Open** | [an early publication reports 40003, and renames what it drops](loss-60-drop-before-fenced-read.md) |

@@ -62,3 +62,17 @@ def test_rotation_returns_every_acknowledged_row(cluster, connection, query):
             stop_event.set()
     missing_ids = set(acknowledged_ids) - returned_ids - read_ids(connection, "TABLE t")
     assert not missing_ids, f"{len(missing_ids)} of {len(acknowledged_ids)} acknowledged rows are missing"
+
+
+@pytest.mark.parametrize("drop_index", [3, 0])
+def test_table_exists_throughout_a_rotation(cluster, connection, drop_index):
+    connection.execute(f"{CREATION}; CREATE TABLE older (id int)")
+    statements = ["ALTER TABLE t RENAME TO old", CREATION, "TABLE old"]
+    statements.insert(drop_index, "DROP TABLE older")
+    with connection.pipeline():
+        for statement in statements:
+            cursor = connection.execute(statement)
+            if statement == "TABLE old":
+                cursor.fetchall()
+                result = cluster.try_sql("INSERT INTO t VALUES (1)")
+    assert result == "INSERT 0 1"

@@ -313,6 +313,18 @@ public final class StagedDefinitions implements TableResolver {
     return null;
   }
 
+  /** Returns whether another relation takes the name of a renamed table. */
+  public boolean reusesTableName() {
+    CatalogVersion catalog = rebaseChanges(services.catalogCache().getCached());
+    return changes.stream()
+        .filter(StagedChange::renamesCommittedTable)
+        .map(change -> change.boundRelations().getFirst())
+        .anyMatch(
+            renamed ->
+                catalog.findRelation(renamed.name()) instanceof Relation successor
+                    && successor.id() != renamed.id());
+  }
+
   /** Returns the relations that a materialized view reads, if a table's rename is staged. */
   public List<Relation> listViewInputs() {
     if (changes.stream().noneMatch(StagedChange::renamesCommittedTable)) {

@@ -239,7 +239,9 @@ final class CommitPoints {
   }
 
   private void publishRenames(List<Relation> relations) {
-    if (definitions.hasDestructiveChange() || !canCommitEarly()) {
+    // Writers of a name that passes to another table must find that one.
+    if ((definitions.hasDestructiveChange() && !definitions.reusesTableName())
+        || !canCommitEarly()) {
       transaction.publishRenames();
     }
     if (definitions.findRenamedTable(relations) instanceof Relation.Table table) {
