@@ -71,7 +71,7 @@
                   <goal>test</goal>
                 </goals>
                 <configuration>
-                  <test>RandomPlanTest</test>
+                  <test>RandomPlanTest,SlidingAggregateTest</test>
                   <reportNameSuffix>small-thresholds</reportNameSuffix>
                   <properties>
                     <configurationParameters>${test.parallel.parameters}</configurationParameters>

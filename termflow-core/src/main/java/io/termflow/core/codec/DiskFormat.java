@@ -28,7 +28,7 @@ public enum DiskFormat {
   /** From version 2, a chunk can be compressed. */
   CHECKPOINT_SEGMENT(1, 2),
   /** The header of a chunk, and the state tables of every operator. */
-  CHECKPOINT_CHUNK(2, 3),
+  CHECKPOINT_CHUNK(2, 4),
   BACKUP(2, 5);
 
   private final int oldestVersion;

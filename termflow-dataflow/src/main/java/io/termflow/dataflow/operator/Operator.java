@@ -16,7 +16,8 @@ import io.termflow.core.batch.Batch;
 public interface Operator {
   /**
    * Rebuilds derived structures from the restored tables; called until it returns true, and before
-   * the first epoch even if nothing was restored. It must not change columns or emit rows.
+   * the first epoch even if nothing was restored. It must not emit rows, and may change columns
+   * only after {@code StateStore.beginConversion}.
    */
   default boolean finishRestore(long epoch, long timeMicros) {
     return true;

@@ -123,6 +123,9 @@ public abstract class TableOperator implements Operator {
     return false;
   }
 
+  /** Applies buffered input to the table, before the epoch's changes are collected. */
+  protected void flushInput() {}
+
   /** Handles {@code rows[0..count)}, whose expiry is due. */
   protected void expireRows(int count) {
     table.deleteRows(rows, count);
@@ -162,6 +165,7 @@ public abstract class TableOperator implements Operator {
 
   @Override
   public final void finishInputs() {
+    flushInput();
     canImagesFail = failureTable.hasResultFailed();
     if (sharedTable != null) {
       sharedTable.clearChanges();
@@ -248,6 +252,9 @@ public abstract class TableOperator implements Operator {
         if (table.hasSameColumns(row, imageStore, image)) {
           table.markUnchanged(row);
           continue;
+        }
+        if (table.hasDerivedColumns() && table.hasSameStoredColumns(row, imageStore, image)) {
+          table.markUnchanged(row);
         }
         if (resultTable == null
             && isVisible(imageStore, image) == isVisible(table, row)

@@ -9,6 +9,7 @@ import io.termflow.core.codec.DiskFormat;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A sweep is complete when it has written every live row in full, and the chain then starts with
  * it. Insertions count, so a table whose rows expire before they change is never rewritten. Other
- * rows are rewritten as fast as the sweep accumulates obsolete cells, which limits a sweep to twice
+ * rows are rewritten as fast as the sweep accumulates obsolete bytes, which limits a sweep to twice
  * the live state.
  */
 final class CheckpointChain {
@@ -26,13 +27,10 @@ final class CheckpointChain {
   private static final int MAX_RETAINED_BUFFER_BYTES = 4 * TARGET_CHUNK_BYTES;
 
   /** The cost of storing and fetching one more chunk, which keeps small tables' chains short. */
-  private static final int CHUNK_OVERHEAD_CELLS = 2048;
-
-  /** Bounds that cost in bytes, so that the chunks of wide rows do not cause their own rewrite. */
-  private static final int MAX_CHUNK_OVERHEAD_BYTES = 32 * 1024;
+  private static final int CHUNK_OVERHEAD_BYTES = Thresholds.selectValue(1024, 16);
 
   /** The counters of the chain between two epochs. */
-  record Position(long sweepNumber, long sweepCellCount, long sweepChunkCount, long chainLength) {}
+  record Position(long sweepNumber, long sweepByteCount, long sweepChunkCount, long chainLength) {}
 
   final List<TableCheckpoint> tables = new ArrayList<>();
   private final int[] rows = new int[Batch.TARGET_ROW_COUNT];
@@ -41,44 +39,48 @@ final class CheckpointChain {
   private final List<StateDelta.Chunk> chunks = new ArrayList<>();
   private boolean isResultChunk;
   private long sweepNumber;
-  private long sweepCellCount;
+  private long sweepByteCount;
   private long sweepChunkCount;
   private long chainLength;
-  private long earlierSweepCellCount;
-  private long totalChunkBytes;
   private long pendingChunkBytes;
   private boolean hasChanges;
   private int nextTableIndex;
   private ByteReader openChunk = new ByteReader(new byte[0]);
+  private int openChunkVersion;
 
   /** Selects what the epoch's delta contains. */
   void planDelta() {
-    long changedCells = 0;
-    long liveCells = 0;
-    long unsweptCells = 0;
+    double changedBytes = 0;
+    double sweptBytes = 0;
     for (TableCheckpoint table : tables) {
-      changedCells += table.planChanges();
-      liveCells += table.getLiveCells();
-      unsweptCells += table.getUnsweptCells();
+      changedBytes += table.planChanges();
+      sweptBytes += table.getLiveBytes() - table.getUnsweptBytes();
     }
-    hasChanges = changedCells > 0;
+    hasChanges = changedBytes > 0;
     nextTableIndex = hasChanges ? 0 : tables.size();
-    long overheadCells =
-        Math.clamp(
-            MAX_CHUNK_OVERHEAD_BYTES
-                * (earlierSweepCellCount + sweepCellCount)
-                / Math.max(1, totalChunkBytes),
-            1,
-            CHUNK_OVERHEAD_CELLS);
-    sweepCellCount += changedCells;
-    long obsoleteCells =
-        sweepCellCount + (sweepChunkCount + 1) * overheadCells + unsweptCells - liveCells;
-    long dueCells = Math.min(unsweptCells, unsweptCells + obsoleteCells - liveCells);
-    if (hasChanges && dueCells > 0) {
-      for (TableCheckpoint table : tables) {
-        sweepCellCount += table.planSweep((double) dueCells / unsweptCells);
+    double obsoleteBytes =
+        sweepByteCount + changedBytes + (sweepChunkCount + 1) * CHUNK_OVERHEAD_BYTES - sweptBytes;
+    if (hasChanges) {
+      // References follow their targets, and often expire before their turn.
+      planSweep(planSweep(obsoleteBytes - sweptBytes, false), true);
+    }
+  }
+
+  /**
+   * Selects about {@code dueBytes} of the unswept rows of the tables with or without references.
+   * Returns the remainder, which is positive only if it has selected all of them.
+   */
+  private double planSweep(double dueBytes, boolean hasReferences) {
+    double unsweptBytes = 0;
+    for (TableCheckpoint table : tables) {
+      unsweptBytes += table.hasReferences() == hasReferences ? table.getUnsweptBytes() : 0;
+    }
+    for (TableCheckpoint table : tables) {
+      if (dueBytes > 0 && table.hasReferences() == hasReferences && !table.isSwept()) {
+        table.planSweep(Math.min(1, dueBytes / unsweptBytes));
       }
     }
+    return dueBytes - unsweptBytes;
   }
 
   /** Encodes one section of the planned delta; returns true when the delta is complete. */
@@ -120,14 +122,14 @@ final class CheckpointChain {
   }
 
   Position getPosition() {
-    return new Position(sweepNumber, sweepCellCount, sweepChunkCount, chainLength);
+    return new Position(sweepNumber, sweepByteCount, sweepChunkCount, chainLength);
   }
 
   /** Discards the deltas after {@code position}, including an unfinished one. */
   void rewindTo(Position position) {
     tables.forEach(table -> table.abortWrites(sweepNumber != position.sweepNumber));
     sweepNumber = position.sweepNumber;
-    sweepCellCount = position.sweepCellCount;
+    sweepByteCount = position.sweepByteCount;
     sweepChunkCount = position.sweepChunkCount;
     chainLength = position.chainLength;
     chunks.clear();
@@ -153,9 +155,10 @@ final class CheckpointChain {
       startSweep(chunkSweepNumber);
     }
     chainLength++;
-    totalChunkBytes += chunk.length;
+    sweepByteCount += chunk.length;
     sweepChunkCount++;
     openChunk = input;
+    openChunkVersion = chunk[0];
   }
 
   boolean hasOpenChunk() {
@@ -163,24 +166,29 @@ final class CheckpointChain {
   }
 
   void applySection(boolean isIndexed) {
-    sweepCellCount +=
-        tables
-            .get(readTableIndex(openChunk, tables.size()))
-            .applySection(openChunk, rows, words, isIndexed);
+    readTable(openChunk, openChunkVersion, tables, table -> table.table.spec)
+        .applySection(openChunk, openChunkVersion, rows, words, isIndexed);
     if (!hasOpenChunk()) {
       // The last chunk can have a very wide row, and no budget counts it.
       openChunk = new ByteReader(new byte[0]);
     }
   }
 
-  static int readTableIndex(ByteReader section, int tableCount) {
+  /**
+   * Reads the index of a section's table among those of {@code tables} that {@code version} has.
+   */
+  static <T> T readTable(
+      ByteReader section, int version, List<T> tables, Function<T, TableSpec> getSpec) {
     int tableIndex = section.readVarInt();
-    if (tableIndex < 0 || tableIndex >= tableCount) {
-      throw new TermflowException(
-          SqlState.DATA_CORRUPTED,
-          "checkpoint chunk names table " + tableIndex + ", but the plan has " + tableCount);
+    int tableCount = 0;
+    for (T table : tables) {
+      if (getSpec.apply(table).firstVersion <= version && tableCount++ == tableIndex) {
+        return table;
+      }
     }
-    return tableIndex;
+    throw new TermflowException(
+        SqlState.DATA_CORRUPTED,
+        "checkpoint chunk names table " + tableIndex + ", but the plan has " + tableCount);
   }
 
   static void writeChunkHeader(ByteWriter output, long sweepNumber) {
@@ -198,7 +206,7 @@ final class CheckpointChain {
 
   private void finishSweepIfComplete() {
     for (TableCheckpoint table : tables) {
-      if (table.getUnsweptCells() > 0) {
+      if (!table.isSwept()) {
         return;
       }
     }
@@ -208,8 +216,7 @@ final class CheckpointChain {
 
   private void startSweep(long number) {
     sweepNumber = number;
-    earlierSweepCellCount += sweepCellCount;
-    sweepCellCount = sweepChunkCount = 0;
+    sweepByteCount = sweepChunkCount = 0;
     tables.forEach(TableCheckpoint::restartSweep);
   }
 
@@ -222,7 +229,7 @@ final class CheckpointChain {
     byte[] bytes = Arrays.copyOf(header.getBuffer(), header.getLength() + output.getLength());
     System.arraycopy(output.getBuffer(), 0, bytes, header.getLength(), output.getLength());
     chunks.add(new StateDelta.Chunk(isResultChunk, bytes));
-    totalChunkBytes += bytes.length;
+    sweepByteCount += bytes.length;
     pendingChunkBytes += bytes.length;
     output.truncate(0);
     if (output.getBuffer().length > MAX_RETAINED_BUFFER_BYTES) {

@@ -1,6 +1,7 @@
 package io.termflow.dataflow.state;
 
 import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.LongVector;
 import io.termflow.core.batch.Vector;
 import io.termflow.core.codec.ByteReader;
 import io.termflow.core.codec.ByteWriter;
@@ -73,9 +74,10 @@ public final class ChunkTranslator {
     int headerLength = output.getLength();
     boolean isResult = false;
     while (input.getRemaining() > 0) {
-      TableTranslator table = tables.get(CheckpointChain.readTableIndex(input, tables.size()));
+      TableTranslator table =
+          CheckpointChain.readTable(input, chunk[0], tables, candidate -> candidate.spec);
       isResult |= table.spec.isPartOfResult();
-      translateSection(writerIndex, table, input);
+      translateSection(writerIndex, table, chunk[0], input);
     }
     return output.getLength() == headerLength
         ? null
@@ -99,20 +101,32 @@ public final class ChunkTranslator {
     tables.forEach(TableTranslator::freePages);
   }
 
-  private void translateSection(int writerIndex, TableTranslator table, ByteReader input) {
+  private void translateSection(
+      int writerIndex, TableTranslator table, int version, ByteReader input) {
     SectionKind kind = SectionKind.ALL.get(input.readByte());
     int count = input.readVarInt();
     int[] writerRows = new int[count];
     ColumnCodec.readRowIds(input, writerRows, count, new long[count]);
     List<Vector> columns = new ArrayList<>();
-    for (int column = kind.getFirstColumn(table.spec); column < table.spec.types.size(); column++) {
-      columns.add(ColumnCodec.readColumn(input, count, new long[count]));
-    }
+    long[] words = new long[count];
+    kind.readColumns(
+        table.spec,
+        version,
+        input,
+        count,
+        words,
+        (vector, _) ->
+            columns.add(
+                vector instanceof LongVector longs
+                    ? new LongVector(words.clone(), longs.nulls())
+                    : vector));
     Batch batch = new Batch(count, columns, null);
     if (kind == SectionKind.ROWS && table.spec.rowSplitter != null) {
       batch = table.spec.rowSplitter.selectShares(batch, taskIndex, taskCount);
     }
-    RowMapping mapping = table.getMapping(writerIndex);
+    if (kind == SectionKind.ROWS && table.spec.references != null) {
+      batch = translateReferences(writerIndex, table.spec.references, batch);
+    }
     ImmutableColumns immutable = table.findImmutableColumns(writerIndex);
     if (immutable != null && kind == SectionKind.UPDATES) {
       int[] positions =
@@ -132,6 +146,19 @@ public final class ChunkTranslator {
       immutable.storeRows(writerRows, batch);
     }
     translateRows(writerIndex, table, kind, writerRows, batch);
+  }
+
+  /** The chain has every target row before the references to it, so its mapping is current. */
+  private Batch translateReferences(int writerIndex, TableSpec.References references, Batch rows) {
+    RowMapping targets =
+        tables.stream()
+            .filter(table -> table.spec.equals(references.target().spec))
+            .findFirst()
+            .orElseThrow()
+            .getMapping(writerIndex);
+    return references
+        .translator()
+        .translateReferences(rows, row -> targets.containsRow(row) ? targets.getRow(row) : -1);
   }
 
   private void translateRows(
@@ -164,7 +191,7 @@ public final class ChunkTranslator {
   }
 
   private IntPredicate createOwnershipTest(int writerIndex, TableSpec spec, Batch rows) {
-    if (spec.rowSplitter != null) {
+    if (spec.rowSplitter != null || spec.references != null) {
       return position -> !rows.getColumn(0).isNull(position);
     }
     if (spec.partitionColumns == null) {

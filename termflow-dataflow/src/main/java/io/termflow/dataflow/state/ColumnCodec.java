@@ -16,7 +16,7 @@ import java.util.Arrays;
  * common stride, and each block stores its minimum and a difference per value in the fewest bits
  * that fit.
  */
-final class ColumnCodec {
+public final class ColumnCodec {
   private static final int BLOCK_SIZE = 64;
   private static final int LONGS = 0;
   private static final int NULLABLE_LONGS = 1;
@@ -31,7 +31,7 @@ final class ColumnCodec {
   private ColumnCodec() {}
 
   /** Writes ascending row ids as gaps, for which {@code gaps} is scratch space. */
-  static void writeRowIds(ByteWriter output, int[] rows, int count, long[] gaps) {
+  public static void writeRowIds(ByteWriter output, int[] rows, int count, long[] gaps) {
     for (int index = 1; index < count; index++) {
       gaps[index - 1] = rows[index] - (long) rows[index - 1];
     }
@@ -39,7 +39,7 @@ final class ColumnCodec {
     writeLongs(output, gaps, count - 1);
   }
 
-  static void readRowIds(ByteReader input, int[] rows, int count, long[] gaps) {
+  public static void readRowIds(ByteReader input, int[] rows, int count, long[] gaps) {
     rows[0] = input.readVarInt();
     readLongs(input, count - 1, gaps);
     for (int index = 1; index < count; index++) {
@@ -80,7 +80,7 @@ final class ColumnCodec {
     return new LongVector(values, nulls);
   }
 
-  private static void writeLongs(ByteWriter output, long[] values, int count) {
+  public static void writeLongs(ByteWriter output, long[] values, int count) {
     long previousMinimum = count == 0 ? 0 : values[0];
     Stride stride = Stride.findStride(values, count);
     output.writeVarLong(previousMinimum);
@@ -136,7 +136,7 @@ final class ColumnCodec {
     WORDS.set(buffer, position, word);
   }
 
-  private static long[] readLongs(ByteReader input, int count, long[] values) {
+  public static long[] readLongs(ByteReader input, int count, long[] values) {
     long minimum = input.readVarLong();
     long stride = input.readVarLong();
     for (int start = 0; start < count; start += BLOCK_SIZE) {

@@ -28,6 +28,19 @@ public abstract class DerivedIndex implements OverwriteListener {
     return true;
   }
 
+  /**
+   * On a standby, frees some of what only an operator's expiry up to {@code second} would remove;
+   * returns true if nothing is left.
+   */
+  protected boolean discardStaleEntries(long second) {
+    return true;
+  }
+
+  /** Returns the size of the structures outside pages. */
+  protected long getUnpagedBytes() {
+    return 0;
+  }
+
   /** Called when the operator is discarded, possibly in the middle of an epoch. */
   protected void abortEpoch() {}
 

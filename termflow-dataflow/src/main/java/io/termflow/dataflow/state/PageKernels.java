@@ -34,6 +34,14 @@ final class PageKernels {
     }
   }
 
+  static void addToWords(
+      long[][] pages, int stride, int column, int[] rows, long[] addends, int sign) {
+    for (int index = 0; index < rows.length; index++) {
+      int row = rows[index];
+      pages[row >>> PAGE_BITS][(row & ROW_MASK) * stride + column] += sign * addends[index];
+    }
+  }
+
   static int addToMarkedSums(
       long[][] pages, int stride, int column, int[] rows, int count, long[] values) {
     for (int index = 0; index < count; index++) {

@@ -14,7 +14,10 @@ final class RowOverwriter {
   private static final int[] FIRST_ROWS = IntStream.range(0, Batch.TARGET_ROW_COUNT).toArray();
 
   private final StateTable table;
+
+  /** A row that differs in one of these is deleted and inserted, instead of updated. */
   private final int[] indexedColumns;
+
   private final RowStore decodedRows;
   private final int[] selectedRows = new int[Batch.TARGET_ROW_COUNT];
 
@@ -26,6 +29,7 @@ final class RowOverwriter {
             .filter(
                 column ->
                     column < table.spec.keyCount
+                        || (table.spec.references != null && column < table.spec.immutableCount)
                         || (chainColumns != null && chainColumns.contains(column)))
             .toArray();
     decodedRows = new RowStore(table.types, 0, table.pool);
@@ -50,21 +54,24 @@ final class RowOverwriter {
   }
 
   /**
-   * Sets distinct rows to the encoded columns from {@code firstColumn} on. Unless {@code
-   * isWholeRow}, the rows are live and keep their keys. {@code words} is scratch space.
+   * Sets distinct rows to the encoded columns of a section. Those of {@link SectionKind#UPDATES}
+   * are live and keep their keys. {@code words} is scratch space.
    */
   void decodeRows(
-      int firstColumn, boolean isWholeRow, ByteReader input, int[] rows, int count, long[] words) {
-    for (int column = firstColumn; column < table.types.size(); column++) {
-      decodedRows.scatterColumn(
-          column, FIRST_ROWS, count, ColumnCodec.readColumn(input, count, words));
-    }
-    if (isWholeRow) {
+      SectionKind kind, int version, ByteReader input, int[] rows, int count, long[] words) {
+    kind.readColumns(
+        table.spec,
+        version,
+        input,
+        count,
+        words,
+        (vector, column) -> decodedRows.scatterColumn(column, FIRST_ROWS, count, vector));
+    if (kind == SectionKind.ROWS) {
       copyRows(rows, count, decodedRows, FIRST_ROWS, false);
     } else {
       table.prefetchRows(rows, count);
       for (int index = 0; index < count; index++) {
-        updateRow(firstColumn, rows[index], decodedRows, index, false);
+        updateRow(table.spec.immutableCount, rows[index], decodedRows, index, false);
       }
     }
   }
@@ -93,6 +100,7 @@ final class RowOverwriter {
         selectedRows[insertedCount++] = row;
       }
     }
+    table.resetDerivedColumns(selectedRows, insertedCount);
     table.resetWords(
         table.types.size(),
         table.types.size() + table.spec.derivedWordCount,
@@ -110,15 +118,34 @@ final class RowOverwriter {
     return true;
   }
 
-  /** A row that a sweep rewrites unchanged is not logged. */
+  /**
+   * Returns false, and logs nothing, if the stored columns from {@code firstColumn} on are equal.
+   */
+  private boolean copyDifferences(int firstColumn, int row, RowStore source, int sourceRow) {
+    if (!table.hasDerivedColumns()) {
+      int changedColumn = table.findDifference(row, firstColumn, source, sourceRow);
+      if (changedColumn >= 0) {
+        table.markUpdated(row);
+        table.copyValues(row, changedColumn, source, sourceRow);
+      }
+      return changedColumn >= 0;
+    }
+    boolean isChanged = false;
+    for (int column : table.storedColumns) {
+      if (column >= firstColumn && !table.hasSameValue(row, column, source, sourceRow)) {
+        table.markUpdated(row);
+        table.copyValue(row, column, source, sourceRow, column);
+        isChanged = true;
+      }
+    }
+    return isChanged;
+  }
+
   private void updateRow(
       int firstColumn, int row, RowStore source, int sourceRow, boolean isExpiryLost) {
     ExpiryIndex expiryIndex = table.getExpiryIndex();
     long oldExpiry = expiryIndex == null ? 0 : table.getWord(row, table.spec.expiryColumn);
-    int changedColumn = table.findDifference(row, firstColumn, source, sourceRow);
-    if (changedColumn >= 0) {
-      table.markUpdated(row);
-      table.copyValues(row, changedColumn, source, sourceRow);
+    if (copyDifferences(firstColumn, row, source, sourceRow)) {
       for (int index = 0; index < table.overwriteListeners.size(); index++) {
         table.overwriteListeners.get(index).handleUpdate(row);
       }

@@ -266,6 +266,18 @@ public sealed class RowStore permits StateTable {
     return pinBlock(row)[getBlockOffset(row) + column] += addend;
   }
 
+  /** Adds {@code sign} times each of {@code addends} to one word of its entry in {@code rows}. */
+  public final void addToWords(int column, int[] rows, long[] addends, int sign) {
+    long[][] allPages = findResidentPages();
+    if (allPages != null) {
+      PageKernels.addToWords(allPages, stride, column, rows, addends, sign);
+      return;
+    }
+    for (int index = 0; index < rows.length; index++) {
+      addToWord(rows[index], column, sign * addends[index]);
+    }
+  }
+
   /** Adds 1 to one word of each of {@code rows[0..count)}. */
   public final void incrementWords(int column, int[] rows, int count) {
     long[][] allPages = findResidentPages();
@@ -408,16 +420,18 @@ public sealed class RowStore permits StateTable {
   /** Sets the words {@code [startColumn, endColumn)} to NULL, or to 0 if they cannot be NULL. */
   final void resetWords(int startColumn, int endColumn, int[] rows, int count) {
     for (int index = 0; index < count; index++) {
-      long[] page = getPage(rows[index]);
-      int offset = getOffset(rows[index]);
-      for (int column = startColumn; column < endColumn; column++) {
-        page[offset + column] = initialWords[column];
-      }
+      resetRow(startColumn, endColumn, rows[index]);
     }
-    for (int index = 0; hasLiteralCells && index < count; index++) {
-      for (int column = startColumn; column < endColumn; column++) {
-        literalCells.remove(getCellId(rows[index], column));
-      }
+  }
+
+  final void resetRow(int startColumn, int endColumn, int row) {
+    long[] page = getPage(row);
+    int offset = getOffset(row);
+    for (int column = startColumn; column < endColumn; column++) {
+      page[offset + column] = initialWords[column];
+    }
+    for (int column = startColumn; hasLiteralCells && column < endColumn; column++) {
+      literalCells.remove(getCellId(row, column));
     }
   }
 

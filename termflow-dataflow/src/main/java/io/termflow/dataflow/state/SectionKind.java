@@ -1,12 +1,15 @@
 package io.termflow.dataflow.state;
 
+import io.termflow.core.batch.Vector;
+import io.termflow.core.codec.ByteReader;
 import io.termflow.core.codec.ByteWriter;
 import java.util.List;
+import java.util.function.ObjIntConsumer;
 
 /** The kinds of section in a checkpoint chunk; their order is part of the disk format. */
 @SuppressWarnings("EnumOrdinal")
 enum SectionKind {
-  /** Row ids with all columns. */
+  /** Row ids with all columns but the derived ones. */
   ROWS,
   /** Row ids with the mutable columns. */
   UPDATES,
@@ -22,6 +25,26 @@ enum SectionKind {
       case UPDATES -> spec.immutableCount;
       case DELETIONS -> spec.types.size();
     };
+  }
+
+  /**
+   * Decodes the columns of a section of {@code version}, and passes on those that are not derived.
+   */
+  void readColumns(
+      TableSpec spec,
+      int version,
+      ByteReader input,
+      int count,
+      long[] words,
+      ObjIntConsumer<Vector> consumer) {
+    for (int column = getFirstColumn(spec); column < spec.types.size(); column++) {
+      if (spec.isWritten(column, version)) {
+        Vector vector = ColumnCodec.readColumn(input, count, words);
+        if (!spec.isDerived(column)) {
+          consumer.accept(vector, column);
+        }
+      }
+    }
   }
 
   /** Writes a section up to its columns. {@code rows} ascend; {@code words} is scratch space. */

@@ -30,6 +30,7 @@ public final class StateStore {
   /** Whether the loaded rows are indexed; further chunks then maintain the indexes. */
   private boolean isIndexed;
 
+  private boolean hasUnwrittenConversion;
   private int restoreTableIndex;
   private int restoreRow;
 
@@ -116,8 +117,7 @@ public final class StateStore {
       return false;
     }
     for (TableCheckpoint table : chain.tables) {
-      ExpiryIndex expiryIndex = table.table.getExpiryIndex();
-      if (expiryIndex != null && !expiryIndex.discardStaleEntries(second, rows)) {
+      if (!table.table.discardStaleEntries(second, rows)) {
         return false;
       }
     }
@@ -137,7 +137,21 @@ public final class StateStore {
 
   /** See {@code TaskProgram.createSavepoint}. */
   public void createSavepoint(long epoch, long committedEpoch) {
-    rollbackLog.createSavepoint(epoch, committedEpoch);
+    if (!hasUnwrittenConversion) {
+      rollbackLog.createSavepoint(epoch, committedEpoch);
+    }
+  }
+
+  /**
+   * Lets an operator's restore move the rows of an earlier release to other tables. The next
+   * checkpoint has those changes, and until then the state cannot pass to another program.
+   */
+  public void beginConversion() {
+    hasUnwrittenConversion = true;
+  }
+
+  public boolean hasUnwrittenConversion() {
+    return hasUnwrittenConversion;
   }
 
   /** Starts a rollback, which {@link #finishRestore} completes; false if it has no savepoint. */
@@ -179,6 +193,7 @@ public final class StateStore {
 
   /** Starts the checkpoint of an epoch whose operators have finished. */
   public void beginCheckpoint() {
+    hasUnwrittenConversion = false;
     chain.planDelta();
     finishTables();
   }

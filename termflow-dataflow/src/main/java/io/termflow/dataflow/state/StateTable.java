@@ -38,6 +38,14 @@ public final class StateTable extends RowStore {
   /** The row ids whose immutable columns the next checkpoint must write too. */
   final RowSet insertedRows = new RowSet();
 
+  /** The row ids that rows of other tables have begun to refer to since the last checkpoint. */
+  final RowSet referencedRows = new RowSet();
+
+  final int[] derivedColumns;
+
+  /** The columns that are not derived. */
+  final int[] storedColumns;
+
   /** The mean size of a row's BYTES values in words, if it is large and known. */
   long valueWordCount;
 
@@ -70,6 +78,9 @@ public final class StateTable extends RowStore {
         pool);
     this.spec = spec;
     this.keys = keys;
+    derivedColumns = IntStream.range(0, types.size()).filter(spec::isDerived).toArray();
+    storedColumns =
+        IntStream.range(0, types.size()).filter(column -> !spec.isDerived(column)).toArray();
     keyIndex =
         spec.keyCount < 0 ? null : new KeyIndex(this, IntStream.range(0, spec.keyCount).toArray());
 
@@ -103,9 +114,29 @@ public final class StateTable extends RowStore {
     return liveRows.contains(row);
   }
 
-  /** Lets checkpoints weigh rows with large BYTES values by their mean size. */
+  /** Lets checkpoints size the sections of rows with large BYTES values by their mean size. */
   public void setMeanValueBytes(long byteCount) {
     valueWordCount = byteCount / Long.BYTES;
+  }
+
+  /** Returns whether {@link TableSpec#setDerivedColumns} has an effect. */
+  public boolean hasDerivedColumns() {
+    return derivedColumns.length > 0;
+  }
+
+  /** Returns whether a row differs from its {@code image} in derived columns at most. */
+  public boolean hasSameStoredColumns(int row, RowStore images, int image) {
+    for (int column : storedColumns) {
+      if (!hasSameValue(row, column, images, image)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** See {@link TableSpec#setReferences}. */
+  public void markReferenced(int row) {
+    referencedRows.add(row);
   }
 
   public boolean hasChains() {
@@ -264,6 +295,13 @@ public final class StateTable extends RowStore {
     initializeRows(batch.columns().size(), rows, batch.rowCount());
   }
 
+  /** Inserts a row of NULLs and zeros into a table without indexes, and returns its id. */
+  public int insertEmptyRow() {
+    int row = allocateRow();
+    resetRow(0, types.size() + spec.derivedWordCount, row);
+    return row;
+  }
+
   /**
    * Adds the batch's weights to the weight column, inserting rows as {@link #findOrInsertRows} does
    * and deleting those whose weight becomes 0. The batch must not contain the weight column.
@@ -353,13 +391,22 @@ public final class StateTable extends RowStore {
       saveDeletedKeys(rows, count);
     }
     for (int index = 0; index < count; index++) {
-      int row = rows[index];
-      markUpdated(row);
-      releaseValues(row);
-      liveRows.remove(row);
-      freeRowSearchStart = Math.min(freeRowSearchStart, row);
+      deleteRow(rows[index]);
     }
-    rowCount -= count;
+  }
+
+  /** Deletes a live row that is in no hash index. */
+  public void deleteRow(int row) {
+    markUpdated(row);
+    releaseValues(row);
+    liveRows.remove(row);
+    freeRowSearchStart = Math.min(freeRowSearchStart, row);
+    rowCount--;
+  }
+
+  /** Frees the rows of an empty table that never has rows again. */
+  public void freeUnusedPages() {
+    truncateRows(0);
   }
 
   /**
@@ -489,6 +536,19 @@ public final class StateTable extends RowStore {
     return derivedIndex == null || derivedIndex.updateIndex(this, rows);
   }
 
+  /** See {@link ExpiryIndex#discardStaleEntries}. */
+  boolean discardStaleEntries(long second, int[] rows) {
+    return (expiryIndex == null || expiryIndex.discardStaleEntries(second, rows))
+        && (derivedIndex == null || derivedIndex.discardStaleEntries(second));
+  }
+
+  /** Gives the derived columns of unused {@code rows[0..count)} the values of a new row. */
+  void resetDerivedColumns(int[] rows, int count) {
+    for (int column : derivedColumns) {
+      resetWords(column, column + 1, rows, count);
+    }
+  }
+
   void finishEpoch() {
     changedRows.clear();
     if (spec.isKeyPartial && keyIndex != null && expiryIndex != null) {
@@ -499,12 +559,13 @@ public final class StateTable extends RowStore {
     }
   }
 
-  /** The eight bitmaps of a table and its checkpoint take one byte per row id. */
+  /** The bitmaps of a table and its checkpoint take about one byte per row id. */
   long getUnpagedBytes() {
     return rowLimit
         + (keyIndex == null ? 0 : keyIndex.cache.getMemoryBytes())
         + (chainIndex == null ? 0 : chainIndex.heads.cache.getMemoryBytes())
-        + (expiryIndex == null ? 0 : expiryIndex.getUnpagedBytes());
+        + (expiryIndex == null ? 0 : expiryIndex.getUnpagedBytes())
+        + (derivedIndex == null ? 0 : derivedIndex.getUnpagedBytes());
   }
 
   /** Frees the pages of a table that is not used again. */

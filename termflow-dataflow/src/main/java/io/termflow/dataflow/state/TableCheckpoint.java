@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Writes and applies the changes of one table as sections of chunks. Sections address rows by id,
  * so an update or deletion carries no key, and a restore needs no hash lookup until it builds the
- * indexes once at the end. Sizes are counted in cells: one per row id and one per column value.
+ * indexes once at the end. Sizes are estimated from the bytes per row of recent sections.
  */
 @SuppressWarnings("EnumOrdinal")
 final class TableCheckpoint {
@@ -24,6 +24,11 @@ final class TableCheckpoint {
   private final RowSet sweptRows = new RowSet();
 
   private final List<RowSet> pendingRows = List.of(new RowSet(), new RowSet(), new RowSet());
+
+  /** By kind, the rows and the bytes of recent sections. */
+  private final long[] sampledRowCounts = new long[SectionKind.ALL.size()];
+
+  private final long[] sampledByteCounts = new long[SectionKind.ALL.size()];
   private int pendingKindIndex = SectionKind.ALL.size();
   private int nextRow;
   private long unsweptRowCount;
@@ -36,49 +41,64 @@ final class TableCheckpoint {
     this.table = table;
   }
 
-  long getLiveCells() {
-    return table.getRowCount() * countCells(SectionKind.ROWS);
+  double getLiveBytes() {
+    return table.getRowCount() * estimateRowBytes(SectionKind.ROWS);
   }
 
-  /** Returns the cells that the sweep lacks after the last {@link #planChanges}. */
-  long getUnsweptCells() {
-    return unsweptRowCount * countCells(SectionKind.ROWS);
+  /** Returns the bytes that the sweep lacks after the last {@link #planChanges}. */
+  double getUnsweptBytes() {
+    return unsweptRowCount * estimateRowBytes(SectionKind.ROWS);
   }
 
-  /** Selects the epoch's changes for writing, and returns their cells. */
-  long planChanges() {
+  boolean hasReferences() {
+    return table.spec.references != null;
+  }
+
+  boolean isSwept() {
+    return unsweptRowCount == 0;
+  }
+
+  /** Selects the epoch's changes for writing, and returns their bytes. */
+  double planChanges() {
     pendingKindIndex = nextRow = 0;
-    if (!table.changedRows.isUsed() && !table.insertedRows.isUsed() && sweptRows.isUsed()) {
+    if (!table.changedRows.isUsed()
+        && !table.insertedRows.isUsed()
+        && !table.referencedRows.isUsed()
+        && sweptRows.isUsed()) {
       return 0;
     }
-    long cellCount = 0;
+    double byteCount = 0;
+    double fullBytes = estimateRowBytes(SectionKind.ROWS);
+    double updateBytes = estimateRowBytes(SectionKind.UPDATES);
+    double deletionBytes = estimateRowBytes(SectionKind.DELETIONS);
     unsweptRowCount = 0;
     for (int index = 0; index < getWordCount(); index++) {
       long live = table.liveRows.getWord(index);
-      long inserted = table.insertedRows.getWord(index) & live;
-      long updated = table.changedRows.getWord(index) & live & ~inserted;
+      long referenced = table.referencedRows.getWord(index) & ~sweptRows.getWord(index);
+      long full = (table.insertedRows.getWord(index) | referenced) & live;
+      long updated = table.changedRows.getWord(index) & live & ~full;
       long deleted = persistedRows.getWord(index) & ~live;
-      long swept = (sweptRows.getWord(index) & live) | inserted;
-      if ((inserted | updated | deleted) != 0) {
-        cellCount +=
-            planWord(SectionKind.ROWS, index, inserted)
-                + planWord(SectionKind.UPDATES, index, updated)
-                + planWord(SectionKind.DELETIONS, index, deleted);
+      long swept = (sweptRows.getWord(index) & live) | full;
+      if ((full | updated | deleted) != 0) {
+        byteCount +=
+            planWord(SectionKind.ROWS, index, full) * fullBytes
+                + planWord(SectionKind.UPDATES, index, updated) * updateBytes
+                + planWord(SectionKind.DELETIONS, index, deleted) * deletionBytes;
         persistedRows.setWord(index, live);
         sweptRows.setWord(index, swept);
       }
       unsweptRowCount += Long.bitCount(live & ~swept);
     }
     table.insertedRows.clear();
-    return cellCount;
+    table.referencedRows.clear();
+    return byteCount;
   }
 
-  /** Selects a fraction of the unswept rows, preferring updated ones; returns the added cells. */
-  long planSweep(double fraction) {
+  /** Selects a fraction of the unswept rows, preferring updated ones. */
+  void planSweep(double fraction) {
     long targetRowCount = (long) (unsweptRowCount * (1 - fraction));
     RowSet fullRows = pendingRows.get(SectionKind.ROWS.ordinal());
     RowSet updatedRows = pendingRows.get(SectionKind.UPDATES.ordinal());
-    long cellCount = 0;
     for (RowSet candidates : List.of(updatedRows, table.liveRows)) {
       for (int index = 0; index < getWordCount() && unsweptRowCount > targetRowCount; index++) {
         long selected = candidates.getWord(index) & ~sweptRows.getWord(index);
@@ -89,17 +109,12 @@ final class TableCheckpoint {
           // A whole word of wide rows would be a burst of megabytes.
           selected = Long.expand((1L << (unsweptRowCount - targetRowCount)) - 1, selected);
         }
-        long updated = updatedRows.getWord(index);
-        cellCount +=
-            Long.bitCount(selected) * countCells(SectionKind.ROWS)
-                - Long.bitCount(selected & updated) * countCells(SectionKind.UPDATES);
         fullRows.setWord(index, fullRows.getWord(index) | selected);
-        updatedRows.setWord(index, updated & ~selected);
+        updatedRows.setWord(index, updatedRows.getWord(index) & ~selected);
         sweptRows.setWord(index, sweptRows.getWord(index) | selected);
         unsweptRowCount -= Long.bitCount(selected);
       }
     }
-    return cellCount;
   }
 
   void restartSweep() {
@@ -122,40 +137,43 @@ final class TableCheckpoint {
           index++) {
         writtenRows.add(rows[index]);
       }
+      int startLength = output.getLength();
       kind.writeHeader(output, tableIndex, rows, count, words);
       if (kind != SectionKind.DELETIONS) {
         table.prefetchRows(rows, count);
       }
-      for (int column = kind.getFirstColumn(table.spec); column < table.types.size(); column++) {
-        ColumnCodec.writeColumn(output, table.gatherColumn(column, rows, count, words), count);
+      for (int column : table.storedColumns) {
+        if (column >= kind.getFirstColumn(table.spec)) {
+          ColumnCodec.writeColumn(output, table.gatherColumn(column, rows, count, words), count);
+        }
       }
+      sampleSection(kind, count, output.getLength() - startLength);
       return true;
     }
     return false;
   }
 
   /**
-   * Applies a section whose table index was read, and returns its cells. An update of a row whose
-   * insertion precedes the chain has no effect, because the sweep writes that row later.
+   * Applies a section whose table index was read. An update of a row whose insertion precedes the
+   * chain has no effect, because the sweep writes that row later.
    *
    * @param isIndexed whether the table has its indexes and readers, which the section then
    *     maintains
    */
-  long applySection(ByteReader input, int[] rows, long[] words, boolean isIndexed) {
+  void applySection(ByteReader input, int version, int[] rows, long[] words, boolean isIndexed) {
+    int startPosition = input.getPosition();
     SectionKind kind = SectionKind.ALL.get(input.readByte());
     int count = input.readVarInt();
     ColumnCodec.readRowIds(input, rows, count, words);
     if (!isIndexed) {
-      loadRows(kind, input, rows, count, words);
+      loadRows(kind, version, input, rows, count, words);
     } else if (kind == SectionKind.DELETIONS) {
       getOverwriter().deleteRows(rows, count);
     } else {
-      getOverwriter()
-          .decodeRows(
-              kind.getFirstColumn(table.spec), kind == SectionKind.ROWS, input, rows, count, words);
+      getOverwriter().decodeRows(kind, version, input, rows, count, words);
     }
     updateRowSet(sweptRows, kind, rows, count);
-    return count * countCells(kind);
+    sampleSection(kind, count, input.getPosition() - startPosition);
   }
 
   /** Makes the live rows the base of the next checkpoint. */
@@ -168,6 +186,7 @@ final class TableCheckpoint {
       unsweptRowCount += Long.bitCount(live & ~sweptRows.getWord(index));
     }
     table.insertedRows.clear();
+    table.referencedRows.clear();
   }
 
   /** Returns a list that collects the rows that are written in full until the next call. */
@@ -212,10 +231,18 @@ final class TableCheckpoint {
     return selectedCount;
   }
 
-  private void loadRows(SectionKind kind, ByteReader input, int[] rows, int count, long[] words) {
+  private void loadRows(
+      SectionKind kind, int version, ByteReader input, int[] rows, int count, long[] words) {
     table.reserveRowIds(rows[count - 1] + 1);
-    for (int column = kind.getFirstColumn(table.spec); column < table.types.size(); column++) {
-      table.scatterColumn(column, rows, count, ColumnCodec.readColumn(input, count, words));
+    kind.readColumns(
+        table.spec,
+        version,
+        input,
+        count,
+        words,
+        (vector, column) -> table.scatterColumn(column, rows, count, vector));
+    if (kind == SectionKind.ROWS) {
+      table.resetDerivedColumns(rows, count);
     }
     updateRowSet(table.liveRows, kind, rows, count);
   }
@@ -230,16 +257,30 @@ final class TableCheckpoint {
     }
   }
 
-  private long planWord(SectionKind kind, int index, long word) {
+  /** Returns the number of rows in {@code word}. */
+  private int planWord(SectionKind kind, int index, long word) {
     pendingRows.get(kind.ordinal()).setWord(index, word);
-    return Long.bitCount(word) * countCells(kind);
+    return Long.bitCount(word);
   }
 
-  private long countCells(SectionKind kind) {
-    return 1L
-        + table.types.size()
-        - kind.getFirstColumn(table.spec)
-        + (kind == SectionKind.ROWS ? table.valueWordCount : 0);
+  /** The sample covers about the live rows, so that a few small sections hardly change it. */
+  private void sampleSection(SectionKind kind, int rowCount, int byteCount) {
+    int index = kind.ordinal();
+    if (sampledRowCounts[index] > 2L * table.getRowCount() + 1) {
+      long keptRowCount = sampledRowCounts[index] / 2;
+      sampledByteCounts[index] = (long) (keptRowCount * estimateRowBytes(kind));
+      sampledRowCounts[index] = keptRowCount;
+    }
+    sampledRowCounts[index] += rowCount;
+    sampledByteCounts[index] += byteCount;
+  }
+
+  /** Returns a positive size; before the first section, one byte for the id and each column. */
+  private double estimateRowBytes(SectionKind kind) {
+    long rowCount = sampledRowCounts[kind.ordinal()];
+    return rowCount == 0
+        ? 1 + table.types.size() - kind.getFirstColumn(table.spec)
+        : (sampledByteCounts[kind.ordinal()] + 1.0) / rowCount;
   }
 
   private int getWordCount() {

@@ -4,6 +4,7 @@ import io.termflow.core.batch.Batch;
 import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The layout and the indexes of a {@link StateTable}; each setter returns this object. */
@@ -29,7 +30,24 @@ public final class TableSpec {
     Batch selectShares(Batch rows, int taskIndex, int taskCount);
   }
 
+  /** Rewrites the ids of another table's rows in the first column, when the parallelism changes. */
+  public interface ReferenceTranslator {
+    /**
+     * Returns {@code rows} with each id replaced by {@code newIds}, and without those for which
+     * that is -1. The first column is NULL if no id is left.
+     */
+    Batch translateReferences(Batch rows, IntUnaryOperator newIds);
+  }
+
+  record References(StateTable target, ReferenceTranslator translator) {}
+
+  /** The first version of a chunk that omits derived columns. */
+  private static final int DERIVED_COLUMNS_VERSION = 4;
+
   final List<DataType> types;
+  @Nullable References references;
+  int firstVersion;
+  private List<Integer> derivedColumns = List.of();
   @Nullable RowSplitter rowSplitter;
   int keyCount = -1;
   boolean isKeyPartial;
@@ -100,6 +118,41 @@ public final class TableSpec {
   public TableSpec setDerivedWordCount(int count) {
     derivedWordCount = count;
     return this;
+  }
+
+  /**
+   * Names mutable columns that the {@link DerivedIndex} of another table computes. Checkpoints omit
+   * them, and a standby and a rollback only initialize them in an inserted row. This has no effect
+   * on a part of the result, which must load without other tables.
+   */
+  public TableSpec setDerivedColumns(List<Integer> columns) {
+    derivedColumns = columns;
+    return this;
+  }
+
+  /** Names the version of the chunk format that added the table; earlier ones do not number it. */
+  public TableSpec setFirstVersion(int version) {
+    firstVersion = version;
+    return this;
+  }
+
+  /**
+   * Declares that the first column, which is immutable, has ids of live rows of the earlier table
+   * {@code target}, and belongs to their task. Call {@link StateTable#markReferenced} for those ids
+   * with each insertion: every sweep then has their keys before the rows that refer to them.
+   */
+  public TableSpec setReferences(StateTable target, ReferenceTranslator translator) {
+    references = new References(target, translator);
+    return setImmutableCount(1).setPartitionColumns(List.of(0));
+  }
+
+  boolean isDerived(int column) {
+    return !isPartOfResult() && derivedColumns.contains(column);
+  }
+
+  /** Returns whether a chunk of {@code version} can have {@code column}. */
+  boolean isWritten(int column, int version) {
+    return version < DERIVED_COLUMNS_VERSION || !isDerived(column);
   }
 
   /** Returns whether loading the result needs the table. */

@@ -101,7 +101,8 @@ final class OperatorProgram implements TaskProgram {
   @Override
   public @Nullable TaskProgram createSuccessor(long epoch, ExchangeOutput output) {
     Checks.checkState(phase != Phase.REPLACED, "the program already has a successor");
-    if (phase != Phase.RESTORING && !state.beginRollback(epoch)) {
+    if (state.hasUnwrittenConversion()
+        || (phase != Phase.RESTORING && !state.beginRollback(epoch))) {
       return null;
     }
     phase = Phase.REPLACED;

@@ -258,7 +258,11 @@ final class ProgramBuilder {
               Objects.<PlanNode>requireNonNullElse(findGuard(project), node);
           default -> node;
         };
-    BatchQueue reducedInput = buildReducedInput(consumer);
+    // A sliding aggregate merges its input itself.
+    BatchQueue reducedInput =
+        taskCount == 1 && node instanceof PlanNode.SlidingAggregate
+            ? null
+            : buildReducedInput(consumer);
     List<BatchQueue> nodeInputs = new ArrayList<>();
     for (PlanNode input : consumer.getInputs()) {
       nodeInputs.add(reducedInput == null ? buildNode(input, null) : reducedInput);
@@ -271,13 +275,6 @@ final class ProgramBuilder {
       getLastTableOperator().setConsumer((PlanNode.Unary) node);
     } else if (node instanceof PlanNode.AdditiveJoin join) {
       nodeInputs.add(buildNode(join.input().right().node(), null));
-    } else if (node instanceof PlanNode.SlidingAggregate aggregate && reducedInput == null) {
-      nodeInputs.set(
-          0,
-          addOperator(
-              List.copyOf(nodeInputs),
-              null,
-              context -> AggregateOperator.createPreReduction(context, aggregate.getPanes())));
     } else if (node instanceof PlanNode.TableFunction function) {
       nodeInputs.set(
           0,
@@ -307,7 +304,8 @@ final class ProgramBuilder {
           new AggregateOperator(
               context.withResultColumns(null), candidates.input(), candidates, isInputReduced);
       case PlanNode.AdditiveJoin join -> new AdditiveJoinOperator(context, join, isInputReduced);
-      case PlanNode.SlidingAggregate aggregate -> new SlidingAggregateOperator(context, aggregate);
+      case PlanNode.SlidingAggregate aggregate ->
+          new SlidingAggregateOperator(context, aggregate, isInputReduced);
       case PlanNode.Delay delay -> new DelayOperator(context, delay);
       case PlanNode.PackedJoin join -> new PackedJoinOperator(context, join);
       case PlanNode.RankFilter filter -> new RankFilterOperator(context, filter);

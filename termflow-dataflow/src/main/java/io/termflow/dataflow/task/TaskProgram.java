@@ -79,7 +79,8 @@ public interface TaskProgram {
    * Moves the state and the result to a new program, which continues with the restore of {@code
    * epoch}; this one must not be used again. A program that has finished its restore rolls back to
    * {@code epoch} in the successor's {@link #finishRestore}, which needs no chunks. Returns null,
-   * and changes nothing, if it has no such savepoint. The parallelism must be unchanged.
+   * and changes nothing, if it has no such savepoint, or has converted the state of an earlier
+   * release since its last epoch. The parallelism must be unchanged.
    */
   @Nullable TaskProgram createSuccessor(long epoch, ExchangeOutput output);
 

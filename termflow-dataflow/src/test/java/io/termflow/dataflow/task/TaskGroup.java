@@ -110,6 +110,14 @@ final class TaskGroup {
     }
   }
 
+  /** Replaces the chains by stored ones, which the next restore or prepared tasks then read. */
+  void setChains(List<List<StateDelta.Chunk>> storedChains, long storedEpoch, long storedMicros) {
+    clearTasks();
+    chains.addAll(storedChains);
+    epoch = storedEpoch;
+    timeMicros = storedMicros;
+  }
+
   /** Starts tasks that follow the deltas until {@link #promotePreparedTasks}. */
   void prepareTasks(int taskCount) {
     for (int task = 0; task < taskCount; task++) {

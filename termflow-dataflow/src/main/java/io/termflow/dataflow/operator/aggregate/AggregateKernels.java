@@ -22,6 +22,12 @@ final class AggregateKernels {
     }
   }
 
+  static void addWords(int[] groups, long[] words, long[] sums) {
+    for (int index = 0; index < groups.length; index++) {
+      sums[groups[index]] += words[index];
+    }
+  }
+
   /** Each word of {@code sums} is twice the sum, plus 1 if the group has a value. */
   static void sumValues(int[] groups, int count, long[] values, long[] sums) {
     for (int index = 0; index < count; index++) {

@@ -141,39 +141,44 @@ final class AggregateLayout implements RowReader {
         : spec.setExpiryColumn(keyCount).setImmutableCount(keyCount + 1);
   }
 
-  /** Returns the specification of groups that expire with their latest row, and have pane lists. */
-  TableSpec createSlidingSpec(int listCount) {
+  /** Returns the specification of groups that expire with their latest row, and have panes. */
+  TableSpec createSlidingSpec(int derivedWordCount) {
     return new TableSpec(types)
         .setKeyCount(keyCount)
         .setExpiryColumn(keyCount)
         .setPartitionColumns(partitionColumns)
-        .setDerivedWordCount(listCount);
+        .setDerivedWordCount(derivedWordCount);
   }
 
   /**
-   * Stores the group of each of {@code keys} in {@code rows}, and keeps it until {@code seconds}.
+   * Stores the group of each of {@code keys} in {@code rows}; a new one expires at {@code seconds}.
    */
-  void extendGroups(StateTable table, Batch keys, long[] seconds, int[] rows) {
+  void insertGroups(StateTable table, Batch keys, long[] seconds, int[] rows) {
     int insertedCount = table.findOrInsertRows(keys, rows);
     for (int index = 0; index < insertedCount; index++) {
       int position = table.getInsertedIndexes()[index];
       table.setExpiry(rows[position], seconds[position]);
     }
-    table.prefetchRows(rows, keys.rowCount());
+  }
+
+  /**
+   * Keeps each of the groups {@code rows[0..count)} at least until its entry in {@code seconds}.
+   */
+  void extendGroups(StateTable table, int[] rows, long[] seconds, int count) {
     // Whether a row extends its group is unpredictable, so the selection does not branch on it.
-    int[] extendedRows = new int[keys.rowCount()];
-    long[] newSeconds = new long[keys.rowCount()];
-    table.gatherWords(keyCount, rows, keys.rowCount(), newSeconds);
+    int[] extendedRows = new int[count];
+    long[] newSeconds = new long[count];
+    table.gatherWords(keyCount, rows, count, newSeconds);
     int extendedCount = 0;
-    for (int position = 0; position < keys.rowCount(); position++) {
+    for (int position = 0; position < count; position++) {
       int increment = seconds[position] > newSeconds[position] ? 1 : 0;
       extendedRows[extendedCount] = rows[position];
       newSeconds[extendedCount] = seconds[position];
       extendedCount += increment;
     }
-    table.markUpdated(extendedRows, extendedCount);
     for (int index = 0; index < extendedCount; index++) {
       int row = extendedRows[index];
+      table.markUpdated(row);
       table.setWord(row, keyCount, Math.max(newSeconds[index], table.getWord(row, keyCount)));
     }
   }

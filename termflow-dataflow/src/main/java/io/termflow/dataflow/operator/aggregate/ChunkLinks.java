@@ -10,9 +10,7 @@ final class ChunkLinks extends DerivedIndex {
 
   private final StateTable groups;
   private final StateTable table;
-  private final PaneChunks chunks;
   private final int keyCount;
-  private final boolean isOrdered;
 
   /** The derived word of a group with its first and last chunk. */
   private final int endsWord;
@@ -20,19 +18,11 @@ final class ChunkLinks extends DerivedIndex {
   /** The derived word of a chunk with its previous and next chunk; its group follows. */
   private final int linksWord;
 
-  ChunkLinks(
-      StateTable groups,
-      int endsWord,
-      StateTable table,
-      PaneChunks chunks,
-      int keyCount,
-      boolean isOrdered) {
+  ChunkLinks(StateTable groups, int endsWord, StateTable table, int keyCount) {
     this.groups = groups;
     this.endsWord = endsWord;
     this.table = table;
-    this.chunks = chunks;
     this.keyCount = keyCount;
-    this.isOrdered = isOrdered;
     linksWord = table.getTypes().size();
     groups.addOverwriteListener(this::dissolveLists);
   }
@@ -52,11 +42,7 @@ final class ChunkLinks extends DerivedIndex {
     groups.findRows(table.gatherRows(keyCount, rows, count, null), groupRows);
     for (int index = 0; index < count; index++) {
       int group = groupRows[index];
-      long second = isOrdered ? chunks.getFirstSecond(rows[index]) : StateTable.NEVER;
-      // Expiry changes the first chunk, which a search from the end would reach last.
-      int first = getNextChunk(group, -1);
-      boolean isFirst = first < 0 || second < chunks.getFirstSecond(first);
-      linkChunk(group, isFirst ? -1 : findChunk(group, second), rows[index]);
+      linkChunk(group, getLastChunk(group), rows[index]);
     }
   }
 
@@ -95,15 +81,6 @@ final class ChunkLinks extends DerivedIndex {
   void unlinkChunk(int chunk) {
     int group = getGroup(chunk);
     connectChunks(group, getPreviousChunk(chunk), getNextChunk(group, chunk));
-  }
-
-  /** Returns the last chunk that starts at {@code second} or before, or -1. */
-  int findChunk(int group, long second) {
-    int chunk = getLink(groups, group, endsWord, true);
-    while (chunk >= 0 && chunks.getFirstSecond(chunk) > second) {
-      chunk = getPreviousChunk(chunk);
-    }
-    return chunk;
   }
 
   void linkChunk(int group, int previous, int chunk) {

@@ -29,6 +29,19 @@ final class FloatSum extends Accumulator {
     return rounded;
   }
 
+  /** Returns the bits of a sum after {@code weight} more values, or the marker of an overflow. */
+  static long addValue(long sumBits, long valueBits, long weight) {
+    double old = Double.longBitsToDouble(sumBits);
+    double value = Double.longBitsToDouble(valueBits);
+    double sum = old + value * weight;
+    boolean hasOverflowed =
+        !Double.isFinite(sum)
+            && ((Double.isFinite(old) && Double.isFinite(value))
+                || sumBits == SumOverflows.FLOAT_BITS
+                || valueBits == SumOverflows.FLOAT_BITS);
+    return hasOverflowed ? SumOverflows.FLOAT_BITS : Double.doubleToLongBits(sum);
+  }
+
   @Override
   List<DataType> getStateTypes() {
     return List.of(DataType.DOUBLE);
@@ -73,17 +86,10 @@ final class FloatSum extends Accumulator {
     for (int position = 0; position < batch.rowCount(); position++) {
       if (!vector.isNull(position)) {
         int row = rows[position];
-        double value = Double.longBitsToDouble(vector.values()[position]);
-        double old =
-            table.isNull(row, column) ? -0.0 : Double.longBitsToDouble(table.getWord(row, column));
-        double sum = old + value * batch.getWeight(position);
-        boolean hasOverflowed =
-            !Double.isFinite(sum)
-                && ((Double.isFinite(old) && Double.isFinite(value))
-                    || table.getWord(row, column) == SumOverflows.FLOAT_BITS
-                    || vector.values()[position] == SumOverflows.FLOAT_BITS);
+        long old =
+            table.isNull(row, column) ? Double.doubleToLongBits(-0.0) : table.getWord(row, column);
         table.setLong(
-            row, column, hasOverflowed ? SumOverflows.FLOAT_BITS : Double.doubleToLongBits(sum));
+            row, column, addValue(old, vector.values()[position], batch.getWeight(position)));
       }
     }
   }

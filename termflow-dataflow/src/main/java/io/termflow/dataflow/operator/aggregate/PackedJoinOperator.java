@@ -101,9 +101,10 @@ public final class PackedJoinOperator implements Operator {
 
   private void storeStreamRows(Batch live, int columnCount) {
     long[] seconds = Accumulator.getWords(live, columnCount);
-    layout.extendGroups(groups, live.selectColumns(layout.inputColumns), seconds, rows);
+    layout.insertGroups(groups, live.selectColumns(layout.inputColumns), seconds, rows);
+    layout.extendGroups(groups, rows, seconds, live.rowCount());
     panes.prefetchChunks(rows, live.rowCount(), scratchRows);
-    panes.addRows(rows, seconds, live, false);
+    panes.addRows(rows, seconds, live);
     streamChanges.add(Batches.selectFirstColumns(live, columnCount));
   }
 

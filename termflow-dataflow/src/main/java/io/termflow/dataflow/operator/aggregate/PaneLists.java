@@ -10,24 +10,19 @@ import java.util.Collections;
 import java.util.List;
 
 /**
- * A list of panes for each group, in the order of their expiry. A list is a chain of {@link
- * PaneChunks}, which is searched from its end.
+ * A list of {@link PaneChunks} for each group. The panes of a chunk are in the order of their
+ * expiry.
  */
 abstract class PaneLists {
   final StateTable groups;
   final PaneChunks chunks;
   final ChunkLinks links;
 
-  /** The second and the fields of the pane at the cursor. */
+  /** The second and the fields of the pane that was read last. */
   final long[] current;
 
-  /** The pane that {@link #replacePanes} writes. */
+  /** The pane that {@link #appendPane} writes. */
   final long[] replacement;
-
-  /** The position of {@link #current}; the chunk is -1 before the first pane. */
-  int cursorChunk;
-
-  int cursorIndex;
 
   private static final Batch EMPTY_ROW = new Batch(1, List.of(), null);
 
@@ -53,23 +48,14 @@ abstract class PaneLists {
     chunks = new PaneChunks(table, keyCount, fieldCount);
     links =
         table.obtainDerivedIndex(
-            ChunkLinks.class,
-            () -> new ChunkLinks(groups, endsWord, table, chunks, keyCount, isOrdered()));
+            ChunkLinks.class, () -> new ChunkLinks(groups, endsWord, table, keyCount));
     current = new long[fieldCount + 1];
     replacement = new long[fieldCount + 1];
     panes = new long[PaneChunks.MAX_PANE_COUNT + 1][fieldCount + 1];
   }
 
-  /** Adds each of the rows or partial states in {@code batch} to its group and its pane. */
-  abstract void addRows(int[] groupRows, long[] seconds, Batch batch, boolean hasStates);
-
   /** Updates a group after its pane {@link #current} was removed from the list. */
   abstract void retractPane(int group);
-
-  /** Returns false if the panes are ordered only within each chunk. */
-  boolean isOrdered() {
-    return true;
-  }
 
   final boolean hasExpiredPanes(long second) {
     return table.hasExpiredRows(second);
@@ -113,56 +99,8 @@ abstract class PaneLists {
   }
 
   /**
-   * Moves the cursor to the last pane of {@code group} that expires at {@code second} or before.
-   */
-  final boolean seekPane(int group, long second) {
-    cursorChunk = links.findChunk(group, second);
-    if (cursorChunk < 0) {
-      return false;
-    }
-    cursorIndex = chunks.getEnd(cursorChunk);
-    do {
-      chunks.readPane(cursorChunk, --cursorIndex, current);
-    } while (current[0] > second);
-    return true;
-  }
-
-  /** Reads the pane that follows the cursor into {@code pane}; returns false if there is none. */
-  final boolean readNextPane(int group, long[] pane) {
-    if (cursorChunk >= 0 && cursorIndex + 1 < chunks.getEnd(cursorChunk)) {
-      chunks.readPane(cursorChunk, cursorIndex + 1, pane);
-      return true;
-    }
-    int next = links.getNextChunk(group, cursorChunk);
-    if (next >= 0) {
-      chunks.readPane(next, chunks.getStart(next), pane);
-    }
-    return next >= 0;
-  }
-
-  /** Replaces the panes from {@code startIndex} to the cursor, possibly none, by one. */
-  final void replacePanes(int group, int startIndex) {
-    if (cursorChunk < 0) {
-      startChunk(group, -1);
-      return;
-    }
-    int end = chunks.getEnd(cursorChunk);
-    boolean isLast = cursorIndex + 1 == end;
-    if ((isLast || startIndex == cursorIndex)
-        && chunks.tryWritePane(
-            cursorChunk, startIndex, replacement, isLast ? startIndex + 1 : end)) {
-      return;
-    }
-    int count = loadWithReplacement(cursorChunk, startIndex);
-    for (int index = cursorIndex + 1; index < end; index++) {
-      chunks.readPane(cursorChunk, index, panes[count++]);
-    }
-    storePanes(group, cursorChunk, 0, count, isLast ? count - 1 : count / 2);
-  }
-
-  /**
-   * Adds {@link #replacement} to a list that is not ordered, in constant time. Its last chunk takes
-   * the panes that arrive in order, and its first chunk the late ones.
+   * Adds {@link #replacement} to a list in constant time. Its last chunk takes the panes that
+   * arrive in order, and its first chunk the late ones.
    */
   final void appendPane(int group) {
     int last = links.getLastChunk(group);
@@ -195,27 +133,13 @@ abstract class PaneLists {
 
   private void startChunk(int group, int previous) {
     System.arraycopy(replacement, 0, panes[0], 0, replacement.length);
-    storePanes(group, insertChunk(group, previous, replacement[0]), 0, 1, 0);
+    chunks.tryWritePanes(insertChunk(group, previous, replacement[0]), panes, 0, 1);
   }
 
   final void deleteChunk(int chunk) {
     links.unlinkChunk(chunk);
     insertedRow[0] = chunk;
     table.deleteRows(insertedRow, 1);
-  }
-
-  /** Writes {@code panes[start..end)} to {@code chunk} and to new chunks; returns the last one. */
-  private int storePanes(int group, int chunk, int start, int end, int splitIndex) {
-    if (chunks.tryWritePanes(chunk, panes, start, end)) {
-      return chunk;
-    }
-    int last = storePanes(group, chunk, start, splitIndex, (start + splitIndex) / 2);
-    return storePanes(
-        group,
-        insertChunk(group, last, panes[splitIndex][0]),
-        splitIndex,
-        end,
-        (splitIndex + end) / 2);
   }
 
   private int insertChunk(int group, int previous, long second) {

@@ -49,13 +49,8 @@ final class RowPanes extends PaneLists {
     collectedPanes = new long[current.length][Batch.TARGET_ROW_COUNT];
   }
 
-  @Override
-  boolean isOrdered() {
-    return false;
-  }
-
-  @Override
-  void addRows(int[] groupRows, long[] seconds, Batch batch, boolean hasStates) {
+  /** Adds each row of {@code batch} to the list of its group. */
+  void addRows(int[] groupRows, long[] seconds, Batch batch) {
     LongVector[] vectors =
         packedColumns.stream()
             .map(column -> (LongVector) batch.getColumn(column))

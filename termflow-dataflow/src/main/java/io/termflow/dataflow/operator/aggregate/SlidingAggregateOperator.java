@@ -1,108 +1,68 @@
 package io.termflow.dataflow.operator.aggregate;
 
 import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.LongVector;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.batch.Batches;
 import io.termflow.dataflow.operator.ExpiryFilter;
 import io.termflow.dataflow.operator.OperatorContext;
 import io.termflow.dataflow.operator.TableOperator;
-import io.termflow.dataflow.plan.AggregateCall;
 import io.termflow.dataflow.plan.ColumnLists;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.state.RowStore;
 import io.termflow.dataflow.state.StateTable;
-import io.termflow.dataflow.value.ValueOrder;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Executes {@link PlanNode.SlidingAggregate}. Its table has the current result of each group, which
- * expires with its latest row. {@link PaneLists} hold what the expiry of earlier rows changes. The
- * input is the output of the pre-reduction of {@link PlanNode.SlidingAggregate#getPanes}.
+ * expires with its latest row. A {@link PaneLog} and {@link ExtremeCandidates} hold what the expiry
+ * of earlier rows changes. Checkpoints omit the results that follow from those, unless the table is
+ * the task's result.
  */
 public final class SlidingAggregateOperator extends TableOperator {
+  private final SlidingLayout calls;
   private final AggregateLayout layout;
-  private final AggregateLayout inputLayout;
+  private final boolean isInputReduced;
   private final ExpiryFilter expiry;
-  private final List<PaneLists> paneLists = new ArrayList<>();
+  private final PaneBuffer buffer;
+  private final @Nullable PaneLog log;
+  private final List<ExtremeCandidates> extremes = new ArrayList<>();
+  private final PaneConverter converter;
 
-  /** For each accumulator of a call that never changes by expiry, the one in the input's layout. */
-  private final Map<ExtremeAccumulator, Accumulator> monotonicInputs = new LinkedHashMap<>();
-
-  private final int[] scratchRows = new int[Batch.TARGET_ROW_COUNT];
-
-  public SlidingAggregateOperator(OperatorContext context, PlanNode.SlidingAggregate node) {
-    PlanNode.Aggregate panes = node.getPanes();
-    AggregateLayout layout =
-        new AggregateLayout(
-            new PlanNode.Aggregate(
-                node.input(),
-                node.groupKeys(),
-                node.calls(),
-                true,
-                panes.expiry(),
-                node.partitionKeys()),
-            /* hasExactFloatSums= */ true);
-    List<List<Integer>> callsByList = assignLists(node);
+  /**
+   * Creates the operator. With {@code isInputReduced}, its input is the output of the pre-reduction
+   * of {@link PlanNode.SlidingAggregate#getPanes}.
+   */
+  public SlidingAggregateOperator(
+      OperatorContext context, PlanNode.SlidingAggregate node, boolean isInputReduced) {
+    SlidingLayout calls = new SlidingLayout(node);
     super(
         context,
         node,
-        layout.createSlidingSpec(callsByList.size()),
-        layout,
-        ColumnLists.createRange(layout.keyCount));
-    this.layout = layout;
-    inputLayout = new AggregateLayout(panes);
+        calls.createGroupSpec(),
+        calls.groups,
+        ColumnLists.createRange(calls.groups.keyCount));
+    this.calls = calls;
+    this.isInputReduced = isInputReduced;
+    layout = calls.groups;
     expiry =
         new ExpiryFilter(
             node.input(), new Expression.Column(layout.keyCount, DataType.TIMESTAMPTZ), context);
-    for (List<Integer> calls : callsByList) {
-      int endsWord = layout.types.size() + paneLists.size();
-      List<Accumulator> inputs = ColumnLists.selectItems(inputLayout.outputs, calls);
-      List<Accumulator> outputs = ColumnLists.selectItems(layout.outputs, calls);
-      int column = outputs.getFirst().column;
-      paneLists.add(
-          switch (inputs.getFirst()) {
-            case ExtremeAccumulator extreme ->
-                new ExtremePanes(context.state(), layout, table, endsWord, extreme, column);
-            case FloatSum sum ->
-                new FloatSumPanes(
-                    context.state(),
-                    layout,
-                    table,
-                    endsWord,
-                    sum,
-                    (ExactFloatSum) outputs.getFirst());
-            default -> new SumPanes(context.state(), layout, table, endsWord, inputs, outputs);
-          });
+    buffer = new PaneBuffer(calls.paneCalls);
+    log = calls.sums.calls.isEmpty() ? null : PaneLog.obtainLog(context.state(), table, calls.sums);
+    for (PaneExtreme call : calls.extremes) {
+      int firstWord = layout.types.size() + ExtremeCandidates.GROUP_WORD_COUNT * extremes.size();
+      extremes.add(ExtremeCandidates.obtainCandidates(context.state(), table, call, firstWord));
     }
-    for (int call : node.monotonicCalls()) {
-      monotonicInputs.put(
-          (ExtremeAccumulator) layout.outputs.get(call), inputLayout.outputs.get(call));
-    }
+    converter = new PaneConverter(context.state(), calls, table, log, extremes);
   }
 
-  /** Returns the indexes of the calls that share each list of panes. */
-  private static List<List<Integer>> assignLists(PlanNode.SlidingAggregate node) {
-    List<List<Integer>> lists = new ArrayList<>();
-    List<Integer> sums = new ArrayList<>();
-    for (int call = 0; call < node.calls().size(); call++) {
-      AggregateCall.Kind kind = node.calls().get(call).kind();
-      if (kind == AggregateCall.Kind.COUNT
-          || (kind == AggregateCall.Kind.SUM
-              && ValueOrder.of(node.calls().get(call).type()) != ValueOrder.FLOAT)) {
-        sums.add(call);
-      } else if (!node.monotonicCalls().contains(call)) {
-        lists.add(List.of(call));
-      }
-    }
-    for (int start = 0; start < sums.size(); start += PaneChunks.MAX_FIELD_COUNT) {
-      lists.add(sums.subList(start, Math.min(sums.size(), start + PaneChunks.MAX_FIELD_COUNT)));
-    }
-    return lists;
+  @Override
+  public boolean finishRestore(long epoch, long epochTimeMicros) {
+    return converter.convertPanes(OperatorContext.getEpochSecond(epochTimeMicros));
   }
 
   @Override
@@ -116,37 +76,56 @@ public final class SlidingAggregateOperator extends TableOperator {
   }
 
   @Override
-  public void addInput(int inputIndex, Batch batch) {
+  public void addInput(int inputIndex, Batch input) {
+    Batch batch = isInputReduced ? input : input.selectColumns(calls.input.inputColumns);
     int columnCount = batch.columns().size();
-    boolean hasStates = columnCount > inputLayout.types.size();
     Batch live = expiry.selectLiveRows(batch, ColumnLists.createRange(columnCount), timeMicros);
+    if (live.rowCount() == 0) {
+      return;
+    }
     long[] seconds = Accumulator.getWords(live, columnCount);
-    layout.extendGroups(table, Batches.selectFirstColumns(live, layout.keyCount), seconds, rows);
-    monotonicInputs.forEach(
-        (output, input) ->
-            output.addValues(
-                table,
-                rows,
-                live.rowCount(),
-                live.getColumn(hasStates ? input.column : input.argument)));
-    for (PaneLists lists : paneLists) {
-      lists.prefetchChunks(rows, live.rowCount(), scratchRows);
-      lists.addRows(rows, seconds, live, hasStates);
+    layout.insertGroups(table, Batches.selectFirstColumns(live, layout.keyCount), seconds, rows);
+    buffer.addBatch(dropBytes(live), columnCount > calls.input.types.size(), rows, seconds);
+    if (buffer.isFull()) {
+      flushInput();
     }
   }
 
   @Override
   public boolean hasPendingWork() {
-    return super.hasPendingWork() || findExpiredPanes() != null;
+    return super.hasPendingWork()
+        || findDueCandidates() != null
+        || (log != null && (log.hasExpiredPanes(getEpochSecond()) || log.hasSecondsToMerge()));
+  }
+
+  /** Panes expire before their groups. */
+  @Override
+  public void runStep() {
+    ExtremeCandidates candidates = findDueCandidates();
+    if (candidates != null) {
+      candidates.expireValues(getEpochSecond());
+    } else if (log != null && log.hasExpiredPanes(getEpochSecond())) {
+      log.expirePanes(getEpochSecond());
+    } else if (log != null && log.hasSecondsToMerge()) {
+      log.mergeSegments();
+    } else {
+      super.runStep();
+    }
   }
 
   @Override
-  public void runStep() {
-    PaneLists expired = findExpiredPanes();
-    if (expired == null) {
-      super.runStep();
-    } else {
-      expired.expirePanes(getEpochSecond(), rows, scratchRows);
+  protected void flushInput() {
+    if (buffer.isEmpty()) {
+      return;
+    }
+    Panes panes = buffer.takePanes();
+    layout.extendGroups(table, panes.groups(), panes.seconds(), panes.getCount());
+    for (PaneExtreme call : calls.monotonicExtremes) {
+      call.extreme.addValues(table, panes.groups(), panes.getCount(), call.readValues(panes));
+    }
+    extremes.forEach(candidates -> candidates.addPanes(panes));
+    if (log != null) {
+      log.addPanes(panes, getEpochSecond());
     }
   }
 
@@ -165,10 +144,23 @@ public final class SlidingAggregateOperator extends TableOperator {
     layout.checkOutputs(store, checkedRows, count);
   }
 
-  private @Nullable PaneLists findExpiredPanes() {
-    for (PaneLists lists : paneLists) {
-      if (lists.hasExpiredPanes(getEpochSecond())) {
-        return lists;
+  /** Keeps only the NULL flags of BYTES columns, which is all that a call reads of them. */
+  private static Batch dropBytes(Batch batch) {
+    long[] values = Accumulator.getWords(batch, batch.columns().size() - 1);
+    return new Batch(
+        batch.rowCount(),
+        batch.columns().stream()
+            .map(
+                column ->
+                    column instanceof LongVector ? column : new LongVector(values, column.nulls()))
+            .toList(),
+        batch.weights());
+  }
+
+  private @Nullable ExtremeCandidates findDueCandidates() {
+    for (ExtremeCandidates candidates : extremes) {
+      if (candidates.hasDueChecks(getEpochSecond())) {
+        return candidates;
       }
     }
     return null;
