@@ -117,6 +117,13 @@ public final class Expressions {
   public static final String ADD_SATURATING = "add_saturating";
 
   /**
+   * Arguments: a value, and literals for a number of days and an index. Of the times t at which
+   * {@code t + days >= value} changes on the local calendar, returns the one with that index, or
+   * infinity. There is one such time, except near a change of the UTC offset.
+   */
+  public static final String TIME_BOUNDARY = "time_boundary";
+
+  /**
    * The product of an interval or floating-point value and a bigint, as the argument of a sum. An
    * overflow yields a marker of {@code SumOverflows}.
    */

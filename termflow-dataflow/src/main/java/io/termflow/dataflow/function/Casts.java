@@ -108,7 +108,8 @@ final class Casts {
               ? arguments.getVector(0)
               : source.kind() != DATE
                       && target.kind() == DATE
-                      && TimeOperators.getCalendarZone(arguments, 0) instanceof ZoneOffset offset
+                      && TimeOperators.narrowCalendarZone(arguments, 0, 0)
+                          instanceof ZoneOffset offset
                   ? castToDates(arguments, offset)
                   : RowKernels.computeLongs(arguments, Casts::castTime);
       case JSONB ->

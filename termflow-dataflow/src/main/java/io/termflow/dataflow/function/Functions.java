@@ -57,6 +57,7 @@ public final class Functions {
     MathFunctions.defineOverloads(name, functions);
     TimeOperators.defineOverloads(name, functions);
     TimeTruncation.defineOverloads(name, functions);
+    TimeBoundaries.defineOverloads(name, functions);
     TimeExtraction.defineOverloads(name, functions);
     TimeFunctions.defineOverloads(name, functions);
     TranscendentalFunctions.defineOverloads(name, functions);

@@ -25,6 +25,7 @@ import io.termflow.dataflow.plan.Expression.Now;
 import io.termflow.dataflow.value.DateTimes;
 import io.termflow.dataflow.value.Interval;
 import io.termflow.dataflow.value.Intervals;
+import io.termflow.dataflow.value.TimeZones;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Arrays;
@@ -170,6 +171,29 @@ final class TimeOperators {
     return arguments.getType(index).kind() == TIMESTAMPTZ ? arguments.getZone() : ZoneOffset.UTC;
   }
 
+  /**
+   * Like {@link #getCalendarZone}, but returns the zone's offset if that is constant from {@code
+   * marginMicros} before the argument's least value to as long after its greatest.
+   */
+  static ZoneId narrowCalendarZone(Arguments arguments, int index, long marginMicros) {
+    ZoneId zone = getCalendarZone(arguments, index);
+    if (zone instanceof ZoneOffset || arguments.getRowCount() == 0) {
+      return zone;
+    }
+    long[] micros = arguments.getLongs(index);
+    long minimum = micros[0];
+    long maximum = minimum;
+    for (int row = 1; row < arguments.getRowCount(); row++) {
+      minimum = Math.min(minimum, micros[row]);
+      maximum = Math.max(maximum, micros[row]);
+    }
+    return minimum > marginMicros
+            && maximum < DateTimes.MAX_MICROS - marginMicros
+            && DateTimes.findNextTransition(minimum - marginMicros, zone) > maximum + marginMicros
+        ? TimeZones.createOffset(DateTimes.getOffset(minimum, zone) / DateTimes.MICROS_PER_SECOND)
+        : zone;
+  }
+
   private static void defineAddition(String name, long sign, Functions functions) {
     functions
         .define(TIME, TIME, INTERVAL)
@@ -220,8 +244,13 @@ final class TimeOperators {
   }
 
   private static Vector shiftTimestamps(Arguments arguments, long sign, boolean saturates) {
-    ZoneId zone = getCalendarZone(arguments, 0);
     Interval constant = arguments.isConstant(1) ? arguments.getInterval(1) : null;
+    long dayCount =
+        constant == null || constant.months() != 0 ? 0 : Math.abs((long) constant.days());
+    ZoneId zone =
+        dayCount == 0 || dayCount >= SAFE_DAYS
+            ? getCalendarZone(arguments, 0)
+            : narrowCalendarZone(arguments, 0, (dayCount + 1) * MICROS_PER_DAY);
     if (constant != null
         && constant.months() == 0
         && Math.abs(constant.micros() / MICROS_PER_DAY) < SAFE_DAYS

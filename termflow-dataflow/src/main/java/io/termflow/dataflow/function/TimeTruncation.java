@@ -114,13 +114,14 @@ final class TimeTruncation {
   }
 
   private static Vector truncateVector(Arguments arguments) {
-    ZoneId zone = TimeOperators.getCalendarZone(arguments, 1);
-    if (arguments.isConstant(0)
-        && getUnit(arguments).getMicros() > 0
-        && zone instanceof ZoneOffset) {
-      return floorVector(
-          arguments, DateTimes.toUtc(FIRST_MONDAY_MICROS, zone), getUnit(arguments).getMicros());
+    long unitMicros = arguments.isConstant(0) ? getUnit(arguments).getMicros() : 0;
+    if (unitMicros > 0
+        && TimeOperators.narrowCalendarZone(
+                arguments, 1, unitMicros < MICROS_PER_DAY ? 0 : unitMicros + MICROS_PER_DAY)
+            instanceof ZoneOffset offset) {
+      return floorVector(arguments, DateTimes.toUtc(FIRST_MONDAY_MICROS, offset), unitMicros);
     }
+    ZoneId zone = TimeOperators.getCalendarZone(arguments, 1);
     return RowKernels.computeLongs(
         arguments, row -> truncateTimestamp(getUnit(row), row.getLong(1), zone));
   }

@@ -116,6 +116,14 @@ public final class DateTimes {
     return offset.getTotalSeconds() * MICROS_PER_SECOND;
   }
 
+  /** Returns the first change of the offset after an instant since 1970, or infinity. */
+  public static long findNextTransition(long utcMicros, ZoneId zone) {
+    ZoneOffsetTransition transition =
+        zone.getRules()
+            .nextTransition(Instant.ofEpochSecond(Math.floorDiv(utcMicros, MICROS_PER_SECOND)));
+    return transition == null ? INFINITE_MICROS : transition.toEpochSecond() * MICROS_PER_SECOND;
+  }
+
   public static long toLocal(long utcMicros, ZoneId zone) {
     return isInfinite(utcMicros) ? utcMicros : utcMicros + getOffset(utcMicros, zone);
   }

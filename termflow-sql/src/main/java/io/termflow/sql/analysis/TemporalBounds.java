@@ -7,13 +7,9 @@ import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Call;
 import io.termflow.dataflow.plan.Expression.Literal;
-import io.termflow.dataflow.value.DateTimes;
 import io.termflow.dataflow.value.Interval;
 import io.termflow.dataflow.value.Intervals;
-import io.termflow.dataflow.value.Numerics;
 import java.util.List;
-import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -27,25 +23,22 @@ public record TemporalBounds(@Nullable Expression validFrom, @Nullable Expressio
   private static final long SECOND_MICROS = 1_000_000;
   private static final long DAY_MICROS = 86_400 * SECOND_MICROS;
   private static final Set<String> TIME_STEPS =
-      Set.of("+", "-", Expressions.ADD_SATURATING, Expressions.CAST, "date_bin", "date_trunc");
-  private static final Map<String, Interval> TRUNCATION_UNITS =
-      Map.of(
-          "second",
-          new Interval(0, 0, SECOND_MICROS),
-          "minute",
-          new Interval(0, 0, 60 * SECOND_MICROS),
-          "hour",
-          new Interval(0, 0, 3600 * SECOND_MICROS),
-          "day",
-          new Interval(0, 1, 0),
-          "week",
-          new Interval(0, 7, 0),
-          "month",
-          new Interval(1, 0, 0),
-          "quarter",
-          new Interval(3, 0, 0),
-          "year",
-          new Interval(12, 0, 0));
+      Set.of(
+          "+",
+          "-",
+          Expressions.ADD_SATURATING,
+          Expressions.CAST,
+          "date_bin",
+          "date_trunc",
+          Expressions.TIME_BOUNDARY);
+
+  /** {@code clock operator value}, of which only {@code clock} depends on now(). */
+  private record Comparison(String operator, Expression clock, Expression value) {
+    /** Returns the least value of the clock that exceeds {@code value}. */
+    Expression getSuccessor(PlannerContext context) {
+      return addSteps(value, 1, context);
+    }
+  }
 
   /**
    * Solves a comparison for now(). Returns null unless one operand is free of now() and the other
@@ -53,6 +46,64 @@ public record TemporalBounds(@Nullable Expression validFrom, @Nullable Expressio
    */
   public static @Nullable TemporalBounds solvePredicate(
       Expression predicate, PlannerContext context) {
+    Comparison comparison = matchComparison(predicate);
+    if (comparison == null) {
+      return null;
+    }
+    ClockInverter inverter = new ClockInverter(comparison.clock, context);
+    Expression reached = inverter.findFirstTime(comparison.value);
+    Expression exceeded = inverter.findFirstTime(comparison.getSuccessor(context));
+    if (reached == null || exceeded == null) {
+      return null;
+    }
+    return switch (comparison.operator) {
+      case "<" -> new TemporalBounds(null, reached);
+      case "<=" -> new TemporalBounds(null, exceeded);
+      case ">" -> new TemporalBounds(exceeded, null);
+      case ">=" -> new TemporalBounds(reached, null);
+      case "=" -> new TemporalBounds(reached, exceeded);
+      default -> null;
+    };
+  }
+
+  /**
+   * Solves an inequality whose function of now() decreases where the UTC offset changes, such as
+   * {@code now() - '1 day'}. Returns two disjoint periods, of which the second is empty for most
+   * rows; or null for another predicate.
+   */
+  public static @Nullable List<TemporalBounds> solvePeriods(
+      Expression predicate, PlannerContext context) {
+    Comparison comparison = matchComparison(predicate);
+    if (comparison == null || !Set.of("<", "<=", ">", ">=").contains(comparison.operator)) {
+      return null;
+    }
+    List<Expression> times =
+        new ClockInverter(comparison.clock, context)
+            .findBoundaries(
+                Set.of("<", ">=").contains(comparison.operator)
+                    ? comparison.value
+                    : comparison.getSuccessor(context));
+    if (times == null) {
+      return null;
+    }
+    return comparison.operator.startsWith("<")
+        ? List.of(
+            new TemporalBounds(null, times.get(0)), new TemporalBounds(times.get(1), times.get(2)))
+        : List.of(
+            new TemporalBounds(times.get(0), times.get(1)),
+            new TemporalBounds(times.get(2), times.get(3)));
+  }
+
+  /** Returns a time, possibly days too late, from which {@code predicate} is false; or null. */
+  public static @Nullable Expression findLatestExpiry(
+      Expression predicate, PlannerContext context) {
+    Comparison comparison = matchComparison(predicate);
+    return comparison == null || !Set.of("<", "<=", "=").contains(comparison.operator)
+        ? null
+        : new ClockInverter(comparison.clock, context).findLatestTime(comparison.value);
+  }
+
+  private static @Nullable Comparison matchComparison(Expression predicate) {
     if (!(predicate instanceof Call call) || !Expressions.isComparison(call.name())) {
       return null;
     }
@@ -76,22 +127,10 @@ public record TemporalBounds(@Nullable Expression validFrom, @Nullable Expressio
       clock = operands.getFirst();
       value = addMicros(operands.getLast(), days * DAY_MICROS + age.micros());
     }
-    if (!isTime(clock.type()) || clock.type().kind() != value.type().kind()) {
-      return null;
-    }
-    Expression reached = findFirstTime(clock, value, context);
-    Expression exceeded = findFirstTime(clock, addSteps(value, 1, context), context);
-    if (reached == null || exceeded == null) {
-      return null;
-    }
-    return switch (side == 0 ? call.name() : Expressions.commuteComparison(call.name())) {
-      case "<" -> new TemporalBounds(null, reached);
-      case "<=" -> new TemporalBounds(null, exceeded);
-      case ">" -> new TemporalBounds(exceeded, null);
-      case ">=" -> new TemporalBounds(reached, null);
-      case "=" -> new TemporalBounds(reached, exceeded);
-      default -> null;
-    };
+    return isTime(clock.type()) && clock.type().kind() == value.type().kind()
+        ? new Comparison(
+            side == 0 ? call.name() : Expressions.commuteComparison(call.name()), clock, value)
+        : null;
   }
 
   public TemporalBounds intersectBounds(TemporalBounds other) {
@@ -127,127 +166,6 @@ public record TemporalBounds(@Nullable Expression validFrom, @Nullable Expressio
         && isMonotonic(arguments.getFirst(), key);
   }
 
-  /** Returns the least now() for which {@code clock >= value}, or null if it is not known. */
-  private static @Nullable Expression findFirstTime(
-      Expression clock, Expression value, PlannerContext context) {
-    if (!(clock instanceof Call call)) {
-      return clock instanceof Expression.Now ? value : null;
-    }
-    // Where the UTC offset changes, local time and days are not monotonic.
-    boolean hasFixedOffset = context.zone().getRules().isFixedOffset();
-    List<Expression> arguments = call.arguments();
-    Expression first = arguments.isEmpty() ? call : arguments.getFirst();
-    return switch (call.name()) {
-      case "+", "-" -> {
-        if (arguments.size() != 2) {
-          yield null;
-        }
-        int side = call.name().equals("+") && first instanceof Literal ? 1 : 0;
-        Expression operand = arguments.get(side);
-        Long shift = getShift(arguments.get(1 - side), clock.type(), hasFixedOffset);
-        yield shift == null || operand.type().kind() != clock.type().kind()
-            ? null
-            : findFirstTime(
-                operand,
-                addSteps(value, call.name().equals("+") ? -shift : shift, context),
-                context);
-      }
-      case "date_bin" -> {
-        Interval stride = getInterval(first);
-        if (stride == null || stride.months() != 0 || !(arguments.getLast() instanceof Literal)) {
-          yield null;
-        }
-        Expression previous =
-            Expressions.createCall(
-                call.name(), call.type(), first, addMicros(value, -1), arguments.getLast());
-        yield findFirstTime(
-            arguments.get(1),
-            addMicros(previous, stride.days() * DAY_MICROS + stride.micros()),
-            context);
-      }
-      case "date_trunc" -> {
-        Interval unit =
-            first instanceof Literal(Value.BytesValue name, _)
-                ? TRUNCATION_UNITS.get(name.getString().toLowerCase(Locale.ROOT))
-                : null;
-        if (unit == null || arguments.size() != 2 || !hasFixedOffset) {
-          yield null;
-        }
-        Expression previous =
-            Expressions.createCall(call.name(), call.type(), first, addMicros(value, -1));
-        yield findFirstTime(
-            arguments.getLast(),
-            Expressions.createCall(
-                Expressions.ADD_SATURATING, call.type(), previous, createInterval(unit)),
-            context);
-      }
-      case Expressions.CAST -> {
-        if (!hasFixedOffset || !isTime(first.type())) {
-          yield null;
-        }
-        boolean isFromDate = first.type().kind() == TypeKind.DATE;
-        yield findFirstTime(
-            first,
-            isFromDate
-                ? addSteps(Expressions.createCast(addMicros(value, -1), DataType.DATE), 1, context)
-                : removeRounding(call, value, context),
-            context);
-      }
-      default -> null;
-    };
-  }
-
-  /** Returns the least value of a cast's timestamp operand for which {@code cast >= value}. */
-  private static Expression removeRounding(Call cast, Expression value, PlannerContext context) {
-    Expression operand = cast.arguments().getFirst();
-    Expression least = value;
-    long unit = getRoundingUnit(cast.type());
-    if (unit > 1 && !isMultipleOf(operand, unit)) {
-      context.avoidedDefects().add(PlanDefect.ROUNDED_NOW);
-      DataType type = DataType.of(cast.type().kind());
-      Literal origin = new Literal(Value.of(DateTimes.POSTGRES_EPOCH_DAY * DAY_MICROS), type);
-      Expression previous =
-          Expressions.createCall(
-              "date_bin",
-              type,
-              createInterval(new Interval(0, 0, unit)),
-              addMicros(value, -1),
-              origin);
-      // A tie is rounded away from the origin.
-      least =
-          Expressions.createIf(
-              Expressions.createCall("<", DataType.BOOLEAN, previous, origin),
-              addMicros(previous, unit / 2 + 1),
-              addMicros(previous, unit / 2));
-    }
-    if (getRoundingUnit(operand.type()) > 1 && cast.type().kind() != TypeKind.DATE) {
-      // A cast to the type of the operand would round the bound too.
-      context.avoidedDefects().add(PlanDefect.ROUNDED_NOW);
-    }
-    return Expressions.createCast(least, DataType.of(operand.type().kind()));
-  }
-
-  /** Returns the microseconds to whose multiples a cast to {@code type} rounds. */
-  private static long getRoundingUnit(DataType type) {
-    return type.kind() == TypeKind.DATE || type.precision() < 0 || type.precision() >= 6
-        ? 1
-        : Numerics.getPowerOfTen(6 - type.precision());
-  }
-
-  /**
-   * Returns true only if {@code clock} is a multiple of {@code unit} whenever now() is a whole
-   * second.
-   */
-  private static boolean isMultipleOf(Expression clock, long unit) {
-    Interval interval = getInterval(clock);
-    return interval != null
-        ? interval.micros() % unit == 0
-        : clock instanceof Literal(Value.LongValue(long value), DataType type)
-            ? type.kind() == TypeKind.DATE || value % unit == 0
-            : Expressions.getArguments(clock).stream()
-                .allMatch(argument -> isMultipleOf(argument, unit));
-  }
-
   /** Returns whether {@code bound} can fail other than at the ends of the range of timestamps. */
   public static boolean canFailInRange(Expression bound) {
     return bound instanceof Call call
@@ -263,34 +181,15 @@ public record TemporalBounds(@Nullable Expression validFrom, @Nullable Expressio
     return Stream.of(validFrom, expiry).filter(Objects::nonNull).toList();
   }
 
-  /** Returns a literal's length in the steps of {@code type}, or null if that length varies. */
-  private static @Nullable Long getShift(
-      Expression literal, DataType type, boolean hasFixedOffset) {
-    if (type.kind() == TypeKind.DATE) {
-      return literal instanceof Literal(Value.LongValue(long days), DataType literalType)
-              && !isTime(literalType)
-          ? days
-          : null;
-    }
-    Interval interval = getInterval(literal);
-    if (interval == null
-        || interval.months() != 0
-        || Math.abs(interval.days()) > 1_000_000
-        || (interval.days() != 0 && !hasFixedOffset && type.kind() == TypeKind.TIMESTAMPTZ)) {
-      return null;
-    }
-    return interval.days() * DAY_MICROS + interval.micros();
-  }
-
   /** Adds days to a date, or microseconds to a timestamp. */
-  private static Expression addSteps(Expression time, long stepCount, PlannerContext context) {
+  static Expression addSteps(Expression time, long stepCount, PlannerContext context) {
     return time.type().kind() == TypeKind.DATE
         ? context.createCall(
             Expressions.ADD_SATURATING, time, new Literal(Value.of(stepCount), DataType.INTEGER))
         : addMicros(time, stepCount);
   }
 
-  private static Expression addMicros(Expression time, long micros) {
+  static Expression addMicros(Expression time, long micros) {
     List<Expression> arguments = Expressions.getArguments(time);
     Interval shift = isAddition(time) ? getInterval(arguments.getLast()) : null;
     if (shift != null
@@ -327,20 +226,20 @@ public record TemporalBounds(@Nullable Expression validFrom, @Nullable Expressio
     return Expressions.createIf(isFirst, first, second);
   }
 
-  private static boolean isTime(DataType type) {
+  static boolean isTime(DataType type) {
     return type.kind() == TypeKind.TIMESTAMPTZ
         || type.kind() == TypeKind.TIMESTAMP
         || type.kind() == TypeKind.DATE;
   }
 
-  private static @Nullable Interval getInterval(Expression expression) {
+  static @Nullable Interval getInterval(Expression expression) {
     return expression instanceof Literal(Value.BytesValue value, DataType type)
             && type.kind() == TypeKind.INTERVAL
         ? Intervals.fromValue(value)
         : null;
   }
 
-  private static Literal createInterval(Interval interval) {
+  static Literal createInterval(Interval interval) {
     return new Literal(Intervals.toValue(interval), DataType.INTERVAL);
   }
 }

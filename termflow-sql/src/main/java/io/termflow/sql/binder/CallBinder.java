@@ -48,6 +48,7 @@ final class CallBinder {
           Expressions.SUM_OF_COPIES,
           Expressions.PARTIAL_SUM_OF_COPIES,
           Expressions.ADD_SATURATING,
+          Expressions.TIME_BOUNDARY,
           Expressions.CAST_TO_NAME,
           Expressions.CAST_TO_CHAR,
           Expressions.CAST_TO_OID,

@@ -1,5 +1,7 @@
 package io.termflow.sql.normalizer;
 
+import static java.util.Objects.requireNonNull;
+
 import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.expression.Expressions;
@@ -20,9 +22,11 @@ import io.termflow.sql.logical.LogicalPlan.Filter;
 import io.termflow.sql.logical.LogicalPlan.Join;
 import io.termflow.sql.logical.LogicalPlan.Project;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces each use of now() that {@link TemporalBounds} cannot solve by a column of a join with
@@ -30,6 +34,8 @@ import java.util.Map;
  * nothing while their values, such as current_date, stay the same.
  */
 public final class ClockJoins {
+  private static final int MAX_BRANCH_COUNT = 4;
+
   private final PlannerContext context;
 
   public ClockJoins(PlannerContext context) {
@@ -69,6 +75,18 @@ public final class ClockJoins {
     if (below.stream().noneMatch(this::needsClock)) {
       return filter;
     }
+    if (splitPeriods(filter) instanceof Filter split) {
+      return rewriteFilter(split);
+    }
+    for (Expression conjunct : List.copyOf(below)) {
+      // Without an expiry, the join would store the rows that have left the window for good.
+      if (needsClock(conjunct)
+          && Failures.isSafeInside(conjunct, filter.input())
+          && TemporalBounds.findLatestExpiry(conjunct, context) instanceof Expression expiry
+          && !TemporalBounds.canFailInRange(expiry)) {
+        below.add(compareNow("<", expiry));
+      }
+    }
     List<Expression> above =
         Lists.extractItems(
             below,
@@ -98,6 +116,67 @@ public final class ClockJoins {
     Expression comparison = extractValues(Expressions.joinConjuncts(condition), values);
     return Plans.addFilter(
         joinClock(Plans.addFilter(filter.input(), below), values, comparison), above);
+  }
+
+  /**
+   * Reads a scan once for each combination of the periods in which its conjuncts hold, if some of
+   * them have two; otherwise returns null. The conjuncts that can fail follow the union.
+   */
+  private @Nullable Filter splitPeriods(Filter filter) {
+    if (!(filter.input() instanceof LogicalPlan.Scan scan)) {
+      return null;
+    }
+    List<Expression> above = new ArrayList<>();
+    List<List<Expression>> branches = List.of(List.of());
+    for (Expression conjunct : Expressions.splitConjuncts(filter.predicate())) {
+      boolean isSafe = Failures.isSafeInside(conjunct, scan);
+      List<TemporalBounds> periods =
+          isSafe && branches.size() < MAX_BRANCH_COUNT
+              ? TemporalBounds.solvePeriods(conjunct, context)
+              : null;
+      if (periods != null) {
+        branches =
+            branches.stream()
+                .flatMap(
+                    branch ->
+                        listAlternatives(periods).stream()
+                            .map(period -> Lists.concatenate(branch, period)))
+                .toList();
+      } else if (isSafe && !needsClock(conjunct)) {
+        branches = Lists.mapList(branches, branch -> Lists.concatenate(branch, List.of(conjunct)));
+      } else {
+        above.add(conjunct);
+      }
+    }
+    if (branches.size() == 1) {
+      return null;
+    }
+    return new Filter(
+        new LogicalPlan.Union(
+            Lists.mapList(branches, branch -> Plans.addFilter(scan, branch)),
+            Collections.nCopies(branches.size(), scan.columns()),
+            scan.columns()),
+        Expressions.joinConjuncts(above));
+  }
+
+  /** Returns the conjuncts of each period. The rows whose period is empty are not stored. */
+  private static List<List<Expression>> listAlternatives(List<TemporalBounds> periods) {
+    return Lists.mapList(
+        periods,
+        period -> {
+          Expression expiry = requireNonNull(period.expiry());
+          Expression start = period.validFrom();
+          return start == null
+              ? List.of(compareNow("<", expiry))
+              : List.of(
+                  Expressions.createCall("<", DataType.BOOLEAN, start, expiry),
+                  compareNow(">=", start),
+                  compareNow("<", expiry));
+        });
+  }
+
+  private static Expression compareNow(String operator, Expression time) {
+    return Expressions.createCall(operator, DataType.BOOLEAN, new Expression.Now(), time);
   }
 
   private boolean needsClock(Expression conjunct) {

@@ -53,13 +53,13 @@ public final class GroupingSets {
 
   /**
    * Returns the normalized union of the bound {@code inputs}, or null unless they project the same
-   * decomposable aggregates of one plan over events.
+   * decomposable aggregates of one plan.
    */
   static @Nullable LogicalPlan mergeInputs(
       List<LogicalPlan> inputs, List<Column> columns, PlannerContext context) {
-    return context.isEnabled(GroupingSets.class)
+    boolean canMerge =
+        context.isEnabled(GroupingSets.class)
             && inputs.getFirst() instanceof Project(Aggregate first, _)
-            && Streams.hasRowPerEvent(first.input())
             && Plans.getExpressions(first).stream().noneMatch(Expressions::containsNow)
             && first.functions().stream()
                 .allMatch(
@@ -69,9 +69,16 @@ public final class GroupingSets {
                 .allMatch(
                     input ->
                         input instanceof Project(Aggregate set, _)
-                            && set.input().equals(first.input()))
-        ? new GroupingSets(context, inputs).createPlan(columns)
-        : null;
+                            && set.input().equals(first.input()));
+    if (!canMerge) {
+      return null;
+    }
+    GroupingSets sets = new GroupingSets(context, inputs);
+    if (!Streams.hasRowPerEvent(sets.sets.getFirst().input())) {
+      // Stored plans have a copy of this input per set. This records the defects of those.
+      alignCopies(inputs, context);
+    }
+    return sets.createPlan(columns);
   }
 
   /**

@@ -116,6 +116,10 @@ final class InProcessDatabase implements TestedDatabase, Catalog {
             .withId(Integer.MAX_VALUE + (long) plainViews.size()));
   }
 
+  void setTime(Instant newTime) {
+    time = newTime;
+  }
+
   @Override
   public Instant advanceTime(Random random) {
     time = time.plusSeconds(random.nextInt(3) == 0 ? random.nextInt(50) : random.nextInt(3));
