@@ -111,4 +111,20 @@ public final class Batches {
             second.getStart(rightRow),
             length);
   }
+
+  /** Makes each value NULL whose mark is 0. */
+  public static Vector setNullUnless(Vector vector, long[] marks) {
+    boolean[] nulls = new boolean[marks.length];
+    boolean hasNull = false;
+    for (int position = 0; position < marks.length; position++) {
+      nulls[position] = marks[position] == 0 || vector.isNull(position);
+      hasNull |= nulls[position];
+    }
+    return !hasNull
+        ? vector
+        : switch (vector) {
+          case LongVector longs -> new LongVector(longs.values(), nulls);
+          case BytesVector bytes -> new BytesVector(bytes.codes(), bytes.dictionary(), nulls);
+        };
+  }
 }

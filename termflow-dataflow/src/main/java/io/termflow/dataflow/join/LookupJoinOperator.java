@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
-import io.termflow.core.batch.BytesVector;
 import io.termflow.core.batch.LongVector;
 import io.termflow.core.batch.Vector;
+import io.termflow.dataflow.batch.Batches;
 import io.termflow.dataflow.expression.CompiledExpression;
 import io.termflow.dataflow.expression.CompiledPredicate;
 import io.termflow.dataflow.expression.ExpressionCompiler;
@@ -204,7 +204,7 @@ public final class LookupJoinOperator implements Operator {
     }
     return new Batch(
         marks.length,
-        columns.stream().map(column -> padUnmatchedRows(column, marks)).toList(),
+        columns.stream().map(column -> Batches.setNullUnless(column, marks)).toList(),
         null);
   }
 
@@ -267,7 +267,7 @@ public final class LookupJoinOperator implements Operator {
     List<Vector> columns = new ArrayList<>();
     for (int index = 0; index < compiledOutputs.size(); index++) {
       Vector column = compiledOutputs.get(index).evaluate(pairs, 0);
-      columns.add(paddedOutputs.get(index) ? padUnmatchedRows(column, marks) : column);
+      columns.add(paddedOutputs.get(index) ? Batches.setNullUnless(column, marks) : column);
     }
     return new RowVersion(columns, weights);
   }
@@ -298,20 +298,5 @@ public final class LookupJoinOperator implements Operator {
       marks[foundPositions.get(selection == null ? index : selection[index])] = 1;
     }
     return new Matches(candidates, new LongVector(marks, null), errors);
-  }
-
-  private static Vector padUnmatchedRows(Vector vector, long[] marks) {
-    boolean[] nulls = new boolean[marks.length];
-    boolean hasNull = false;
-    for (int position = 0; position < marks.length; position++) {
-      nulls[position] = marks[position] == 0 || vector.isNull(position);
-      hasNull |= nulls[position];
-    }
-    return !hasNull
-        ? vector
-        : switch (vector) {
-          case LongVector longs -> new LongVector(longs.values(), nulls);
-          case BytesVector bytes -> new BytesVector(bytes.codes(), bytes.dictionary(), nulls);
-        };
   }
 }

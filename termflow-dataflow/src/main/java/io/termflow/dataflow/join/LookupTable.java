@@ -133,7 +133,7 @@ final class LookupTable {
    */
   int limitKeyCount(int keyCount) {
     GatherLimit limit = new GatherLimit(rows.table);
-    int count = 0;
+    int count = limit.isReachable() ? 0 : keyCount;
     for (; count < keyCount && !limit.isReached(); count++) {
       rows.countVersions(
           limit,

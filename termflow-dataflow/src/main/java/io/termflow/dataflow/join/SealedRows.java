@@ -5,12 +5,11 @@ import io.termflow.core.batch.BytesVector;
 import io.termflow.core.batch.LongVector;
 import io.termflow.core.batch.Value;
 import io.termflow.core.batch.VectorBuilder;
-import io.termflow.core.type.DataType;
-import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.operator.ExpiryFilter;
 import io.termflow.dataflow.operator.OperatorContext;
 import io.termflow.dataflow.plan.ColumnLists;
 import io.termflow.dataflow.plan.PlanNode;
+import io.termflow.dataflow.state.IntList;
 import io.termflow.dataflow.state.Partitioner;
 import io.termflow.dataflow.state.Segment;
 import io.termflow.dataflow.state.SegmentRuns;
@@ -28,7 +27,6 @@ import org.jspecify.annotations.Nullable;
  * <p>A lookup finds a row from {@link #readInsertedRows} until {@link #readExpiredRows}.
  */
 final class SealedRows {
-  private static final DataType SEGMENT_TYPE = DataType.of(TypeKind.BYTEA);
   private static final int NEXT_SECOND_COLUMN = 1;
   private static final int MAX_STEP_BYTES = 2 << 20;
 
@@ -57,7 +55,7 @@ final class SealedRows {
     columns = ColumnLists.createRange(columnCount);
     expiry = new ExpiryFilter(input.node(), input.expiry(), context);
     TableSpec spec =
-        new TableSpec(List.of(SEGMENT_TYPE, TableSpec.WORD))
+        new TableSpec(List.of(TableSpec.BLOB, TableSpec.WORD))
             .setImmutableCount(1)
             .setExpiryColumn(NEXT_SECOND_COLUMN)
             .setDerivedWordCount(SegmentIndex.DERIVED_WORD_COUNT);
@@ -70,7 +68,7 @@ final class SealedRows {
         table.obtainDerivedIndex(
             SegmentIndex.class, () -> new SegmentIndex(table, input.keys(), columnCount));
     sorter = new SegmentSorter(input.keys());
-    newSegments = context.state().createTransientTable(new TableSpec(List.of(SEGMENT_TYPE)));
+    newSegments = context.state().createTransientTable(new TableSpec(List.of(TableSpec.BLOB)));
   }
 
   private record SegmentSplitter(List<Integer> columns, List<Integer> partitionKeys)
@@ -78,7 +76,7 @@ final class SealedRows {
     @Override
     public Batch selectShares(Batch tableRows, int taskIndex, int taskCount) {
       BytesVector segments = (BytesVector) tableRows.getColumn(0);
-      VectorBuilder shares = VectorBuilder.create(SEGMENT_TYPE, tableRows.rowCount());
+      VectorBuilder shares = VectorBuilder.create(TableSpec.BLOB, tableRows.rowCount());
       for (int row = 0; row < tableRows.rowCount(); row++) {
         Segment segment = new Segment(segments.dictionary().data(), segments.getStart(row));
         Batch rows = segment.readRows(columns, 0, segment.getRowCount());
@@ -132,19 +130,28 @@ final class SealedRows {
 
   /** Stores some rows of this epoch, and returns them; null if none is left. */
   @Nullable Batch readInsertedRows() {
-    int newRow = newSegments.getRowCount() - 1;
-    if (newRow < 0) {
+    if (newSegments.getRowCount() == 0) {
       return null;
     }
-    int row = insertRow(table);
-    table.copyValue(row, 0, newSegments, newRow, 0);
-    deleteRow(newSegments, newRow);
-    Segment segment = index.openSegment(row);
-    table.setExpiry(row, segment.getLong(secondColumn, 0));
     SegmentRuns runs = new SegmentRuns();
-    runs.addRun(segment, 0, segment.getRowCount());
+    IntList tableRows = new IntList();
+    while (newSegments.getRowCount() > 0 && hasRoomForSegment(runs)) {
+      int newRow = newSegments.getRowCount() - 1;
+      int row = insertRow(table);
+      table.copyValue(row, 0, newSegments, newRow, 0);
+      deleteRow(newSegments, newRow);
+      Segment segment = index.openSegment(row);
+      table.setExpiry(row, segment.getLong(secondColumn, 0));
+      addRun(runs, row, segment, 0, segment.getRowCount());
+      tableRows.add(row);
+    }
     Batch rows = readRows(runs);
-    index.addSegment(row, rows.selectColumns(input.keys()));
+    Batch keys = new Batch(rows.rowCount(), rows.selectColumns(input.keys()).columns(), null);
+    for (int position = 0, start = 0; position < tableRows.size(); position++) {
+      int end = start + index.openSegment(tableRows.get(position)).getRowCount();
+      index.addSegment(tableRows.get(position), keys.slice(start, end));
+      start = end;
+    }
     return rows;
   }
 

@@ -3,7 +3,9 @@ package io.termflow.dataflow.join;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.BytesVector;
 import io.termflow.core.batch.LongVector;
+import io.termflow.core.batch.Vector;
 import io.termflow.dataflow.paging.PageSpace;
 import io.termflow.dataflow.paging.PagedLongArray;
 import io.termflow.dataflow.plan.ColumnLists;
@@ -11,6 +13,7 @@ import io.termflow.dataflow.state.DerivedIndex;
 import io.termflow.dataflow.state.Partitioner;
 import io.termflow.dataflow.state.Segment;
 import io.termflow.dataflow.state.StateTable;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
@@ -56,6 +59,10 @@ final class SegmentIndex extends DerivedIndex {
     private int liveEntryCount;
     private int segmentCount;
 
+    /** Keeps the compiler from eliminating the loads of {@link #prefetchHeads}. */
+    @SuppressWarnings("unused")
+    private long prefetchChecksum;
+
     private Generation(int number, int capacity, PageSpace space) {
       this.number = number;
       this.capacity = capacity;
@@ -72,6 +79,15 @@ final class SegmentIndex extends DerivedIndex {
         long missingBits = getFilterBits(hashes[probe]) & ~head;
         lastEntries[probe] = (int) (head & ENTRY_MASK & ((missingBits - 1) >> 63));
       }
+    }
+
+    /** Loads the buckets in a loop without other work, so that their cache misses overlap. */
+    private void prefetchHeads(long[] hashes) {
+      long checksum = 0;
+      for (long hash : hashes) {
+        checksum += heads.getWord(getBucket(hash));
+      }
+      prefetchChecksum = checksum;
     }
 
     long getEntryWord(int entry) {
@@ -162,18 +178,17 @@ final class SegmentIndex extends DerivedIndex {
 
   /** {@code keyRows} are the keys of all rows of the segment. */
   void addSegment(int row, Batch keyRows) {
-    long[] hashes = Partitioner.hashRows(keyRows, ColumnLists.createRange(keys.size()));
-    long[] seconds =
-        ((LongVector) openSegment(row).readColumn(secondColumn, 0, hashes.length)).values();
+    int[] runStarts =
+        findRunStarts(keyRows, openSegment(row).readColumn(secondColumn, 0, keyRows.rowCount()));
+    long[] hashes =
+        Partitioner.hashRows(
+            keyRows.gather(runStarts, runStarts.length), ColumnLists.createRange(keys.size()));
     Generation generation = obtainGeneration(hashes.length);
     int oldEntryCount = generation.entryCount;
     generation.entries.ensureCapacity(oldEntryCount + hashes.length + 1L);
+    generation.prefetchHeads(hashes);
     for (int index = 0; index < hashes.length; index++) {
-      if (index == 0
-          || hashes[index] != hashes[index - 1]
-          || seconds[index] != seconds[index - 1]) {
-        generation.addEntry(hashes[index], index);
-      }
+      generation.addEntry(hashes[index], runStarts[index]);
     }
     long id = table.getWord(row, 0);
     int length = getSegmentBytes(row);
@@ -187,6 +202,39 @@ final class SegmentIndex extends DerivedIndex {
     table.setWord(row, LOCATION_WORD, ((long) generation.number << Integer.SIZE) | ordinal);
     segmentBytes += length;
     table.setMeanValueBytes(segmentBytes / table.getRowCount());
+  }
+
+  /** Returns the rows that differ from their predecessor in the second, or may in a key. */
+  private static int[] findRunStarts(Batch keyRows, Vector seconds) {
+    int rowCount = keyRows.rowCount();
+    boolean[] isStart = new boolean[rowCount];
+    isStart[0] = true;
+    markChanges(seconds, isStart);
+    keyRows.columns().forEach(key -> markChanges(key, isStart));
+    int[] starts = new int[rowCount];
+    int count = 0;
+    for (int row = 0; row < rowCount; row++) {
+      starts[count] = row;
+      count += isStart[row] ? 1 : 0;
+    }
+    return Arrays.copyOf(starts, count);
+  }
+
+  private static void markChanges(Vector vector, boolean[] hasChanged) {
+    if (vector instanceof LongVector(long[] values, _)) {
+      for (int row = 1; row < hasChanged.length; row++) {
+        hasChanged[row] |= values[row] != values[row - 1];
+      }
+    } else {
+      int[] codes = ((BytesVector) vector).codes();
+      for (int row = 1; row < hasChanged.length; row++) {
+        hasChanged[row] |= codes[row] != codes[row - 1];
+      }
+    }
+    boolean[] nulls = vector.nulls();
+    for (int row = 1; nulls != null && row < hasChanged.length; row++) {
+      hasChanged[row] |= nulls[row] != nulls[row - 1];
+    }
   }
 
   /** Must be followed by {@link #compactGenerations} before long. */

@@ -6,7 +6,10 @@ import io.termflow.dataflow.state.TableSpec;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Replaces equal rows with one weighted row, before an operator that multiplies its input. */
+/**
+ * Replaces equal rows with one weighted row, before an operator that multiplies or stores its
+ * input.
+ */
 public final class RowMerger extends PreReduction {
   private final int columnCount;
 

@@ -5,6 +5,7 @@ import io.termflow.core.batch.BytesDictionary;
 import io.termflow.core.batch.BytesVector;
 import io.termflow.core.batch.ShortBytes;
 import io.termflow.dataflow.paging.PageSpace;
+import io.termflow.dataflow.value.DigitWords;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Map;
@@ -17,9 +18,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>A short value is its own id; see {@link PackedBytes}.
- *   <li>The id of a value of up to 20 bytes has the last 4 bytes in its low half, and the {@link
- *       InternTable} entry of the others in its high half. Keys with common prefixes thus share a
- *       few entries, which stay in the processor's cache.
+ *   <li>The id of a value of up to 20 bytes that ends in at least 4 digits has the number of up to
+ *       8 of them, and the {@link InternTable} entry of the other bytes. Keys that count upwards
+ *       thus have consecutive ids, which a {@link DirectKeyCache} can address.
+ *   <li>The id of any other value of up to 20 bytes has the last 4 bytes in its low half, and the
+ *       {@link InternTable} entry of the others in its high half. Keys with common prefixes thus
+ *       share a few entries, which stay in the processor's cache.
  *   <li>The id of a longer value has the entry of the whole value in its high half.
  * </ul>
  */
@@ -27,6 +31,14 @@ public final class BytesPool {
 
   private static final int SUFFIX_LENGTH = Integer.BYTES;
   private static final int MAX_SPLIT_LENGTH = InternTable.MAX_INLINE_LENGTH + SUFFIX_LENGTH;
+  private static final int MIN_DIGIT_COUNT = SUFFIX_LENGTH;
+
+  /** A numbered id has these flags, the digit count minus 1, the entry and the number. */
+  private static final long NUMBERED_FLAGS = PackedBytes.FLAG | PackedBytes.UNUSED_FLAG;
+
+  private static final int NUMBER_BITS = 27;
+  private static final int DIGIT_COUNT_SHIFT = 58;
+  private static final long ENTRY_MASK = (1 << 30) - 1;
   private static final int CODE_CACHE_BITS = 10;
   private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
@@ -44,8 +56,10 @@ public final class BytesPool {
   private final int[] windowIndexes = new int[InternTable.WINDOW_SIZE];
   private final int[] windowStarts = new int[InternTable.WINDOW_SIZE];
   private final int[] windowLengths = new int[InternTable.WINDOW_SIZE];
+  private final int[] windowDigitCounts = new int[InternTable.WINDOW_SIZE];
   private final int[] windowEntries = new int[InternTable.WINDOW_SIZE];
   private int maxLength;
+  private int maxBlobLength;
 
   /**
    * The ids of the entries of some recently created dictionaries, which the next operator then need
@@ -64,7 +78,7 @@ public final class BytesPool {
     if (length > MAX_SPLIT_LENGTH) {
       return table.getExternalData(getEntry(id));
     }
-    byte[] data = new byte[MAX_SPLIT_LENGTH];
+    byte[] data = new byte[MAX_SPLIT_LENGTH + Long.BYTES];
     copyValue(id, length, data, 0);
     return data;
   }
@@ -77,9 +91,22 @@ public final class BytesPool {
     return getStart(id) + getLength(id);
   }
 
-  /** Returns the length of the longest value of at least 8 bytes that was ever interned. */
+  /** Returns the length of the longest value of at least 8 bytes, other than a blob, so far. */
   public int getMaxLength() {
     return maxLength;
+  }
+
+  int getMaxBlobLength() {
+    return maxBlobLength;
+  }
+
+  /** Interns a value of type {@link TableSpec#BLOB}. */
+  long internBlob(byte[] data, int start, int end) {
+    int otherMaxLength = maxLength;
+    long id = findId(data, start, end, true);
+    maxLength = otherMaxLength;
+    maxBlobLength = Math.max(maxBlobLength, end - start);
+    return id;
   }
 
   /** Returns the id of a dictionary entry; -1 if it has none and {@code shouldIntern} is false. */
@@ -94,8 +121,14 @@ public final class BytesPool {
       return packed;
     }
     maxLength = Math.max(maxLength, shouldIntern ? end - start : 0);
-    int length = getInternedLength(end - start);
-    return createId(table.findEntry(data, start, length, shouldIntern), data, start, length);
+    int digitCount = countDigits(data, start, end);
+    int length = getInternedLength(end - start, digitCount);
+    return createId(
+        table.findEntry(data, start, length, shouldIntern),
+        data,
+        start + length,
+        length,
+        digitCount);
   }
 
   boolean hasValue(long id, byte[] data, int start, int end) {
@@ -103,8 +136,9 @@ public final class BytesPool {
     if (packed != PackedBytes.NONE || !hasEntry(id)) {
       return id == packed;
     }
-    int length = getInternedLength(end - start);
-    return id == createId(getEntry(id), data, start, length)
+    int digitCount = countDigits(data, start, end);
+    int length = getInternedLength(end - start, digitCount);
+    return id == createId(getEntry(id), data, start + length, length, digitCount)
         && table.hasString(getEntry(id), data, start, length);
   }
 
@@ -178,26 +212,49 @@ public final class BytesPool {
 
   /** Returns false for a packed id and for the NULL word. */
   private static boolean hasEntry(long id) {
-    return (id & -PackedBytes.FLAG) == 0;
+    return (id & -PackedBytes.FLAG) == 0 || isNumbered(id);
+  }
+
+  private static boolean isNumbered(long id) {
+    return (id & (-PackedBytes.NUMERIC_FLAG | PackedBytes.UNUSED_FLAG)) == NUMBERED_FLAGS;
+  }
+
+  private static int getDigitCount(long numberedId) {
+    return 1 + ((int) (numberedId >>> DIGIT_COUNT_SHIFT) & (NumberedText.MAX_DIGIT_COUNT - 1));
   }
 
   private static int getEntry(long id) {
-    return (int) (id >>> Integer.SIZE);
+    return (int) (id >>> (id < PackedBytes.FLAG ? Integer.SIZE : NUMBER_BITS) & ENTRY_MASK);
   }
 
-  private static int getInternedLength(int length) {
-    return length > MAX_SPLIT_LENGTH ? length : length - SUFFIX_LENGTH;
+  /** Returns the number of digits that the id of a value has; 0 unless it is numbered. */
+  private static int countDigits(byte[] data, int start, int end) {
+    int digitCount =
+        end - start > MAX_SPLIT_LENGTH ? 0 : NumberedText.countDigits(data, start, end);
+    return digitCount < MIN_DIGIT_COUNT ? 0 : digitCount;
   }
 
-  private static long createId(int entry, byte[] data, int start, int internedLength) {
+  private static int getInternedLength(int length, int digitCount) {
+    return length > MAX_SPLIT_LENGTH ? length : length - Math.max(SUFFIX_LENGTH, digitCount);
+  }
+
+  private static long createId(
+      int entry, byte[] data, int suffixStart, int internedLength, int digitCount) {
     if (entry < 0) {
       return -1;
     }
+    Checks.checkState(entry <= ENTRY_MASK, "a task stores more than 2^30 distinct values");
+    if (digitCount > 0) {
+      long lastWord = ShortBytes.getLong(data, suffixStart + digitCount - Long.BYTES);
+      return NUMBERED_FLAGS
+          | (digitCount - 1L) << DIGIT_COUNT_SHIFT
+          | (long) entry << NUMBER_BITS
+          | DigitWords.parseLastDigits(lastWord, digitCount);
+    }
     long id = (long) entry << Integer.SIZE;
-    Checks.checkState(hasEntry(id), "a task stores more than 2^30 distinct values");
     return internedLength > MAX_SPLIT_LENGTH
         ? id
-        : id | Integer.toUnsignedLong(ShortBytes.getInt(data, start + internedLength));
+        : id | Integer.toUnsignedLong(ShortBytes.getInt(data, suffixStart));
   }
 
   /** Returns whether a lookup per row is cheaper than finding the distinct codes first. */
@@ -212,7 +269,9 @@ public final class BytesPool {
       return PackedBytes.getLength(id);
     }
     int length = table.getLength(getEntry(id));
-    return length > MAX_SPLIT_LENGTH ? length : length + SUFFIX_LENGTH;
+    return length > MAX_SPLIT_LENGTH
+        ? length
+        : length + (isNumbered(id) ? getDigitCount(id) : SUFFIX_LENGTH);
   }
 
   /** Overwrites up to 8 bytes after a short value. */
@@ -221,8 +280,14 @@ public final class BytesPool {
       PackedBytes.unpackValue(id, target, start);
       return;
     }
-    table.copyString(getEntry(id), getInternedLength(length), target, start);
-    if (length <= MAX_SPLIT_LENGTH) {
+    int digitCount = isNumbered(id) ? getDigitCount(id) : 0;
+    table.copyString(getEntry(id), getInternedLength(length, digitCount), target, start);
+    if (digitCount > 0) {
+      ShortBytes.setLong(
+          target,
+          start + length - digitCount,
+          DigitWords.formatDigits(id & ((1 << NUMBER_BITS) - 1), digitCount));
+    } else if (length <= MAX_SPLIT_LENGTH) {
       ShortBytes.setInt(target, start + length - SUFFIX_LENGTH, (int) id);
     }
   }
@@ -253,7 +318,8 @@ public final class BytesPool {
     byte[] data = dictionary.data();
     int[] offsets = dictionary.offsets();
     int longestLength = 0;
-    for (int index = 0; index < count; ) {
+    for (int index = findNumberedIds(dictionary, codes, count, shouldIntern, ids);
+        index < count; ) {
       int size = 0;
       for (int end = Math.min(count, index + InternTable.WINDOW_SIZE); index < end; index++) {
         int start = offsets[codes[index]];
@@ -263,17 +329,47 @@ public final class BytesPool {
           longestLength = Math.max(longestLength, length);
           windowIndexes[size] = index;
           windowStarts[size] = start;
-          windowLengths[size++] = getInternedLength(length);
+          windowDigitCounts[size] = countDigits(data, start, start + length);
+          windowLengths[size] = getInternedLength(length, windowDigitCounts[size]);
+          size++;
         }
       }
       table.findEntries(data, windowStarts, windowLengths, size, shouldIntern, windowEntries);
       for (int position = 0; position < size; position++) {
         ids[windowIndexes[position]] =
             createId(
-                windowEntries[position], data, windowStarts[position], windowLengths[position]);
+                windowEntries[position],
+                data,
+                windowStarts[position] + windowLengths[position],
+                windowLengths[position],
+                windowDigitCounts[position]);
       }
     }
     maxLength = Math.max(maxLength, shouldIntern ? longestLength : 0);
+  }
+
+  /**
+   * Stores the ids of the first values while they differ only in their number; returns their count.
+   */
+  private int findNumberedIds(
+      BytesDictionary dictionary, int[] codes, int count, boolean shouldIntern, long[] ids) {
+    byte[] data = dictionary.data();
+    int[] offsets = dictionary.offsets();
+    NumberedText format =
+        count == 0 ? null : NumberedText.findFormat(data, offsets[codes[0]], offsets[codes[0] + 1]);
+    long firstId = format == null ? -1 : findId(dictionary, codes[0], shouldIntern);
+    if (format == null || !isNumbered(firstId)) {
+      return 0;
+    }
+    long baseId = firstId & -(1L << NUMBER_BITS);
+    for (int index = 0; index < count; index++) {
+      long number = format.parseValue(data, offsets[codes[index]], offsets[codes[index] + 1]);
+      if (number == NumberedText.NO_NUMBER) {
+        return index;
+      }
+      ids[index] = baseId | number;
+    }
+    return count;
   }
 
   /**

@@ -1,5 +1,7 @@
 package io.termflow.dataflow.state;
 
+import io.termflow.core.batch.BytesDictionary;
+import io.termflow.core.batch.BytesVector;
 import io.termflow.core.batch.LongVector;
 import io.termflow.core.batch.Vector;
 import io.termflow.core.codec.BatchCodec;
@@ -9,18 +11,25 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes the row ids and columns of checkpoint sections. Every checkpoint byte is synced three
  * times, so integers are packed tighter than {@link BatchCodec} does: they are divided by their
  * common stride, and each block stores its minimum and a difference per value in the fewest bits
- * that fit.
+ * that fit. Decimal doubles, numbered text and repeated values are stored as such integers.
  */
 public final class ColumnCodec {
   private static final int BLOCK_SIZE = 64;
   private static final int LONGS = 0;
   private static final int NULLABLE_LONGS = 1;
   private static final int BYTES = 2;
+
+  // These encodings, of version 4, have a header that is followed by a column of integers.
+  private static final int DECIMAL_DOUBLES = 3;
+  private static final int NUMBERED_TEXT = 4;
+  private static final int DICTIONARY = 5;
 
   /** The widest value that one unaligned 8-byte access covers at every bit offset. */
   static final int MAX_PACKED_WIDTH = 56;
@@ -49,10 +58,56 @@ public final class ColumnCodec {
 
   static void writeColumn(ByteWriter output, Vector vector, int count) {
     if (!(vector instanceof LongVector(long[] values, boolean[] nulls))) {
-      output.writeByte(BYTES);
-      BatchCodec.writeVector(output, vector, count);
+      writeBytes(output, (BytesVector) vector, count);
       return;
     }
+    int scale = DecimalDoubles.findScale(values, count);
+    if (scale != DecimalDoubles.NO_SCALE) {
+      output.writeByte(DECIMAL_DOUBLES);
+      output.writeByte(scale);
+      values = Arrays.copyOf(values, count);
+      DecimalDoubles.encodeWords(values, count, scale);
+    }
+    writeIntegers(output, values, nulls, count);
+  }
+
+  private static void writeBytes(ByteWriter output, BytesVector vector, int count) {
+    BytesDictionary dictionary = vector.dictionary();
+    int entryCount = dictionary.entryCount();
+    long[] words = new long[count];
+    if (count > 1 && entryCount <= count / 2 && usesAllEntries(vector, count)) {
+      output.writeByte(DICTIONARY);
+      output.writeVarLong(entryCount);
+      writeBytes(
+          output,
+          new BytesVector(IntStream.range(0, entryCount).toArray(), dictionary, null),
+          entryCount);
+      Arrays.setAll(words, row -> vector.codes()[row]);
+    } else if (NumberedText.findFormat(vector, count) instanceof NumberedText format
+        && format.parseValues(vector, count, words, 0)) {
+      output.writeByte(NUMBERED_TEXT);
+      output.writeByte(format.digitCount);
+      output.writeVarLong(format.prefixLength);
+      output.writeRaw(format.data, format.prefixStart, format.prefixLength);
+      ColumnWords.fillNulls(words, vector.nulls(), count);
+    } else {
+      output.writeByte(BYTES);
+      BatchCodec.writeCompactVector(output, vector, count);
+      return;
+    }
+    writeIntegers(output, words, vector.nulls(), count);
+  }
+
+  private static boolean usesAllEntries(BytesVector vector, int count) {
+    boolean[] isUsed = new boolean[vector.dictionary().entryCount()];
+    for (int row = 0; row < count; row++) {
+      isUsed[vector.codes()[row]] = true;
+    }
+    return IntStream.range(0, isUsed.length).allMatch(code -> isUsed[code]);
+  }
+
+  private static void writeIntegers(
+      ByteWriter output, long[] values, boolean @Nullable [] nulls, int count) {
     output.writeByte(nulls == null ? LONGS : NULLABLE_LONGS);
     writeLongs(output, values, count);
     if (nulls != null) {
@@ -65,9 +120,35 @@ public final class ColumnCodec {
   /** Returns a vector that may be backed by {@code values}. */
   static Vector readColumn(ByteReader input, int count, long[] values) {
     int encoding = input.readByte();
-    if (encoding == BYTES) {
-      return BatchCodec.readVector(input, count);
-    }
+    return switch (encoding) {
+      case BYTES -> BatchCodec.readVector(input, count);
+      case DECIMAL_DOUBLES -> {
+        int scale = input.readByte();
+        LongVector digits = readIntegers(input, input.readByte(), count, values);
+        DecimalDoubles.decodeWords(values, 0, count, scale);
+        yield digits;
+      }
+      case NUMBERED_TEXT -> {
+        int digitCount = input.readByte();
+        int prefixLength = input.readVarInt();
+        NumberedText format =
+            new NumberedText(
+                input.getBuffer(), input.skipBytes(prefixLength), prefixLength, digitCount);
+        LongVector numbers = readIntegers(input, input.readByte(), count, values);
+        yield format.createVector(values, count, numbers.nulls());
+      }
+      case DICTIONARY -> {
+        BytesVector entries = (BytesVector) readColumn(input, input.readVarInt(), values);
+        LongVector positions = readIntegers(input, input.readByte(), count, values);
+        int[] codes = new int[count];
+        Arrays.setAll(codes, row -> entries.codes()[(int) values[row]]);
+        yield new BytesVector(codes, entries.dictionary(), positions.nulls());
+      }
+      default -> readIntegers(input, encoding, count, values);
+    };
+  }
+
+  private static LongVector readIntegers(ByteReader input, int encoding, int count, long[] values) {
     readLongs(input, count, values);
     if (encoding == LONGS) {
       return new LongVector(values, null);

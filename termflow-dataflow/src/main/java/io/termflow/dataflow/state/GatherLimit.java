@@ -51,6 +51,13 @@ public final class GatherLimit {
     }
   }
 
+  /**
+   * Returns false if {@link #addRow} counts nothing, because no batch of rows reaches the limit.
+   */
+  public boolean isReachable() {
+    return isReachable;
+  }
+
   /** Counts a value that the step has computed. */
   public void addBytes(int byteCount) {
     remainingBytes -= byteCount;

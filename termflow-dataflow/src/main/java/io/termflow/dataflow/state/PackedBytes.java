@@ -14,7 +14,11 @@ final class PackedBytes {
   /** The result of {@link #packValue} for another string. */
   static final long NONE = 0;
 
-  private static final long NUMERIC_FLAG = 1L << 61;
+  static final long NUMERIC_FLAG = 1L << 61;
+
+  /** This bit is clear in a packed word that lacks {@link #NUMERIC_FLAG}. */
+  static final long UNUSED_FLAG = 1L << 57;
+
   private static final int LENGTH_SHIFT = 58;
   private static final int SCALE_SHIFT = 53;
   private static final int EXPONENT_SHIFT = 48;

@@ -131,7 +131,12 @@ public sealed class RowStore permits StateTable {
   }
 
   public final void setBytes(int row, int column, byte[] value) {
-    replaceId(row, column, pool.findId(value, 0, value.length, true));
+    replaceId(
+        row,
+        column,
+        isBlob(column)
+            ? pool.internBlob(value, 0, value.length)
+            : pool.findId(value, 0, value.length, true));
   }
 
   /** Returns a copy of a BYTES value that is not NULL. */
@@ -396,7 +401,8 @@ public sealed class RowStore permits StateTable {
 
   /** Overwrites a column of {@code rows} with a vector, without changing reference counts. */
   final void scatterColumn(int column, int[] rows, int count, Vector vector) {
-    long[] words = findWords(vector, count);
+    long[] words =
+        isBlob(column) ? internBlobs((BytesVector) vector, count) : findWords(vector, count);
     boolean[] nulls = vector.nulls();
     long[][] allPages = findResidentPages();
     if (allPages != null && nulls == null && !containsNullWord(words, count)) {
@@ -469,7 +475,24 @@ public sealed class RowStore permits StateTable {
 
   /** Returns an upper bound of the total length of one row's BYTES values. */
   final long getMaxValueBytes() {
-    return (long) Math.max(Long.BYTES, pool.getMaxLength()) * bytesColumns.length;
+    long byteCount = 0;
+    for (int column : bytesColumns) {
+      byteCount +=
+          Math.max(Long.BYTES, isBlob(column) ? pool.getMaxBlobLength() : pool.getMaxLength());
+    }
+    return byteCount;
+  }
+
+  private boolean isBlob(int column) {
+    return isBytes[column] && types.get(column).equals(TableSpec.BLOB);
+  }
+
+  private long[] internBlobs(BytesVector blobs, int count) {
+    long[] ids = new long[count];
+    Arrays.setAll(
+        ids,
+        row -> pool.internBlob(blobs.dictionary().data(), blobs.getStart(row), blobs.getEnd(row)));
+    return ids;
   }
 
   /** Returns the length of the value for the {@code word} of a BYTES column; 0 for NULL. */

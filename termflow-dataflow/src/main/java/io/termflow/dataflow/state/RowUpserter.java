@@ -44,6 +44,7 @@ public final class RowUpserter {
       startSums(rows[table.getInsertedIndexes()[index]], 0);
     }
     int count = batch.rowCount();
+    table.prefetchRows(rows, count);
     for (int position = 0; position < count; position++) {
       int row = rows[position];
       if (!table.changedRows.contains(row)) {

@@ -10,18 +10,24 @@ import java.util.List;
 /**
  * Immutable rows in packed columns with random access, as one byte string. It is part of the disk
  * format: the row count, the offsets of the parts of each column (0 if absent), and the parts. A
- * BYTES column has codes into a dictionary, whose entries are stored without their common prefix.
+ * BYTES column has codes into a dictionary, whose entries are stored without their common prefix;
+ * or, from version 4 and without {@link #ENTRY_STARTS}, the numbers of a {@link NumberedText}.
  */
 public final class Segment {
-  // The parts of a column. All but the last are PackedLongs.
+  // The parts of a column. The first three are PackedLongs.
   static final int VALUES = 0;
   static final int NULL_FLAGS = 1;
 
   /** The start of each dictionary entry and the end of the last, minus index times mean length. */
   static final int ENTRY_STARTS = 2;
 
-  /** The length of the prefix, the mean length of the entries, the prefix and the entries. */
+  /**
+   * The length of the prefix, the mean length of the entries or numbers, the prefix and entries.
+   */
   static final int ENTRY_BYTES = 3;
+
+  /** From version 4, in a LONG column of {@link DecimalDoubles}: their scale as one byte. */
+  static final int DECIMAL_SCALE = ENTRY_STARTS;
 
   private static final int PART_COUNT = 4;
 
@@ -37,6 +43,7 @@ public final class Segment {
     return ShortBytes.getInt(data, start);
   }
 
+  /** Reads a column whose values are far too small to be {@link DecimalDoubles}. */
   public long getLong(int column, int row) {
     return openPart(column, VALUES).getValue(row);
   }
@@ -44,7 +51,7 @@ public final class Segment {
   /** Returns false if no value of an integer column is in {@code [low, high]}. */
   public boolean mayHaveValues(int column, long low, long high) {
     PackedLongs values = openPart(column, VALUES);
-    return values.minimum <= high && values.maximum >= low;
+    return (values.minimum <= high && values.maximum >= low) || hasPart(column, DECIMAL_SCALE);
   }
 
   /** Returns a column of the rows {@code [startRow, endRow)}, which is not empty. */
@@ -70,6 +77,23 @@ public final class Segment {
 
   PackedLongs openPart(int column, int part) {
     return new PackedLongs(data, findPart(column, part));
+  }
+
+  /** Requires a LONG column. */
+  int getDecimalScale(int column) {
+    return hasPart(column, DECIMAL_SCALE)
+        ? data[findPart(column, DECIMAL_SCALE)]
+        : DecimalDoubles.NO_SCALE;
+  }
+
+  /** Requires a BYTES column without {@link #ENTRY_STARTS}. */
+  NumberedText getFormat(int column) {
+    int header = findPart(column, ENTRY_BYTES);
+    return new NumberedText(
+        data,
+        header + 2 * Integer.BYTES,
+        ShortBytes.getInt(data, header),
+        ShortBytes.getInt(data, header + Integer.BYTES));
   }
 
   /**

@@ -76,9 +76,19 @@ public final class SegmentRuns {
         nulls[position] = flags[position] != 0;
       }
     }
-    return runs.getFirst().segment.hasPart(column, Segment.ENTRY_BYTES)
-        ? readEntries(column, values, nulls)
-        : new LongVector(values, nulls);
+    if (runs.getFirst().segment.hasPart(column, Segment.ENTRY_BYTES)) {
+      return readEntries(column, values, nulls);
+    }
+    int position = 0;
+    for (Run run : runs) {
+      int scale = run.segment.getDecimalScale(column);
+      int endPosition = position + run.end - run.start;
+      if (scale != DecimalDoubles.NO_SCALE) {
+        DecimalDoubles.decodeWords(values, position, endPosition, scale);
+      }
+      position = endPosition;
+    }
+    return new LongVector(values, nulls);
   }
 
   private long[] readPart(int column, int part) {
@@ -108,40 +118,86 @@ public final class SegmentRuns {
   }
 
   private Vector readEntries(int column, long[] segmentCodes, boolean @Nullable [] nulls) {
-    ByteWriter bytes = new ByteWriter(256);
-    int[] offsets = new int[rowCount + 1];
-    int[] codes = new int[rowCount];
-    int entryCount = 0;
-    int position = 0;
     PackedLongs[] parts = openParts(column, Segment.ENTRY_STARTS);
     for (int index = 0, first = 0; index < parts.length; index++) {
       Run run = runs.get(index);
-      prefetchChecksum +=
-          run.segment.prefetchEntry(column, parts[index], (int) segmentCodes[first]);
+      if (parts[index] != null) {
+        prefetchChecksum +=
+            run.segment.prefetchEntry(column, parts[index], (int) segmentCodes[first]);
+      }
       first += run.end - run.start;
     }
+    EntryCopier copier = new EntryCopier(segmentCodes);
     for (int index = 0; index < parts.length; index++) {
       Run run = runs.get(index);
-      PackedLongs starts = parts[index];
+      if (parts[index] == null) {
+        copier.formatNumbers(run.segment.getFormat(column), run.end - run.start);
+      } else {
+        copier.copyEntries(run, column, parts[index]);
+      }
+    }
+    return new BytesVector(
+        copier.codes,
+        new BytesDictionary(copier.bytes.getBuffer(), copier.offsets, copier.entryCount),
+        nulls);
+  }
+
+  /** Builds one dictionary from the codes or numbers of consecutive runs. */
+  private static final class EntryCopier {
+    private final long[] segmentCodes;
+    private final ByteWriter bytes = new ByteWriter(256);
+    private final int[] offsets;
+    private final int[] codes;
+    private int entryCount;
+    private int position;
+
+    EntryCopier(long[] segmentCodes) {
+      this.segmentCodes = segmentCodes;
+      codes = new int[segmentCodes.length];
+      offsets = new int[segmentCodes.length + 1];
+    }
+
+    /** Adjacent equal values, as the keys of a segment are, share an entry. */
+    void formatNumbers(NumberedText format, int count) {
+      int length = format.getLength();
+      int end = bytes.reserveBytes(count * length + NumberedText.SLACK_BYTES);
+      byte[] buffer = bytes.getBuffer();
+      int code = entryCount - 1;
+      long previous = NumberedText.NO_NUMBER;
+      for (int row = position; row < position + count; row++) {
+        if (segmentCodes[row] != previous) {
+          previous = segmentCodes[row];
+          format.writeValue(previous, buffer, end);
+          end += length;
+          offsets[++code + 1] = end;
+        }
+        codes[row] = code;
+      }
+      bytes.truncate(end);
+      entryCount = code + 1;
+      position += count;
+    }
+
+    void copyEntries(Run run, int column, PackedLongs starts) {
       int[] codesPlusOne =
           run.end - run.start < MIN_DEDUPLICATED_ROW_COUNT
               ? null
               : new int[(int) run.segment.openPart(column, Segment.VALUES).maximum + 1];
-      for (int row = run.start; row < run.end; row++, position++) {
-        int segmentCode = (int) segmentCodes[position];
+      int endPosition = position + run.end - run.start;
+      for (int row = position; row < endPosition; row++) {
+        int segmentCode = (int) segmentCodes[row];
         if (codesPlusOne != null && codesPlusOne[segmentCode] != 0) {
-          codes[position] = codesPlusOne[segmentCode] - 1;
+          codes[row] = codesPlusOne[segmentCode] - 1;
           continue;
         }
         run.segment.copyEntry(column, starts, segmentCode, bytes);
-        codes[position] = entryCount++;
+        codes[row] = entryCount++;
         offsets[entryCount] = bytes.getLength();
         if (codesPlusOne != null) {
           codesPlusOne[segmentCode] = entryCount;
         }
       }
+      position = endPosition;
     }
-    return new BytesVector(
-        codes, new BytesDictionary(bytes.getBuffer(), offsets, entryCount), nulls);
   }
 }

@@ -1,128 +1,156 @@
 package io.termflow.dataflow.state;
 
 import io.termflow.core.batch.Batch;
-import io.termflow.core.batch.BytesVector;
-import io.termflow.core.batch.Hashing;
-import io.termflow.core.batch.LongVector;
 import io.termflow.core.batch.ShortBytes;
-import io.termflow.core.batch.Vector;
 import io.termflow.core.codec.ByteWriter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Encodes a {@link Segment}. */
+/** Encodes selected rows of some columns as {@link Segment segments}. */
 public final class SegmentWriter {
+  private final List<ColumnWords> columns;
   private final ByteWriter output = new ByteWriter(1024);
-  private final int rowCount;
 
-  private SegmentWriter(int rowCount) {
-    this.rowCount = rowCount;
+  /** Scratch space for the words of one part. */
+  private long[] words = {};
+
+  /** For each code of a column's dictionary, its code in the segment plus 1; 0 between uses. */
+  private int[] segmentCodesPlusOne = {};
+
+  public SegmentWriter(List<ColumnWords> columns) {
+    this.columns = columns;
   }
 
   /** Encodes at least one row, without the weights. */
   public static byte[] encodeRows(Batch batch) {
-    return new SegmentWriter(batch.rowCount()).encodeColumns(batch.columns());
+    int rowCount = batch.rowCount();
+    return new SegmentWriter(
+            IntStream.range(0, batch.columns().size())
+                .mapToObj(column -> new ColumnWords(List.of(batch), column, rowCount))
+                .toList())
+        .encodeRows(IntStream.range(0, rowCount).toArray(), 0, rowCount);
   }
 
-  private byte[] encodeColumns(List<Vector> columns) {
-    output.writeInt(rowCount);
+  /** Encodes the rows {@code rows[start..end)}, of which there is at least one. */
+  public byte[] encodeRows(int[] rows, int start, int end) {
+    int count = end - start;
+    if (words.length <= count) {
+      words = new long[count + 1];
+    }
+    output.truncate(0);
+    output.writeInt(count);
     while (output.getLength() < Segment.getOffsetPosition(columns.size(), 0)) {
       output.writeInt(0);
     }
-    for (int column = 0; column < columns.size(); column++) {
-      switch (replaceNulls(column, columns.get(column))) {
-        case LongVector longs -> writePart(column, Segment.VALUES, longs.values(), rowCount);
-        case BytesVector bytes -> writeBytes(column, bytes);
+    for (int index = 0; index < columns.size(); index++) {
+      ColumnWords column = columns.get(index);
+      if (column.nulls != null) {
+        writeNulls(index, column.nulls, rows, start, count);
+      }
+      gatherWords(column.words, rows, start, count, words);
+      if (column.dictionary != null) {
+        writeDictionary(index, column.dictionary, count);
+      } else if (column.format instanceof NumberedText format) {
+        writePart(index, Segment.VALUES, count);
+        writePrefix(index, format.data, format.prefixStart, format.prefixLength, format.digitCount);
+      } else {
+        writeLongs(index, count);
       }
     }
     output.writeLong(0);
     return output.toByteArray();
   }
 
-  /** Writes the NULL flags, and gives each NULL a value that occurs, so that it widens nothing. */
-  private Vector replaceNulls(int column, Vector vector) {
-    if (vector.nulls() == null) {
-      return vector;
+  private static void gatherWords(long[] source, int[] rows, int start, int count, long[] target) {
+    for (int index = 0; index < count; index++) {
+      target[index] = source[rows[start + index]];
     }
-    int fillerRow =
-        IntStream.range(0, rowCount).filter(row -> !vector.isNull(row)).findFirst().orElse(0);
-    long[] flags = new long[rowCount];
-    int[] sourceRows = new int[rowCount];
-    for (int row = 0; row < rowCount; row++) {
-      flags[row] = vector.isNull(row) ? 1 : 0;
-      sourceRows[row] = vector.isNull(row) ? fillerRow : row;
-    }
-    writePart(column, Segment.NULL_FLAGS, flags, rowCount);
-    return vector.gather(sourceRows, rowCount);
   }
 
-  private void writeBytes(int column, BytesVector vector) {
-    byte[] data = vector.dictionary().data();
-    long[] codes = new long[rowCount];
-    IntList firstRows = assignCodes(vector, codes);
-    writePart(column, Segment.VALUES, codes, rowCount);
+  private void writeNulls(int column, boolean[] nulls, int[] rows, int start, int count) {
+    boolean hasNull = false;
+    for (int index = 0; index < count; index++) {
+      words[index] = nulls[rows[start + index]] ? 1 : 0;
+      hasNull |= words[index] != 0;
+    }
+    if (hasNull) {
+      writePart(column, Segment.NULL_FLAGS, count);
+    }
+  }
 
-    int entryCount = firstRows.size();
-    int prefixStart = vector.getStart(0);
-    int prefixLength = vector.getEnd(0) - prefixStart;
+  private void writeLongs(int column, int count) {
+    int scale = DecimalDoubles.findScale(words, count);
+    if (scale != DecimalDoubles.NO_SCALE) {
+      DecimalDoubles.encodeWords(words, count, scale);
+      startPart(column, Segment.DECIMAL_SCALE);
+      output.writeByte(scale);
+    }
+    writePart(column, Segment.VALUES, count);
+  }
+
+  private void writeDictionary(int column, DistinctValues values, int count) {
+    IntList entries = renumberCodes(values, count);
+    writePart(column, Segment.VALUES, count);
+    byte[] prefixData = values.getData(entries.get(0));
+    int prefixStart = values.getStart(entries.get(0));
+    int prefixLength = values.getLength(entries.get(0));
     int totalLength = 0;
-    for (int code = 0; code < entryCount; code++) {
-      int start = vector.getStart(firstRows.get(code));
-      int length = vector.getEnd(firstRows.get(code)) - start;
+    for (int index = 0; index < entries.size(); index++) {
+      int code = entries.get(index);
+      byte[] data = values.getData(code);
+      int start = values.getStart(code);
+      int length = values.getLength(code);
       totalLength += length;
       if (length < prefixLength
-          || !ShortBytes.areEqual(data, prefixStart, data, start, prefixLength)) {
+          || !ShortBytes.areEqual(prefixData, prefixStart, data, start, prefixLength)) {
         prefixLength =
             Arrays.mismatch(
-                data, prefixStart, prefixStart + prefixLength, data, start, start + length);
+                prefixData, prefixStart, prefixStart + prefixLength, data, start, start + length);
       }
     }
-    int meanLength = totalLength / entryCount - prefixLength;
+    int meanLength = totalLength / entries.size() - prefixLength;
+    writePrefix(column, prefixData, prefixStart, prefixLength, meanLength);
+    words[0] = 0;
+    for (int index = 0; index < entries.size(); index++) {
+      int code = entries.get(index);
+      int length = values.getLength(code) - prefixLength;
+      output.writeRaw(values.getData(code), values.getStart(code) + prefixLength, length);
+      words[index + 1] = words[index] + length - meanLength;
+    }
+    writePart(column, Segment.ENTRY_STARTS, entries.size() + 1);
+  }
+
+  /** Numbers the codes in {@code words} from 0, and returns the former code of each number. */
+  private IntList renumberCodes(DistinctValues values, int count) {
+    if (segmentCodesPlusOne.length < values.getCount()) {
+      segmentCodesPlusOne = new int[values.getCount()];
+    }
+    IntList entries = new IntList();
+    for (int index = 0; index < count; index++) {
+      int code = (int) words[index];
+      if (segmentCodesPlusOne[code] == 0) {
+        entries.add(code);
+        segmentCodesPlusOne[code] = entries.size();
+      }
+      words[index] = segmentCodesPlusOne[code] - 1L;
+    }
+    for (int index = 0; index < entries.size(); index++) {
+      segmentCodesPlusOne[entries.get(index)] = 0;
+    }
+    return entries;
+  }
+
+  private void writePrefix(int column, byte[] data, int start, int length, int suffixLength) {
     startPart(column, Segment.ENTRY_BYTES);
-    output.writeInt(prefixLength);
-    output.writeInt(meanLength);
-    output.writeRaw(data, prefixStart, prefixLength);
-    long[] starts = new long[entryCount + 1];
-    for (int code = 0; code < entryCount; code++) {
-      int start = vector.getStart(firstRows.get(code)) + prefixLength;
-      int length = vector.getEnd(firstRows.get(code)) - start;
-      output.writeRaw(data, start, length);
-      starts[code + 1] = starts[code] + length - meanLength;
-    }
-    writePart(column, Segment.ENTRY_STARTS, starts, starts.length);
+    output.writeInt(length);
+    output.writeInt(suffixLength);
+    output.writeRaw(data, start, length);
   }
 
-  /** Numbers the distinct values in {@code codes}, and returns the first row of each. */
-  private IntList assignCodes(BytesVector vector, long[] codes) {
-    byte[] data = vector.dictionary().data();
-    IntList firstRows = new IntList();
-    int[] codesPlusOne = new int[4 * Integer.highestOneBit(rowCount)];
-    int mask = codesPlusOne.length - 1;
-    for (int row = 0; row < rowCount; row++) {
-      int start = vector.getStart(row);
-      int length = vector.getEnd(row) - start;
-      int slot = (int) Hashing.hashBytes(data, start, start + length) & mask;
-      for (; codesPlusOne[slot] != 0; slot = (slot + 1) & mask) {
-        int other = firstRows.get(codesPlusOne[slot] - 1);
-        int otherStart = vector.getStart(other);
-        if (vector.getEnd(other) - otherStart == length
-            && ShortBytes.areEqual(data, otherStart, data, start, length)) {
-          break;
-        }
-      }
-      if (codesPlusOne[slot] == 0) {
-        firstRows.add(row);
-        codesPlusOne[slot] = firstRows.size();
-      }
-      codes[row] = codesPlusOne[slot] - 1;
-    }
-    return firstRows;
-  }
-
-  private void writePart(int column, int part, long[] values, int count) {
+  private void writePart(int column, int part, int count) {
     startPart(column, part);
-    PackedLongs.writeValues(output, values, count);
+    PackedLongs.writeValues(output, words, count);
   }
 
   private void startPart(int column, int part) {

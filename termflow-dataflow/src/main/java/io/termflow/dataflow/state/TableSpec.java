@@ -12,6 +12,12 @@ public final class TableSpec {
   /** The type of a bookkeeping column: never NULL, and 0 in a new row. */
   public static final DataType WORD = new DataType(TypeKind.BIGINT, Long.SIZE, 0);
 
+  /**
+   * The type of a column whose values each pack many rows. Their length does not count in the bound
+   * on the length of other values, which spares other tables the measuring of each row.
+   */
+  public static final DataType BLOB = new DataType(TypeKind.BYTEA, Byte.SIZE, 0);
+
   /** Which earlier images of changed rows a table keeps in its {@link UndoLog}. */
   public enum History {
     NONE,

@@ -275,13 +275,13 @@ final class ProgramBuilder {
       getLastTableOperator().setConsumer((PlanNode.Unary) node);
     } else if (node instanceof PlanNode.AdditiveJoin join) {
       nodeInputs.add(buildNode(join.input().right().node(), null));
-    } else if (node instanceof PlanNode.TableFunction function) {
+    } else if (node instanceof PlanNode.TableFunction || node instanceof PlanNode.Delay) {
       nodeInputs.set(
           0,
           addOperator(
               List.copyOf(nodeInputs),
               null,
-              context -> new RowMerger(context, function.input().getOutputTypes())));
+              context -> new RowMerger(context, node.getInputs().getFirst().getOutputTypes())));
     }
     return addOperator(
         nodeInputs,

@@ -5,10 +5,10 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
 /**
- * Parses short unsigned numbers eight bytes at a time, with no branch on their digits. Each method
- * returns {@link #NO_VALUE} for any other text, and near the end of the array.
+ * Converts short unsigned numbers eight bytes at a time, with no branch on their digits. A method
+ * that parses an array returns {@link #NO_VALUE} for any other text, and near the array's end.
  */
-final class DigitWords {
+public final class DigitWords {
   static final long NO_VALUE = -1;
 
   /** A decimal with this many digits, and its power of ten, are exact doubles. */
@@ -64,13 +64,41 @@ final class DigitWords {
     return (int) decimal & ((1 << SCALE_BITS) - 1);
   }
 
-  /** Parses 1 to 8 digits, by combining adjacent digits, then pairs, then groups of four. */
+  /** Returns how many of the last bytes of a little-endian word are digits. */
+  public static int countLastDigits(long word) {
+    long digits = word ^ ('0' * ONES);
+    return Long.numberOfLeadingZeros(
+            (digits | ((digits & ~HIGH_BITS) + (0x7F - 9) * ONES)) & HIGH_BITS)
+        >>> 3;
+  }
+
+  /** Parses the last 1 to 8 bytes of a little-endian word, which are digits. */
+  public static long parseLastDigits(long word, int length) {
+    return combineDigits((word ^ ('0' * ONES)) & (-1L << (Long.SIZE - Byte.SIZE * length)));
+  }
+
+  /** Returns a little-endian word that starts with the 1 to 8 digits of {@code number}. */
+  public static long formatDigits(long number, int length) {
+    long high = (number * 109_951_163) >>> 40;
+    long quads = high | (number - high * 10_000) << 32;
+    long hundreds = ((quads * 10_486) >>> 20) & 0x0000007F0000007FL;
+    long pairs = hundreds | (quads - hundreds * 100) << 16;
+    long tens = ((pairs * 103) >>> 10) & 0x000F000F000F000FL;
+    return (tens | (pairs - tens * 10) << 8 | '0' * ONES) >>> (Long.SIZE - Byte.SIZE * length);
+  }
+
+  /** Parses 1 to 8 digits. */
   private static long parseWord(byte[] source, int start, int length) {
     long digits =
         ((long) LONGS.get(source, start) ^ ('0' * ONES)) << (Long.SIZE - Byte.SIZE * length);
     if (((digits | (digits + (0x7F - 9) * ONES)) & HIGH_BITS) != 0) {
       return NO_VALUE;
     }
+    return combineDigits(digits);
+  }
+
+  /** Combines adjacent digits, then pairs, then groups of four. */
+  private static long combineDigits(long digits) {
     long pairs = ((digits * (1 + (10 << 8))) >>> 8) & 0x00FF00FF00FF00FFL;
     long quads = ((pairs * (1 + (100 << 16))) >>> 16) & 0x0000FFFF0000FFFFL;
     return (quads * (1 + (10_000L << 32))) >>> 32;

@@ -36,6 +36,7 @@ public final class WindowOperator implements Operator {
   private final FailureSite failures;
   private final OrderedRows index;
   private final SliceMemory memory;
+  private final @Nullable ShiftDifference shifts;
   private @Nullable GroupDifference pendingDifference;
   private boolean isFinishing;
 
@@ -48,6 +49,7 @@ public final class WindowOperator implements Operator {
     input = index.rows;
     memory = new SliceMemory(input.getStore().getSpace());
     slicer = GroupSlicer.create(index, window);
+    shifts = ShiftDifference.canCompute(window) ? new ShiftDifference(window, input) : null;
   }
 
   /** Returns whether the evaluation of a changed group can start at a {@link GroupPrefix}. */
@@ -123,6 +125,13 @@ public final class WindowOperator implements Operator {
         sliceEnds.add(storedRows.getSize());
         prefixes.add(prefix);
       }
+    }
+    if (shifts != null
+        && !limit.isReached()
+        && shifts.computeChanges(storedRows, sliceEnds) instanceof Batch changes) {
+      context.emitBatch(changes);
+      memory.freeLists();
+      return;
     }
     ObjIntConsumer<GroupPrefix> consumer = slicer.getPrefixConsumer();
     GroupDifference difference =

@@ -72,6 +72,10 @@ final class AggregateReducer {
           case "json_agg" -> reduceDocument("json_build_array", arguments, "[", ", ", "]");
           case "json_object_agg" ->
               reduceDocument("json_build_object", arguments, "{ ", ", ", " }");
+          case "sum" ->
+              type.equals(DataType.NUMERIC)
+                  ? addSum(arguments.getFirst())
+                  : sink.addCall(name, arguments, type);
           case "avg" -> reduceAverage(arguments.getFirst(), type);
           case String _ when AggregateSignatures.VARIANCES.contains(name) ->
               reduceVariance(name, arguments.getFirst());
@@ -132,6 +136,13 @@ final class AggregateReducer {
   }
 
   private Expression addSum(Expression argument) {
+    return new ScaledBranches(context).splitSum(argument, this::addWholeSum)
+            instanceof Expression sum
+        ? sum
+        : addWholeSum(argument);
+  }
+
+  private Expression addWholeSum(Expression argument) {
     return sink.addCall(
         "sum",
         List.of(argument),

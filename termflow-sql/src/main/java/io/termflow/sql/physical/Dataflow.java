@@ -238,7 +238,7 @@ record Dataflow(
    */
   Dataflow delayRows(Expression validFrom, BitSet keptIds) {
     Layout layout = new Layout();
-    int startColumn = layout.addColumn(validFrom);
+    int startColumn = layout.addColumn(TemporalBounds.roundUpToSecond(validFrom));
     Map<Integer, Expression> kept = addColumns(layout, keptIds, true);
     Dataflow input = materializeColumns(layout, new BitSet());
     List<List<Integer>> keptPartitionings = input.partitionings.stream().limit(1).toList();

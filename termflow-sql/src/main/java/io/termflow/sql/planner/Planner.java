@@ -19,6 +19,7 @@ import io.termflow.sql.normalizer.PartitionAggregates;
 import io.termflow.sql.normalizer.PredicatePushdown;
 import io.termflow.sql.normalizer.RankLimits;
 import io.termflow.sql.normalizer.ReproducibleAggregates;
+import io.termflow.sql.normalizer.ScaledBranches;
 import io.termflow.sql.normalizer.SubqueryGuards;
 import io.termflow.sql.normalizer.SubqueryHoisting;
 import io.termflow.sql.normalizer.TieBreaking;
@@ -60,6 +61,7 @@ public final class Planner {
           OperandDomains.class,
           PartitionAggregates.class,
           RankLimits.class,
+          ScaledBranches.class,
           TopNPruning.class,
           WindowedCalls.class);
 

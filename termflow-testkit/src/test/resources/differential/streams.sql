@@ -1,0 +1,28 @@
+-- The views of StreamShapesTest.
+
+-- Sealed rows
+SELECT e.id, e.code, e.state, e.latitude, i.kind FROM events e LEFT JOIN items i ON i.code = e.code AND e.n > i.bound WHERE e.at > now() - INTERVAL '20 seconds'
+SELECT i.kind, e.state, count(*), max(e.n - i.bound) FROM events e JOIN items i USING (code) WHERE e.n > i.bound AND e.at > now() - INTERVAL '15 seconds' GROUP BY 1, 2
+SELECT e.code, count(*) FROM events e JOIN items i USING (code) WHERE abs(e.latitude - i.latitude) < 2.5 AND e.at > now() - INTERVAL '30 seconds' GROUP BY 1
+SELECT i.kind, e.state, count(*), avg(e.amount), min(e.n) FROM events e JOIN items i USING (code) WHERE e.at > now() - INTERVAL '10 seconds' GROUP BY 1, 2
+SELECT a.code, count(*), sum(b.n) FROM events a JOIN events b ON a.code = b.code AND a.n = b.n AND b.at > a.at WHERE a.at > now() - INTERVAL '12 seconds' AND b.at > now() - INTERVAL '8 seconds' GROUP BY 1
+SELECT state, percentile_disc(0.5) WITHIN GROUP (ORDER BY latitude), percentile_cont(0.25) WITHIN GROUP (ORDER BY n) FROM events WHERE at > now() - INTERVAL '10 seconds' GROUP BY 1
+
+-- Delayed rows
+SELECT state, count(*), sum(n) FROM events WHERE at BETWEEN now() - INTERVAL '20 seconds' AND now() - INTERVAL '5.5 seconds' GROUP BY 1
+SELECT code, at FROM (SELECT DISTINCT ON (code) code, at FROM events ORDER BY code, at DESC) s WHERE at < now() - INTERVAL '3 seconds'
+
+-- Neighbouring rows
+SELECT id, lag(n) OVER w, lead(state) OVER w, lag(code, 2, state) OVER w, lead(latitude, 3, -1) OVER w FROM events WHERE at > now() - INTERVAL '20 seconds' WINDOW w AS (PARTITION BY code ORDER BY at, id)
+SELECT id, lag(amount, -1) OVER w, lead(n, 0) OVER w FROM events WHERE n = 1 WINDOW w AS (ORDER BY at DESC, id)
+SELECT code, lag(bound) OVER (PARTITION BY kind ORDER BY bound, code) FROM items
+SELECT e.id, (SELECT p.n FROM events p WHERE p.code = e.code AND p.at < e.at AND p.at > now() - INTERVAL '20 seconds' ORDER BY p.at DESC, p.id DESC LIMIT 1) FROM events e WHERE e.n = 2 AND e.at > now() - INTERVAL '10 seconds'
+
+-- Sums whose scale depends on a condition
+SELECT code, n, sum(CASE state WHEN 'paid' THEN amount WHEN 'returned' THEN -amount ELSE 0 END)::text, sum(coalesce(amount, 0))::text FROM events WHERE at > now() - INTERVAL '6 seconds' GROUP BY 1, 2
+SELECT code, sum(n * CASE state WHEN 'paid' THEN 0.19 WHEN 'new' THEN 0.5 ELSE 2 END)::text, avg(CASE WHEN n > 5 THEN 0.001 WHEN n > 3 THEN n END)::text FROM events WHERE at > now() - INTERVAL '4 seconds' GROUP BY 1
+SELECT i.kind, sum(CASE WHEN e.n > i.bound THEN e.amount ELSE 0.000 END)::text, sum(CASE WHEN e.n = 0 THEN 0 ELSE e.amount END) FILTER (WHERE e.state = 'new')::text FROM events e JOIN items i USING (code) WHERE e.at > now() - INTERVAL '9 seconds' GROUP BY 1
+SELECT code, sum(CASE WHEN bound > 3 THEN 1.5 ELSE bound END) OVER (PARTITION BY kind ORDER BY code)::text FROM items
+
+-- Grouping sets of keyed tables
+SELECT a.kind, b.kind, grouping(a.kind, b.kind), count(*), avg(a.bound), max(b.code) FROM items a JOIN items b USING (bound) GROUP BY CUBE (a.kind, b.kind)
