@@ -163,6 +163,7 @@ final class LeaderWarmUp {
                   0,
                   0,
                   false,
+                  0,
                   FailureReport.EMPTY));
         }
       }

@@ -133,6 +133,28 @@ class CapacityTest {
   }
 
   @Test
+  void severalOverloadedWorkersAreRelievedTogetherAndNoViewMovesTwice() {
+    TestCluster cluster = new TestCluster(1, 1, 12, 12, 0);
+    for (int count = 0; count < 72; count++) {
+      cluster.createView(1);
+    }
+    cluster.waitUntilRunning();
+    Map<Long, Long> busyMicros = cluster.script.busyMicrosByView;
+    // Three workers are 96% busy, and the others 42%, so that no task fits below 48%.
+    cluster.viewIds.forEach(viewId -> busyMicros.put(viewId, 21_000L));
+    for (String nodeId : List.of("worker-0", "worker-1", "worker-2")) {
+      cluster.findHostedViews(nodeId).forEach(viewId -> busyMicros.put(viewId, 48_000L));
+    }
+    cluster.simulation.runFor(40_000);
+    for (String nodeId : cluster.workers.keySet()) {
+      long epochMicros = cluster.findHostedViews(nodeId).stream().mapToLong(busyMicros::get).sum();
+      assertTrue(epochMicros <= 0.7 * 300_000, nodeId + " is busy for " + epochMicros + " us");
+    }
+    cluster.simulation.runFor(700_000);
+    assertEquals(6, cluster.getStatus().resets().size());
+  }
+
+  @Test
   void generalOverloadStartsNoMove() {
     TestCluster cluster = new TestCluster(1, 1, 6, 6, 0);
     for (int count = 0; count < 12; count++) {

@@ -214,6 +214,7 @@ final class ScriptedWorker implements NodeSession.Listener {
               script.rowCount,
               100,
               script.hasBacklog.test(id),
+              0,
               FailureReport.EMPTY);
       task.acknowledgements.put(barrier.epoch(), acknowledgement);
       script.recordAcknowledgement(id, barrier.epoch());

@@ -32,7 +32,6 @@ public final class Placer {
   private static final double PACKING_BONUS = 0.9;
 
   private static final int MIN_TASK_LIMIT = 8;
-  private static final double MAX_BUSY_FRACTION = 0.6;
 
   /** Lower bounds of the averages, so that the noise of an idle cluster carries no weight. */
   private static final double MIN_BUSY_FRACTION = 0.01;
@@ -185,18 +184,23 @@ public final class Placer {
     return null;
   }
 
-  /**
-   * Returns the use of the worker's scarcer resource, if it also had {@code addedLoad}. At 1, it
-   * starts to spill, or is too busy to catch up quickly.
-   */
-  public double getUtilization(String nodeId, TaskLoad addedLoad) {
+  /** Returns the worker's use of memory if it also had {@code addedBytes}. Above 1, it spills. */
+  public double getMemoryUtilization(String nodeId, long addedBytes) {
     Candidate candidate = candidates.get(nodeId);
     return candidate == null
         ? 0
-        : Math.max(
-            (candidate.busyFraction + addedLoad.busyFraction()) / MAX_BUSY_FRACTION,
-            (double) (candidate.stateBytes + addedLoad.stateBytes())
-                / MemoryShares.getAdmissionLimitBytes(candidate.node.info().memoryBytes()));
+        : (double) (candidate.stateBytes + addedBytes)
+            / MemoryShares.getAdmissionLimitBytes(candidate.node.info().memoryBytes());
+  }
+
+  /** Returns the sum of the busy fractions of the worker's tasks. */
+  public double getBusyFraction(String nodeId) {
+    Candidate candidate = candidates.get(nodeId);
+    return candidate == null ? 0 : candidate.busyFraction;
+  }
+
+  public double getMeanBusyFraction() {
+    return totalBusyFraction / Math.max(1, candidates.size());
   }
 
   public boolean hasWorkers() {

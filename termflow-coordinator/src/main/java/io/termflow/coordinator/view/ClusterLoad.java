@@ -5,6 +5,9 @@ import java.util.List;
 
 /** Tells a general overload, which no move relieves, from the load of a few views or workers. */
 final class ClusterLoad {
+  /** If the average worker is busier, none has room for more work. */
+  static final double MAX_MEAN_BUSY_FRACTION = 0.7;
+
   /** This many views can be slow from their own work. */
   private static final int MAX_ISOLATED_VIEW_COUNT = 3;
 
@@ -31,14 +34,6 @@ final class ClusterLoad {
             && 2 * slowWorkerCount > workerCount)
         || LoadMeter.isClusterSaturated(
             runningViews.stream().map(ViewSupervisor::getMeter).toList());
-  }
-
-  /** Returns whether several views lag that have no task on the worker {@code nodeId}. */
-  boolean hasLagElsewhere(String nodeId) {
-    return runningViews.stream()
-            .filter(view -> isLagging(view) && !view.getView().getMemberIds().contains(nodeId))
-            .count()
-        > MAX_ISOLATED_VIEW_COUNT;
   }
 
   private boolean isLagging(ViewSupervisor view) {

@@ -2,6 +2,7 @@ package io.termflow.coordinator.view;
 
 import io.termflow.coordinator.cut.EpochPlan;
 import io.termflow.protocol.message.TaskMessage.Acknowledge;
+import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.Arrays;
 import java.util.List;
@@ -24,6 +25,8 @@ final class LoadMeter {
   private static final int MAX_EXTRAPOLATION_FACTOR = 100;
 
   private final double[] busyFractions;
+  private final DemandMeter demand = new DemandMeter();
+  private long lastCommitMicros;
   private double recentMaxBusyFraction;
   private final long startMillis;
   private long lastEpochMillis;
@@ -86,6 +89,13 @@ final class LoadMeter {
           weight
               * (acknowledgement.busyMicros() / 1000.0 / elapsedMillis - busyFractions[taskIndex]);
     }
+    demand.recordEpoch(
+        new DemandMeter.Epoch(
+            Math.max(epoch.startMicros(), lastCommitMicros),
+            epoch.acknowledgements().stream().mapToLong(Acknowledge::busyMicros).sum(),
+            epoch.commit().offsets().stream().mapToLong(PartitionRange::endOffset).sum(),
+            epoch.acknowledgements().stream().mapToLong(Acknowledge::backlogRowCount).sum()));
+    lastCommitMicros = wallMicros;
     hasBacklog = epoch.hasBacklog();
     if (!hasBacklog && epoch.plan().freshMicros() != EpochPlan.UNCHANGED) {
       freshMicros = epoch.plan().freshMicros();
@@ -119,6 +129,11 @@ final class LoadMeter {
 
   double getTotalBusyFraction() {
     return Arrays.stream(busyFractions).sum();
+  }
+
+  /** See {@link DemandMeter}. */
+  double getDemand() {
+    return demand.getDemand();
   }
 
   /** Returns whether commits take so long that the epochs have become longer. */

@@ -9,6 +9,7 @@ import io.termflow.protocol.runtime.MemoryShares;
 import io.termflow.protocol.runtime.SchedulingSettings;
 import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +23,10 @@ final class ParallelismPolicy {
   /** A standby makes a large task recover quickly, so size matters only for the worker's memory. */
   private static final long MAX_TASK_BYTES = 512L << 20;
 
-  /** Well below 1, because a task shares its worker, and waits for its input and its peers. */
+  /**
+   * Well below 1, because a task shares its worker, and waits for its input and its peers. A busier
+   * task is divided however busy the average worker is.
+   */
   private static final double SATURATED_BUSY_FRACTION = 0.3;
 
   /**
@@ -41,6 +45,9 @@ final class ParallelismPolicy {
    */
   private static final int MAX_PARALLELISM_FOR_LOAD = 8;
 
+  /** A view that lags gets further tasks until each needs at most this much of a worker. */
+  private static final double MAX_DEMAND_PER_TASK = 0.5;
+
   /** Tasks are merged only into ones this far below the limits, so that no raise follows. */
   private static final int MERGE_MARGIN_FACTOR = 4;
 
@@ -57,7 +64,7 @@ final class ParallelismPolicy {
 
   /**
    * The measurements of a running view. {@code minWorkerBytes} is the memory for state of its
-   * smallest worker.
+   * smallest worker, and {@code demand} is that of {@link DemandMeter}.
    */
   record Sample(
       long viewId,
@@ -69,9 +76,12 @@ final class ParallelismPolicy {
       double maxBusyFraction,
       double totalBusyFraction,
       long maxTaskBytes,
-      long totalBytes) {
+      long totalBytes,
+      double demand) {
     static Sample create(
-        ViewRecord view, NodeTable nodes, LoadMeter meter, long nowMillis, long wallMicros) {
+        ViewSupervisor supervisor, NodeTable nodes, long nowMillis, long wallMicros) {
+      ViewRecord view = supervisor.getView();
+      LoadMeter meter = supervisor.getMeter();
       long maxTaskBytes =
           requireNonNull(view.committed()).checkpoints().stream()
               .mapToLong(Checkpoint::stateBytes)
@@ -80,7 +90,7 @@ final class ParallelismPolicy {
       return new Sample(
           view.viewId(),
           view.members().size(),
-          !view.isParallelismFixed(),
+          supervisor.isRunning() && !view.isParallelismFixed(),
           view.getMemberIds().stream()
               .mapToLong(
                   nodeId ->
@@ -93,7 +103,17 @@ final class ParallelismPolicy {
           meter.getSustainedBusyFraction(),
           meter.getTotalBusyFraction(),
           maxTaskBytes,
-          view.getStateBytes());
+          view.getStateBytes(),
+          meter.getDemand());
+    }
+
+    boolean isLagging() {
+      return lagMillis > CoordinatorTiming.LAGGING_STALENESS.getMillis();
+    }
+
+    /** Returns the processing time per elapsed time that the tasks together are sized for. */
+    double getLoad() {
+      return isLagging() ? Math.max(demand, totalBusyFraction) : totalBusyFraction;
     }
   }
 
@@ -101,7 +121,9 @@ final class ParallelismPolicy {
 
   private final int minTaskCount;
   private Map<Long, Long> needStartMillis = new HashMap<>();
+  private Map<Long, Long> urgentStartMillis = new HashMap<>();
   private Map<Long, Long> surplusStartMillis = new HashMap<>();
+  private long lastDistortionMillis = Long.MIN_VALUE / 2;
 
   ParallelismPolicy(int minTaskCount) {
     this.minTaskCount = minTaskCount;
@@ -146,54 +168,73 @@ final class ParallelismPolicy {
 
   private static boolean canMergeTasks(Sample sample, int taskCount) {
     return sample.isAdjustable()
-        && sample.lagMillis() <= CoordinatorTiming.LAGGING_STALENESS.getMillis()
+        && !sample.isLagging()
         && MERGE_MARGIN_FACTOR * sample.totalBusyFraction() / taskCount <= MAX_BUSY_FRACTION
         && MERGE_MARGIN_FACTOR * sample.totalBytes() / taskCount
             <= Math.min(MAX_TASK_BYTES, sample.minWorkerBytes());
   }
 
   /**
-   * Returns at most one raise per call.
+   * Returns the raises that are due, those of lagging and of busy views first.
    *
    * @param areSamplesDistorted whether a recovery or a general overload inflates the busy times
    * @param workerCount the workers that accept tasks
    */
-  @Nullable Decision decideIncrease(
+  List<Decision> decideIncreases(
       List<Sample> samples, boolean areSamplesDistorted, int workerCount, long nowMillis) {
-    long laggingCount =
-        samples.stream()
-            .filter(sample -> sample.lagMillis() > CoordinatorTiming.LAGGING_STALENESS.getMillis())
-            .count();
-    // If many views lag, the machines or the log are saturated, and more tasks only add overhead.
-    boolean isClusterSaturated = laggingCount > Math.max(3, samples.size() / 10);
-    Map<Long, Long> previousStartMillis = needStartMillis;
+    Map<Long, Long> previousNeedStartMillis = needStartMillis;
+    Map<Long, Long> previousUrgentStartMillis = urgentStartMillis;
     needStartMillis = new HashMap<>();
-    if (areSamplesDistorted || isClusterSaturated) {
-      return null;
+    urgentStartMillis = new HashMap<>();
+    if (areSamplesDistorted) {
+      lastDistortionMillis = nowMillis;
+      return List.of();
     }
     double meanWorkerLoad =
         samples.stream().mapToDouble(Sample::totalBusyFraction).sum() / Math.max(1, workerCount);
-    double busyLimit = Math.max(MAX_BUSY_FRACTION, MIN_BUSY_RATIO * meanWorkerLoad);
+    // Without idle workers, more tasks only add overhead.
+    boolean hasIdleTime = meanWorkerLoad <= ClusterLoad.MAX_MEAN_BUSY_FRACTION;
+    double busyLimit =
+        Math.clamp(MIN_BUSY_RATIO * meanWorkerLoad, MAX_BUSY_FRACTION, SATURATED_BUSY_FRACTION);
     List<Sample> dueViews = new ArrayList<>();
     for (Sample sample : samples) {
-      if (sample.isAdjustable() && (isTooBusy(sample, busyLimit) || isTooLarge(sample))) {
-        long startMillis = previousStartMillis.getOrDefault(sample.viewId(), nowMillis);
-        needStartMillis.put(sample.viewId(), startMillis);
-        if (nowMillis - startMillis >= CoordinatorTiming.OVERLOAD_PERSISTENCE.getMillis()
-            && sample.termAgeMillis() >= CoordinatorTiming.MIN_TERM_AGE.getMillis()) {
-          dueViews.add(sample);
-        }
+      long viewId = sample.viewId();
+      boolean isDivisible = sample.isAdjustable() && hasIdleTime && !hasHotKey(sample);
+      if ((isDivisible && isTooBusy(sample, busyLimit))
+          || (sample.isAdjustable() && isTooLarge(sample))) {
+        needStartMillis.put(viewId, previousNeedStartMillis.getOrDefault(viewId, nowMillis));
+      }
+      if (isDivisible && isFallingBehind(sample)) {
+        urgentStartMillis.put(viewId, previousUrgentStartMillis.getOrDefault(viewId, nowMillis));
+      }
+      if (isDue(sample, nowMillis)) {
+        dueViews.add(sample);
       }
     }
-    return dueViews.isEmpty() ? null : chooseIncrease(dueViews, samples, workerCount, busyLimit);
+    dueViews.sort(
+        Comparator.comparing(Sample::isLagging)
+            .thenComparingDouble(sample -> sample.getLoad() / sample.taskCount())
+            .reversed());
+    return chooseIncreases(dueViews, samples, workerCount, busyLimit);
   }
 
-  private @Nullable Decision chooseIncrease(
+  private boolean isDue(Sample sample, long nowMillis) {
+    long needMillis = nowMillis - needStartMillis.getOrDefault(sample.viewId(), nowMillis);
+    long urgentMillis = nowMillis - urgentStartMillis.getOrDefault(sample.viewId(), nowMillis);
+    return (needMillis >= CoordinatorTiming.OVERLOAD_PERSISTENCE.getMillis()
+            && sample.termAgeMillis() >= CoordinatorTiming.MIN_TERM_AGE.getMillis())
+        || (urgentMillis >= CoordinatorTiming.URGENT_OVERLOAD_PERSISTENCE.getMillis()
+            && Math.min(sample.termAgeMillis(), nowMillis - lastDistortionMillis)
+                >= CoordinatorTiming.URGENT_SETTLING_PERIOD.getMillis());
+  }
+
+  private static List<Decision> chooseIncreases(
       List<Sample> dueViews, List<Sample> samples, int workerCount, double busyLimit) {
     // The budget keeps the number of views that one worker's death resets small.
     int spareTaskCount =
         Math.max(4 * workerCount, 3 * samples.size())
             - samples.stream().mapToInt(Sample::taskCount).sum();
+    List<Decision> decisions = new ArrayList<>();
     for (Sample sample : dueViews) {
       int availableCount =
           Math.min(
@@ -201,40 +242,55 @@ final class ParallelismPolicy {
               sample.taskCount() + spareTaskCount);
       int parallelism = Math.min(availableCount, computeRequiredCount(sample, busyLimit));
       if (2 * parallelism >= 3 * sample.taskCount()) {
-        String reason =
-            isTooBusy(sample, busyLimit)
-                ? "a task is busy " + Math.round(100 * sample.maxBusyFraction()) + "% of the time"
-                : "a task has " + (sample.maxTaskBytes() >> 20) + " MiB of state";
-        return new Decision(
-            sample.viewId(),
-            parallelism,
-            "parallelism raised from " + sample.taskCount() + " to " + parallelism + ": " + reason);
+        spareTaskCount -= parallelism - sample.taskCount();
+        decisions.add(
+            new Decision(
+                sample.viewId(),
+                parallelism,
+                "parallelism raised from %d to %d: %s"
+                    .formatted(sample.taskCount(), parallelism, describeNeed(sample))));
       }
     }
-    return null;
+    return decisions;
+  }
+
+  private static String describeNeed(Sample sample) {
+    if (isFallingBehind(sample)) {
+      return "its input needs " + Math.round(100 * sample.demand()) + "% of a worker";
+    }
+    return isTooLarge(sample)
+        ? "a task has " + (sample.maxTaskBytes() >> 20) + " MiB of state"
+        : "a task is busy " + Math.round(100 * sample.maxBusyFraction()) + "% of the time";
   }
 
   /** Sizes tasks at half of the limits. Doubling keeps the partitions evenly divided. */
   private static int computeRequiredCount(Sample sample, double busyLimit) {
     int count = 2 * sample.taskCount();
     while (sample.totalBytes() / count > MAX_TASK_BYTES / 2
-        || (sample.totalBusyFraction() / count > busyLimit / 2
-            && 2 * count <= MAX_PARALLELISM_FOR_LOAD)) {
+        || sample.getLoad() / count
+            > (2 * count <= MAX_PARALLELISM_FOR_LOAD ? busyLimit / 2 : MAX_DEMAND_PER_TASK)) {
       count *= 2;
     }
     return count;
   }
 
+  /** A view that only catches up has a high busy time too, but a low demand. */
+  private static boolean isFallingBehind(Sample sample) {
+    return sample.isLagging() && sample.demand() / sample.taskCount() > SATURATED_BUSY_FRACTION;
+  }
+
   private boolean isTooBusy(Sample sample, double busyLimit) {
-    boolean isLagging = sample.lagMillis() > CoordinatorTiming.LAGGING_STALENESS.getMillis();
-    boolean isSaturated = isLagging && sample.maxBusyFraction() > SATURATED_BUSY_FRACTION;
+    boolean isSaturated = sample.isLagging() && sample.maxBusyFraction() > SATURATED_BUSY_FRACTION;
     boolean isOutlier =
         sample.maxBusyFraction() > busyLimit && 2 * sample.taskCount() <= MAX_PARALLELISM_FOR_LOAD;
     boolean needsDefaultCount =
         sample.taskCount() < minTaskCount
             && sample.maxBusyFraction() > MAX_SINGLE_TASK_BUSY_FRACTION;
-    return (isSaturated || isOutlier || needsDefaultCount)
-        && sample.maxBusyFraction() * sample.taskCount() <= MAX_SKEW * sample.totalBusyFraction();
+    return isSaturated || isOutlier || needsDefaultCount;
+  }
+
+  private static boolean hasHotKey(Sample sample) {
+    return sample.maxBusyFraction() * sample.taskCount() > MAX_SKEW * sample.totalBusyFraction();
   }
 
   private static boolean isTooLarge(Sample sample) {

@@ -41,6 +41,7 @@ final class PlannedMove {
 
   private boolean isPrepared;
   private boolean hasStalledTarget;
+  private boolean isEnded;
 
   PlannedMove(LeaderContext context, TermDriver driver, Change.PlaceView placement) {
     this.context = context;
@@ -76,6 +77,11 @@ final class PlannedMove {
   /** The move becomes prepared only here, when ending the term discards the least work. */
   void handleCommit(CommittedEpoch epoch) {
     isPrepared = targets.stream().allMatch(target -> target.isReady);
+    announceEpoch(epoch);
+  }
+
+  /** The first call starts the standbys, and needs an epoch that no other move has started from. */
+  void announceEpoch(CommittedEpoch epoch) {
     boolean isFirst = retainedEpochs.isEmpty();
     retainedEpochs.removeIf(
         retained -> targets.stream().allMatch(target -> retained.epoch() < target.loadedEpoch));
@@ -85,6 +91,7 @@ final class PlannedMove {
 
   /** Drops the standbys that no deployment has taken over. */
   void dropStandbys() {
+    isEnded = true;
     for (Target target : targets) {
       context
           .membership()
@@ -104,6 +111,7 @@ final class PlannedMove {
     private long lagEpochs = Long.MAX_VALUE;
     private long stepCount = -1;
     private long progressMillis;
+    private boolean isPollScheduled;
 
     Target(int taskIndex, Member member) {
       this.taskIndex = taskIndex;
@@ -130,10 +138,31 @@ final class PlannedMove {
           .loop()
           .observe(
               session.call(request, CoordinatorTiming.MOVE_PROGRESS_TIMEOUT.getMillis()),
-              status -> handleStatus(epoch.epoch(), status),
+              status -> {
+                handleStatus(epoch.epoch(), status);
+                schedulePoll();
+              },
               failure -> {
                 hasStalledTarget = true;
                 skipPreparation(failure.getMessage());
+              });
+    }
+
+    /** An overloaded view commits too seldom for its announcements alone to follow the load. */
+    private void schedulePoll() {
+      if (isReady || isPollScheduled) {
+        return;
+      }
+      isPollScheduled = true;
+      context
+          .loop()
+          .schedule(
+              CoordinatorTiming.STANDBY_POLL_INTERVAL.getMillis(),
+              () -> {
+                isPollScheduled = false;
+                if (!isReady && !isEnded && driver.isActive()) {
+                  announceEpoch(retainedEpochs.getLast(), false);
+                }
               });
     }
 
@@ -153,8 +182,8 @@ final class PlannedMove {
         long previousLagEpochs = lagEpochs;
         lagEpochs = announcedEpoch - loadedEpoch;
         isReady |= lagEpochs <= MAX_LAG_EPOCHS;
-        if (lagEpochs > previousLagEpochs) {
-          skipPreparation("its standby is slower than the commits");
+        if (lagEpochs >= previousLagEpochs) {
+          skipPreparation("its standby does not gain on the commits");
         }
       }
     }

@@ -74,11 +74,11 @@ final class TaskMover {
     if (context.state().getNodes().getNodes().stream().anyMatch(NodeRecord::isDraining)) {
       drainWorkers(runningViews);
     }
-    ClusterLoad load =
-        new ClusterLoad(
-            runningViews,
-            placerFactory.get().getTaskCounts().size(),
-            context.loop().getWallMicros());
+    Placer placer = placerFactory.get();
+    int workerCount = placer.getTaskCounts().size();
+    boolean isGeneralOverload =
+        new ClusterLoad(runningViews, workerCount, context.loop().getWallMicros()).isOverloaded();
+    overloadRelief.observeWorkers(runningViews, placer, isGeneralOverload, nowMillis);
     Set<String> joinedIds = joinedWorkers.pollTargetIds();
     boolean isRebalancing = context.state().isRebalancing() || !joinedIds.isEmpty();
     if (!isRebalancing) {
@@ -87,13 +87,20 @@ final class TaskMover {
     if (!isRebalancing || isPlacementSettled()) {
       rebalanceDeadlineMillis = nowMillis + CoordinatorTiming.MOVE_TIMEOUT.getMillis();
     }
+    // A view that one worker cannot keep up with must be divided rather than moved.
+    adjustParallelism(isGeneralOverload, workerCount, nowMillis);
     if (isRebalancing) {
       if (isPlacementSettled() || nowMillis >= rebalanceDeadlineMillis) {
         rebalanceViews(runningViews, joinedIds);
       }
-    } else if (joinedWorkers.isClusterStable()
-        && moveStartMillis.isEmpty()
-        && overloadRelief.chooseMove(runningViews, placerFactory.get(), load, nowMillis)
+    } else if (joinedWorkers.isClusterStable()) {
+      relieveWorkers(runningViews, nowMillis);
+    }
+  }
+
+  private void relieveWorkers(List<ViewSupervisor> runningViews, long nowMillis) {
+    while (moveStartMillis.size() < MAX_CONCURRENT_MOVES
+        && overloadRelief.pollMove(runningViews, placerFactory.get(), nowMillis)
             instanceof OverloadRelief.Move move) {
       moveTasks(
           move.supervisor(),
@@ -101,7 +108,6 @@ final class TaskMover {
           move.avoidedIds(),
           move.supervisor().getView().parallelism());
     }
-    adjustParallelism(runningViews, load, nowMillis);
   }
 
   /** Returns false while the task counts omit a suspected worker, or a view is in a failover. */
@@ -237,36 +243,36 @@ final class TaskMover {
     moveTasks(supervisor, REBALANCE_CAUSE, sourceIds, view.parallelism());
   }
 
-  private void adjustParallelism(
-      List<ViewSupervisor> runningViews, ClusterLoad load, long nowMillis) {
+  private void adjustParallelism(boolean isGeneralOverload, int workerCount, long nowMillis) {
     long wallMicros = context.loop().getWallMicros();
+    // Views that are moving count towards the load, and the task budget.
     List<ParallelismPolicy.Sample> samples =
-        runningViews.stream()
+        supervisors.values().stream()
+            .filter(
+                supervisor ->
+                    supervisor.findActiveDriver() != null
+                        && supervisor.getView().committed() != null)
             .map(
                 supervisor ->
                     ParallelismPolicy.Sample.create(
-                        supervisor.getView(),
-                        context.state().getNodes(),
-                        supervisor.getMeter(),
-                        nowMillis,
-                        wallMicros))
+                        supervisor, context.state().getNodes(), nowMillis, wallMicros))
             .toList();
     boolean isRecovering = isAnyViewRecovering();
-    ParallelismPolicy.Decision decision =
-        parallelismPolicy.decideIncrease(
-            samples,
-            isRecovering || load.isOverloaded(),
-            placerFactory.get().getTaskCounts().size(),
-            nowMillis);
-    if (decision == null && !isRecovering && moveStartMillis.isEmpty()) {
-      decision = parallelismPolicy.decideReduction(samples, nowMillis);
+    parallelismPolicy
+        .decideIncreases(samples, isRecovering || isGeneralOverload, workerCount, nowMillis)
+        .forEach(this::startRescale);
+    if (!isRecovering
+        && moveStartMillis.isEmpty()
+        && parallelismPolicy.decideReduction(samples, nowMillis)
+            instanceof ParallelismPolicy.Decision decision) {
+      startRescale(decision);
     }
-    if (decision != null && moveStartMillis.isEmpty()) {
-      moveTasks(
-          requireNonNull(supervisors.get(decision.viewId())),
-          decision.cause(),
-          List.of(),
-          decision.parallelism());
+  }
+
+  private void startRescale(ParallelismPolicy.Decision decision) {
+    ViewSupervisor supervisor = requireNonNull(supervisors.get(decision.viewId()));
+    if (canMove(supervisor)) {
+      moveTasks(supervisor, decision.cause(), List.of(), decision.parallelism());
     }
   }
 }

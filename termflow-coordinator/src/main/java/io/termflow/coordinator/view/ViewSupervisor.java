@@ -62,6 +62,10 @@ final class ViewSupervisor {
   private String resetCause = "";
   private @Nullable String resetError;
   private @Nullable PlannedMove move;
+
+  /** The last epoch that this leader committed, unless a move has used it; otherwise 0. */
+  private long unusedEpoch;
+
   private long nextCapacityCheckMillis;
   private boolean isProposing;
 
@@ -292,10 +296,15 @@ final class ViewSupervisor {
                 cause,
                 null,
                 isFixed));
+    if (view.getCommittedEpoch() == unusedEpoch) {
+      move.announceEpoch(requireNonNull(view.committed()));
+    }
+    unusedEpoch = 0;
   }
 
   void handleCommit() {
     demand.handleCommit();
+    unusedEpoch = move == null ? getView().getCommittedEpoch() : 0;
     if (move != null && findActiveDriver() != null) {
       move.handleCommit(requireNonNull(getView().committed()));
       if (!move.areMembersUsable()) {

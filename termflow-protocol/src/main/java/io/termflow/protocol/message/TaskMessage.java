@@ -183,6 +183,7 @@ public sealed interface TaskMessage extends Message {
    * @param rowCount the rows that the task fetched from the log, up to its row limit
    * @param deltaBytes size of the chunks that the epoch added
    * @param hasBacklog whether the task ended the epoch before the end of its input
+   * @param backlogRowCount the rows, before filters, that the task left unread in its partitions
    */
   record Acknowledge(
       TaskId task,
@@ -194,6 +195,7 @@ public sealed interface TaskMessage extends Message {
       long rowCount,
       long deltaBytes,
       boolean hasBacklog,
+      long backlogRowCount,
       FailureReport failures)
       implements TaskMessage {}
 

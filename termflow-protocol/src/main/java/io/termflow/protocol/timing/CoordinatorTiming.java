@@ -86,6 +86,13 @@ public enum CoordinatorTiming implements Timing {
   MAX_MEMORY_RETRY(480_000),
   OVERLOAD_PERSISTENCE(15_000),
   MIN_TERM_AGE(30_000),
+  /** Replaces {@link #OVERLOAD_PERSISTENCE} for a view that cannot keep up with its input. */
+  URGENT_OVERLOAD_PERSISTENCE(2000),
+  /** Until then, a recovery, a general overload or uncompiled code distorts the cost of a row. */
+  URGENT_SETTLING_PERIOD(10_000),
+  /** The least time between two moves of one view off an overloaded worker. */
+  LOAD_MOVE_INTERVAL(300_000),
+  STANDBY_POLL_INTERVAL(100),
   /** Surplus tasks cost little, so a pause in the input should not remove them. */
   SURPLUS_PERSISTENCE(120_000),
   LAGGING_STALENESS(2000),

@@ -293,6 +293,14 @@ final class SourceReader {
     return false;
   }
 
+  long countBacklogRows() {
+    long rowCount = 0;
+    for (Partition partition : partitions) {
+      rowCount += Math.max(0, partition.targetOffset - partition.offset);
+    }
+    return rowCount;
+  }
+
   long getFetchedRowCount() {
     return fetchedRowCount;
   }

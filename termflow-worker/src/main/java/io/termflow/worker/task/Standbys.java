@@ -49,6 +49,7 @@ final class Standbys {
     final int taskCount;
     final long startMillis = services.loop().getMonotonicMillis();
     final Reservation reservation = services.memory().getBudget().createReservation("standbys");
+    final Scheduler.Usage usage = new Scheduler.Usage();
     CommittedEpoch latestEpoch;
     @Nullable TaskState state;
     long requestedEpoch;
@@ -80,10 +81,18 @@ final class Standbys {
       return latestEpoch.estimateTaskBytes(key.taskIndex, taskCount);
     }
 
-    /** A waiting reader takes the standby out of the background. */
+    /**
+     * A waiting reader takes the standby out of the background. So does a rescale, which must gain
+     * on the commits while the task that it divides saturates this worker.
+     */
     @Override
     public boolean isBackground() {
-      return state == null || !state.hasWaiters();
+      return !key.isRescale && (state == null || !state.hasWaiters());
+    }
+
+    @Override
+    public Scheduler.Usage getUsage() {
+      return usage;
     }
 
     @Override

@@ -485,6 +485,7 @@ final class Task implements Scheduler.Job {
     viewSources.collectOffsets(offsets);
     long rowCount = sources.getRowCountWithinLimit();
     boolean hasBacklog = sources.hasBacklog();
+    long backlogRowCount = sources.countBacklogRows();
     FailureReport failures = program.getFailureReport();
     long deltaBytes = partialDeltaBytes + delta.countBytes();
     partialDeltaBytes = 0;
@@ -507,6 +508,7 @@ final class Task implements Scheduler.Job {
                   rowCount,
                   deltaBytes,
                   hasBacklog,
+                  backlogRowCount,
                   failures);
           timeline.recordAcknowledgement(acknowledgement);
           if (trace != null && span != null) {
