@@ -77,7 +77,8 @@ final class ParallelismPolicy {
       double totalBusyFraction,
       long maxTaskBytes,
       long totalBytes,
-      double demand) {
+      double demand,
+      long latencyMillis) {
     static Sample create(
         ViewSupervisor supervisor, NodeTable nodes, long nowMillis, long wallMicros) {
       ViewRecord view = supervisor.getView();
@@ -104,16 +105,23 @@ final class ParallelismPolicy {
           meter.getTotalBusyFraction(),
           maxTaskBytes,
           view.getStateBytes(),
-          meter.getDemand());
+          meter.getDemand(),
+          meter.getLatencyMillis());
     }
 
     boolean isLagging() {
       return lagMillis > CoordinatorTiming.LAGGING_STALENESS.getMillis();
     }
 
+    /** A view that only catches up has a high busy time too, but a low demand. */
+    boolean isFallingBehind() {
+      return (isLagging() || latencyMillis > CoordinatorTiming.MIN_EPOCH_INTERVAL.getMillis())
+          && demand / taskCount > SATURATED_BUSY_FRACTION;
+    }
+
     /** Returns the processing time per elapsed time that the tasks together are sized for. */
     double getLoad() {
-      return isLagging() ? Math.max(demand, totalBusyFraction) : totalBusyFraction;
+      return isFallingBehind() ? Math.max(demand, totalBusyFraction) : totalBusyFraction;
     }
   }
 
@@ -175,7 +183,7 @@ final class ParallelismPolicy {
   }
 
   /**
-   * Returns the raises that are due, those of lagging and of busy views first.
+   * Returns the raises that are due, the most urgent first.
    *
    * @param areSamplesDistorted whether a recovery or a general overload inflates the busy times
    * @param workerCount the workers that accept tasks
@@ -204,7 +212,7 @@ final class ParallelismPolicy {
           || (sample.isAdjustable() && isTooLarge(sample))) {
         needStartMillis.put(viewId, previousNeedStartMillis.getOrDefault(viewId, nowMillis));
       }
-      if (isDivisible && isFallingBehind(sample)) {
+      if (isDivisible && sample.isFallingBehind()) {
         urgentStartMillis.put(viewId, previousUrgentStartMillis.getOrDefault(viewId, nowMillis));
       }
       if (isDue(sample, nowMillis)) {
@@ -212,7 +220,7 @@ final class ParallelismPolicy {
       }
     }
     dueViews.sort(
-        Comparator.comparing(Sample::isLagging)
+        Comparator.comparing(Sample::isFallingBehind)
             .thenComparingDouble(sample -> sample.getLoad() / sample.taskCount())
             .reversed());
     return chooseIncreases(dueViews, samples, workerCount, busyLimit);
@@ -255,7 +263,7 @@ final class ParallelismPolicy {
   }
 
   private static String describeNeed(Sample sample) {
-    if (isFallingBehind(sample)) {
+    if (sample.isFallingBehind()) {
       return "its input needs " + Math.round(100 * sample.demand()) + "% of a worker";
     }
     return isTooLarge(sample)
@@ -272,11 +280,6 @@ final class ParallelismPolicy {
       count *= 2;
     }
     return count;
-  }
-
-  /** A view that only catches up has a high busy time too, but a low demand. */
-  private static boolean isFallingBehind(Sample sample) {
-    return sample.isLagging() && sample.demand() / sample.taskCount() > SATURATED_BUSY_FRACTION;
   }
 
   private boolean isTooBusy(Sample sample, double busyLimit) {

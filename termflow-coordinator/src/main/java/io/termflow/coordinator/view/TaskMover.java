@@ -28,6 +28,7 @@ import java.util.function.Supplier;
 final class TaskMover {
   static final String REBALANCE_CAUSE = "rebalance";
   private static final int MAX_CONCURRENT_MOVES = 4;
+  private static final double MAX_DEMAND_BESIDE_RESCALE = 0.5;
 
   private final LeaderContext context;
   private final Map<Long, ViewSupervisor> supervisors;
@@ -272,7 +273,15 @@ final class TaskMover {
   private void startRescale(ParallelismPolicy.Decision decision) {
     ViewSupervisor supervisor = requireNonNull(supervisors.get(decision.viewId()));
     if (canMove(supervisor)) {
-      moveTasks(supervisor, decision.cause(), List.of(), decision.parallelism());
+      // Preparing a new task beside a saturated one would slow both.
+      boolean isSaturated =
+          supervisor.getMeter().getDemand()
+              > MAX_DEMAND_BESIDE_RESCALE * supervisor.getView().members().size();
+      moveTasks(
+          supervisor,
+          decision.cause(),
+          isSaturated ? supervisor.getView().getMemberIds() : List.of(),
+          decision.parallelism());
     }
   }
 }

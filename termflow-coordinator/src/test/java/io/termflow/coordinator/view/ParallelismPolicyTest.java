@@ -37,7 +37,8 @@ class ParallelismPolicyTest {
         totalBusyFraction,
         maxTaskBytes,
         totalBytes,
-        totalBusyFraction);
+        totalBusyFraction,
+        50);
   }
 
   private static Sample createSaturatedTask(long viewId, double busyFraction, double demand) {
@@ -52,7 +53,8 @@ class ParallelismPolicyTest {
         busyFraction,
         1000,
         1000,
-        demand);
+        demand,
+        600);
   }
 
   /** Returns the raises that are due after {@code durationMillis} on 24 workers. */
@@ -99,6 +101,13 @@ class ParallelismPolicyTest {
         findDecisionsAfter(samples, 2000).stream()
             .map(decision -> decision.viewId() + ": " + decision.parallelism())
             .toList());
+  }
+
+  @Test
+  void viewWhoseEpochsOverlapIsDividedBeforeItLags() {
+    Sample sample =
+        new Sample(1, 1, true, WORKER_BYTES, 100_000, 900, 0.2, 0.2, 1000, 1000, 0.9, 400);
+    assertEquals(8, findDecisionsAfter(List.of(sample), 2000).getFirst().parallelism());
   }
 
   @Test
