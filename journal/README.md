@@ -21,6 +21,7 @@ attempts. Its figures are those of the code at that time. [docs/](../docs) descr
 ## Failure detection and placement
 
 - [Failure detection, placement and planned moves](failure-detection-and-placement.md)
+- [Freshness: one option for the interval, the standbys, the priority and the timeout](freshness.md)
 - [Telling a stopped process from a starved one](process-inspection.md)
 - [False suspicions, and what the large checks found](false-suspicions-and-final-checks.md)
 - [Connections that detect their own death](connection-liveness.md)

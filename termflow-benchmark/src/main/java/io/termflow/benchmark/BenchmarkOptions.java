@@ -117,6 +117,12 @@ public final class BenchmarkOptions {
   Map<Pattern, Integer> parallelisms = new LinkedHashMap<>();
 
   @Option(
+      names = "--freshness",
+      paramLabel = "INTERVAL",
+      description = "Set the freshness option of every view, such as '1 second'.")
+  @Nullable String freshness;
+
+  @Option(
       names = "--seed",
       paramLabel = "N",
       showDefaultValue = CommandLine.Help.Visibility.NEVER,

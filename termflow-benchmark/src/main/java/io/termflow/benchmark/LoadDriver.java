@@ -140,6 +140,16 @@ final class LoadDriver implements AutoCloseable {
       }
       creators.awaitAll();
     }
+    if (options.freshness != null) {
+      for (Schema.View view : schema.views()) {
+        tables.execute(
+            "ALTER MATERIALIZED VIEW "
+                + SqlText.quoteIdentifier(view.name())
+                + " SET (freshness = "
+                + SqlText.quoteLiteral(options.freshness)
+                + ")");
+      }
+    }
     dropStatements.add(
         schema.views().stream()
             .map(view -> SqlText.quoteIdentifier(view.name()))

@@ -80,7 +80,8 @@ final class StateQueries {
                         timeCheck.findError(view.viewId()) instanceof String error
                             ? error
                             : ViewInputs.findError(state, view),
-                        view.getMemberIds()))
+                        view.getMemberIds(),
+                        state.getCatalog().getView(view.viewId()).freshnessMillis()))
             .toList();
     return new ClusterStatus(nodes, viewStatuses, state.listResets(), state.getVersion());
   }

@@ -14,6 +14,7 @@ import io.termflow.protocol.message.Request;
 import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.EpochStep;
+import io.termflow.protocol.model.Freshness;
 import io.termflow.protocol.model.WorkerEndpoint;
 import io.termflow.protocol.runtime.Connection;
 import java.util.ArrayDeque;
@@ -67,6 +68,7 @@ public final class ChangeReader {
   private final Deque<RowSlice> slices = new ArrayDeque<>();
 
   private boolean hasOwnerFailed;
+  private boolean probesOwner;
 
   /** Whether a slice of the current task had more than one page of changes. */
   private boolean hasLargeChanges;
@@ -100,6 +102,11 @@ public final class ChangeReader {
         .filter(isSelected)
         .filter(this::hasChanged)
         .forEach(taskIndexes::add);
+  }
+
+  /** A view that cannot wait for the owner's timeout leaves an owner that answers no ping. */
+  public void setFreshness(Freshness freshness) {
+    probesOwner = freshness.getSilenceTimeoutMillis(OWNER_TIMEOUT_MILLIS) < OWNER_TIMEOUT_MILLIS;
   }
 
   public boolean isFinished() {
@@ -299,6 +306,9 @@ public final class ChangeReader {
 
     private void requestPage(String nodeId, Connection connection, Request<ResultPage> request) {
       CompletableFuture<ResultPage> response = connection.call(request, OWNER_TIMEOUT_MILLIS);
+      if (probesOwner) {
+        views.probes.failCallOnSilence(nodeId, connection, response);
+      }
       views.loop.observe(
           response,
           page -> handlePage(nodeId, connection, page),

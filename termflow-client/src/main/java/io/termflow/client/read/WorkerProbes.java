@@ -1,5 +1,7 @@
 package io.termflow.client.read;
 
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.EventLoop;
@@ -37,6 +39,31 @@ final class WorkerProbes {
   boolean isSilent(String nodeId) {
     CompletableFuture<Boolean> pingResult = pingResults.get(nodeId);
     return pingResult != null && !pingResult.getNow(true);
+  }
+
+  /**
+   * Pings the worker while {@code call} is late, and fails that call if a ping is not answered in
+   * time.
+   */
+  void failCallOnSilence(String nodeId, Connection connection, CompletableFuture<?> call) {
+    EventLoop.Timer timer =
+        loop.schedule(
+            isSilent(nodeId) ? 0 : MIN_TIMEOUT_MILLIS,
+            () ->
+                loop.observe(
+                    probeWorker(nodeId, connection),
+                    isResponsive -> {
+                      if (isResponsive) {
+                        failCallOnSilence(nodeId, connection, call);
+                      } else {
+                        call.completeExceptionally(
+                            new TermflowException(
+                                SqlState.CONNECTION_FAILURE,
+                                "worker " + nodeId + " does not answer a ping"));
+                      }
+                    },
+                    _ -> {}));
+    var _ = call.whenComplete((_, _) -> timer.cancel());
   }
 
   /** Completes with whether the worker answers a ping in time. */

@@ -5,6 +5,7 @@ import io.termflow.coordinator.context.LeaderContext;
 import io.termflow.coordinator.state.ClusterState;
 import io.termflow.coordinator.state.ViewRecord;
 import io.termflow.logclient.LogClient;
+import io.termflow.protocol.model.Freshness;
 import io.termflow.protocol.model.Relation;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -70,7 +71,14 @@ final class CutGroup {
   /** Cuts follow the fastest source; the others skip some. */
   void handleTick(long nowMillis) {
     long latencyMillis = sourceIds.stream().mapToLong(views::getLatencyMillis).min().orElse(0);
-    if (timer.pollDue(nowMillis, latencyMillis)) {
+    Freshness freshness =
+        sourceIds.stream()
+            .map(views::getPace)
+            .reduce(Freshness::combineWith)
+            .orElse(Freshness.DEFAULT);
+    timer.limitDelay(nowMillis, freshness);
+    if (nowMillis >= timer.getDueMillis()) {
+      timer.scheduleNextEpoch(latencyMillis, freshness);
       requestCut();
     }
   }

@@ -10,6 +10,7 @@ import io.termflow.coordinator.state.ViewRecord;
 import io.termflow.logclient.LogClient;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.EpochInput;
+import io.termflow.protocol.model.Freshness;
 import io.termflow.protocol.model.ViewState;
 import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.ArrayList;
@@ -41,6 +42,9 @@ public final class CutPlanner {
     long getFreshMicros(long viewId);
 
     long getLatencyMillis(long viewId);
+
+    /** Returns the freshness that sets the view's epoch interval at the moment. */
+    Freshness getPace(long viewId);
 
     /** Returns whether {@link #openEpoch} would send a barrier at once. */
     boolean canOpenEpoch(long viewId);

@@ -3,13 +3,11 @@ package io.termflow.coordinator.membership;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.coordinator.state.LeaderLoggers;
-import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.NodeTable;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -38,9 +36,6 @@ public final class DegradedWorkers {
   private static final int BUSY_DELAY_FACTOR = 2;
 
   private static final int MIN_SLOW_HOST_WORKER_COUNT = 3;
-
-  /** At most one failure domain in this many is avoided, because the others take its load. */
-  private static final int DOMAINS_PER_DEGRADED_DOMAIN = 4;
 
   private final EventLoop loop;
   private final NodeTable nodes;
@@ -118,7 +113,7 @@ public final class DegradedWorkers {
    * the budget allowed it.
    */
   public boolean degradeStalledHost(String hostId) {
-    Map<String, String> domains = mapLiveWorkersToDomains();
+    Map<String, String> domains = FailureDomains.mapLiveWorkers(nodes);
     List<String> workerIds =
         domains.keySet().stream()
             .filter(nodeId -> hostId.equals(domains.get(nodeId)) && !isDegraded(nodeId))
@@ -126,7 +121,7 @@ public final class DegradedWorkers {
     if (workerIds.size() < MIN_SLOW_HOST_WORKER_COUNT
         || membership.areFailuresDeferred()
         || workerIds.stream().anyMatch(membership::isDelayExplained)
-        || !areFewDomains(
+        || !FailureDomains.areFewDomains(
             Stream.concat(workerIds.stream(), avoidanceEndMillis.keySet().stream()), domains)) {
       return false;
     }
@@ -165,7 +160,7 @@ public final class DegradedWorkers {
       fastProbedIds.clear();
       return false;
     }
-    Map<String, String> domains = mapLiveWorkersToDomains();
+    Map<String, String> domains = FailureDomains.mapLiveWorkers(nodes);
     Set<String> seenDomains = new HashSet<>();
     referenceIds =
         domains.keySet().stream()
@@ -294,18 +289,6 @@ public final class DegradedWorkers {
     return getDelayMillis(nodeId) >= CoordinatorTiming.SLOW_WORKER_DELAY.getMillis();
   }
 
-  /** In a cluster with one host, each worker counts as a domain. */
-  private Map<String, String> mapLiveWorkersToDomains() {
-    Map<String, String> domains = new LinkedHashMap<>();
-    nodes.listWorkers().stream()
-        .filter(NodeRecord::isAlive)
-        .forEach(worker -> domains.put(worker.getNodeId(), worker.getHostId()));
-    if (Set.copyOf(domains.values()).size() == 1) {
-      domains.replaceAll((nodeId, _) -> nodeId);
-    }
-    return domains;
-  }
-
   private void probeWorker(String nodeId) {
     DelayProbe probe =
         probes.computeIfAbsent(
@@ -402,11 +385,6 @@ public final class DegradedWorkers {
     if (nodeIds.stream().anyMatch(nodeId -> getProbe(nodeId).getOverdueMillis() < minDelayMillis)) {
       countedIds.addAll(avoidanceEndMillis.keySet());
     }
-    return areFewDomains(countedIds.stream(), domains);
-  }
-
-  private static boolean areFewDomains(Stream<String> nodeIds, Map<String, String> domains) {
-    return nodeIds.map(domains::get).filter(Objects::nonNull).distinct().count()
-        <= Math.max(1, Set.copyOf(domains.values()).size() / DOMAINS_PER_DEGRADED_DOMAIN);
+    return FailureDomains.areFewDomains(countedIds.stream(), domains);
   }
 }

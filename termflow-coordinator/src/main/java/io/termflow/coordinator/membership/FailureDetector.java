@@ -74,10 +74,6 @@ final class FailureDetector {
     boolean needsInspection(long nowMillis) {
       return isInspectionRequested || isLate(nowMillis);
     }
-
-    boolean sharesAddressWith(History other) {
-      return node.address().host().equals(other.node.address().host());
-    }
   }
 
   private final Map<String, History> histories = new LinkedHashMap<>();
@@ -115,6 +111,10 @@ final class FailureDetector {
   void setHeapSize(String nodeId, long heapBytes) {
     requireNonNull(histories.get(nodeId)).maxPauseMillis =
         (heapBytes >> 20) * PAUSE_MILLIS_PER_HEAP_MIB;
+  }
+
+  long getSilenceMillis(String nodeId, long nowMillis) {
+    return nowMillis - requireNonNull(histories.get(nodeId)).lastContactMillis;
   }
 
   /** Returns whether the node has left a ping unanswered, so that it should get no new work. */
@@ -196,33 +196,41 @@ final class FailureDetector {
     List<Inspection> inspections = new ArrayList<>();
     for (History suspect :
         isSilenceWidespread(lateNodes) ? List.<History>of() : histories.values()) {
-      List<History> inspectors =
+      List<String> inspectors =
           nowMillis < suspect.nextInspectionMillis || !suspect.needsInspection(nowMillis)
               ? List.of()
-              : listInspectors(suspect, nowMillis);
+              : listInspectorIds(suspect.node, nowMillis);
       if (!inspectors.isEmpty()) {
         int inspectorIndex =
             Math.floorMod(
                 suspect.node.nodeId().hashCode() + suspect.inspectionCount++, inspectors.size());
         suspect.nextInspectionMillis =
             nowMillis + CoordinatorTiming.INSPECTION_INTERVAL.getMillis();
-        inspections.add(
-            new Inspection(suspect.node, inspectors.get(inspectorIndex).node.nodeId(), nowMillis));
+        inspections.add(new Inspection(suspect.node, inspectors.get(inspectorIndex), nowMillis));
       }
     }
     return inspections;
   }
 
   /** Prefers the nodes with the suspect's address to those that only share its failure domain. */
-  private List<History> listInspectors(History suspect, long nowMillis) {
-    List<History> responsiveNodes =
-        histories.values().stream().filter(history -> !history.needsInspection(nowMillis)).toList();
-    List<History> neighbors = responsiveNodes.stream().filter(suspect::sharesAddressWith).toList();
-    return neighbors.isEmpty()
+  List<String> listInspectorIds(NodeInfo suspect, long nowMillis) {
+    List<NodeInfo> responsiveNodes =
+        histories.values().stream()
+            .filter(history -> !history.needsInspection(nowMillis))
+            .map(history -> history.node)
+            .filter(node -> !node.nodeId().equals(suspect.nodeId()))
+            .toList();
+    List<String> neighborIds =
+        responsiveNodes.stream()
+            .filter(node -> node.address().host().equals(suspect.address().host()))
+            .map(NodeInfo::nodeId)
+            .toList();
+    return neighborIds.isEmpty()
         ? responsiveNodes.stream()
-            .filter(history -> history.node.hostId().equals(suspect.node.hostId()))
+            .filter(node -> node.hostId().equals(suspect.hostId()))
+            .map(NodeInfo::nodeId)
             .toList()
-        : neighbors;
+        : neighborIds;
   }
 
   void recordInspection(Inspection inspection, ProcessState state, long nowMillis) {

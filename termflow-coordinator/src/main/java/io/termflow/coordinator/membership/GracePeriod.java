@@ -60,6 +60,14 @@ final class GracePeriod {
             || nowMillis - lastRegistrationMillis < CoordinatorTiming.REGISTRATION_GAP.getMillis());
   }
 
+  /**
+   * Returns for how long no worker has registered after a change of leader, and 0 after a restart
+   * or an outage.
+   */
+  long getSilenceMillis(long nowMillis) {
+    return isActive && hasSurvivingWorker && !hasHadOutage ? nowMillis - lastRegistrationMillis : 0;
+  }
+
   /** Keeps the incarnation of a silent worker whose tasks no other worker could take. */
   void awaitWorker(String nodeId) {
     awaitedNodeIds.add(nodeId);

@@ -20,11 +20,14 @@ import io.termflow.protocol.message.MembershipMessage.Register;
 import io.termflow.protocol.message.MembershipMessage.Registered;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.TaskMessage.RunningTask;
+import io.termflow.protocol.model.ProcessState;
 import io.termflow.protocol.model.Role;
 import io.termflow.protocol.model.TimeBounds;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.timing.CoordinatorTiming;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -34,6 +37,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
@@ -74,6 +78,7 @@ public final class Membership {
   private final LogStatusTracker logStatuses;
   private final GracePeriod gracePeriod;
   private final DegradedWorkers degradedWorkers;
+  private final SilentWorkers silentWorkers;
   private final Map<String, CompletableFuture<Boolean>> awaitedRegistrations = new HashMap<>();
   private @Nullable Listener listener;
   private boolean isConfirmingFailures;
@@ -92,6 +97,44 @@ public final class Membership {
     logStatuses = new LogStatusTracker(state, proposer);
     gracePeriod = new GracePeriod(state, leaderTerm);
     degradedWorkers = new DegradedWorkers(loop, state.getNodes(), this, detector, clock);
+    silentWorkers = new SilentWorkers(state.getNodes(), this, clock);
+  }
+
+  public SilentWorkers getSilentWorkers() {
+    return silentWorkers;
+  }
+
+  /**
+   * A node that has yet to register with this leader counts as silent since the last worker that
+   * did.
+   */
+  long getSilenceMillis(String nodeId) {
+    return hasSession(nodeId)
+        ? detector.getSilenceMillis(nodeId, clock.getMillis())
+        : gracePeriod.getSilenceMillis(clock.getMillis());
+  }
+
+  /** An answer ends the node's silence. */
+  void sendLivenessPing(String nodeId) {
+    Session session = sessions.get(nodeId);
+    if (session != null) {
+      Connection heartbeats = heartbeatConnections.get(nodeId);
+      sendPing(
+          session, heartbeats != null && heartbeats.isOpen() ? heartbeats : session.connection());
+    }
+  }
+
+  /**
+   * Asks up to {@code inspectorCount} random neighbors. Their reports do not reach the failure
+   * detector.
+   */
+  void inspectProcess(NodeInfo suspect, int inspectorCount, Consumer<ProcessState> onReport) {
+    List<String> inspectorIds =
+        new ArrayList<>(detector.listInspectorIds(suspect, clock.getMillis()));
+    Collections.shuffle(inspectorIds, loop.getRandom());
+    inspectorIds.stream()
+        .limit(inspectorCount)
+        .forEach(inspectorId -> callInspector(inspectorId, suspect, onReport));
   }
 
   public DegradedWorkers getDegradedWorkers() {
@@ -449,13 +492,20 @@ public final class Membership {
   }
 
   private void startInspection(FailureDetector.Inspection inspection) {
-    NodeInfo suspect = inspection.suspect();
+    callInspector(
+        inspection.inspectorId(),
+        inspection.suspect(),
+        processState -> detector.recordInspection(inspection, processState, clock.getMillis()));
+  }
+
+  private void callInspector(
+      String inspectorId, NodeInfo suspect, Consumer<ProcessState> onReport) {
     loop.observe(
-        requireNonNull(findConnection(inspection.inspectorId()))
+        requireNonNull(findConnection(inspectorId))
             .call(
                 new InspectProcess(suspect.nodeId(), suspect.pid()),
                 CoordinatorTiming.INSPECTION_TIMEOUT.getMillis()),
-        report -> detector.recordInspection(inspection, report.state(), clock.getMillis()),
+        report -> onReport.accept(report.state()),
         _ -> {});
   }
 

@@ -24,6 +24,7 @@ public final class HolderSelector {
   public static final int MIN_DOMAIN_COUNT = 2;
 
   private static final int SUBSTITUTE_COUNT = 2;
+  private static final double SILENT_DOMAIN_PENALTY = 1e3;
 
   private final Map<String, NodeRecord> liveWorkers = new LinkedHashMap<>();
   private final Set<String> deprioritizedIds = new HashSet<>();
@@ -108,13 +109,16 @@ public final class HolderSelector {
    * @param memberIds the view's workers. Tasks form pairs that hold each other's checkpoints and
    *     share a third holder, which can replace either. Their deltas are ready at the same moment,
    *     so three workers wake up and sync once per epoch, instead of six. Other members come last.
+   * @param silentWorkers these, and then the others of their domains, come after all other healthy
+   *     workers
    */
   public HolderPolicy createPolicy(
       TaskId task,
       NodeRecord owner,
       List<String> preferredIds,
       @Nullable String standbyId,
-      List<String> memberIds) {
+      List<String> memberIds,
+      List<NodeRecord> silentWorkers) {
     long key = task.viewId() * Relation.View.MAX_PARALLELISM + task.taskIndex() / 2;
     int pairedTaskIndex = task.taskIndex() ^ 1;
     String pairedTaskId = pairedTaskIndex < memberIds.size() ? memberIds.get(pairedTaskIndex) : "";
@@ -129,6 +133,11 @@ public final class HolderSelector {
                   ? -1.5
                   : Rendezvous.computeRank(key, nodeId)
                       + (memberIds.contains(nodeId) ? 1 : preferredIds.contains(nodeId) ? -1 : 0);
+      for (NodeRecord silent : silentWorkers) {
+        if (getDomain(silent).equals(getDomain(worker))) {
+          rank += (silent.getNodeId().equals(nodeId) ? 2 : 1) * SILENT_DOMAIN_PENALTY;
+        }
+      }
       RankedWorker ranked = new RankedWorker(worker, rank + getPenalty(worker));
       bestByDomain.merge(
           getDomain(worker),

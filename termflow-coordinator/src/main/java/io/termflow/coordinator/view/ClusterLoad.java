@@ -37,7 +37,7 @@ final class ClusterLoad {
   }
 
   private boolean isLagging(ViewSupervisor view) {
-    return (wallMicros - view.getMeter().getFreshMicros()) / 1000
+    return view.getMeter().getLagMillis(wallMicros)
             > CoordinatorTiming.LAGGING_STALENESS.getMillis()
         // A view that waits for an input view is stale, but adds no load.
         && (view.getMeter().hasBacklog()

@@ -2,6 +2,7 @@ package io.termflow.coordinator.view;
 
 import io.termflow.coordinator.cut.EpochPlan;
 import io.termflow.protocol.message.TaskMessage.Acknowledge;
+import io.termflow.protocol.model.Freshness;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.Arrays;
@@ -35,6 +36,7 @@ final class LoadMeter {
   private boolean hasBacklog;
   private long peakLatencyMillis;
   private long minRowLimit;
+  private long pauseMillis;
 
   LoadMeter(int taskCount, long nowMillis, long lastEpochMillis, long freshMicros) {
     this.freshMicros = freshMicros;
@@ -56,13 +58,24 @@ final class LoadMeter {
   LoadMeter startTerm(int taskCount, long nowMillis) {
     LoadMeter next = new LoadMeter(taskCount, nowMillis, lastEpochMillis, freshMicros);
     Arrays.setAll(next.busyFractions, taskIndex -> getBusyFraction(taskIndex, taskCount));
+    next.pauseMillis = pauseMillis;
     return next;
   }
 
+  /** See {@link Freshness#getPauseMillis}. */
+  void setPauseMillis(long millis) {
+    pauseMillis = millis;
+  }
+
   void recordEpoch(TermAction.ProposeCommit epoch, long nowMillis, long wallMicros) {
+    // A long epoch has more input, so its latency is scaled to that of the default interval.
+    long defaultMillis = CoordinatorTiming.MIN_EPOCH_INTERVAL.getMillis();
     long epochMillis =
         Math.clamp(
-            (wallMicros - epoch.startMicros()) / 1000,
+            (wallMicros - epoch.startMicros())
+                / 1000
+                * defaultMillis
+                / Math.max(defaultMillis, pauseMillis),
             0,
             CoordinatorTiming.MAX_EPOCH_INTERVAL.getMillis());
     latencyMillis += (epochMillis - latencyMillis) / 8;
@@ -162,6 +175,11 @@ final class LoadMeter {
 
   long getIdleMillis(long nowMillis) {
     return nowMillis - lastEpochMillis;
+  }
+
+  /** Returns the staleness, without the part that the view's freshness asks for. */
+  long getLagMillis(long wallMicros) {
+    return (wallMicros - freshMicros) / 1000 - pauseMillis;
   }
 
   /** Returns the wall time up to which the committed epoch contains all input. */

@@ -100,7 +100,7 @@ final class ParallelismPolicy {
               .min()
               .orElse(0),
           meter.getAgeMillis(nowMillis),
-          (wallMicros - meter.getFreshMicros()) / 1000,
+          meter.getLagMillis(wallMicros),
           meter.getSustainedBusyFraction(),
           meter.getTotalBusyFraction(),
           maxTaskBytes,

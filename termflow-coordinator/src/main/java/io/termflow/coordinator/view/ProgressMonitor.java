@@ -1,20 +1,24 @@
 package io.termflow.coordinator.view;
 
+import static java.util.Objects.requireNonNull;
+
 import io.termflow.coordinator.context.LeaderContext;
 import io.termflow.coordinator.membership.DegradedWorkers;
+import io.termflow.coordinator.membership.SilentWorkers;
 import io.termflow.coordinator.state.Member;
+import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.NodeTable;
 import io.termflow.core.SqlState;
 import io.termflow.protocol.message.TaskMessage.FailureKind;
 import io.termflow.protocol.message.TaskMessage.TaskFailed;
 import io.termflow.protocol.timing.CoordinatorTiming;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -23,8 +27,9 @@ import java.util.stream.Stream;
 
 /**
  * Resets a view whose barrier is late, if another placement would help: a member is degraded, or
- * cannot reach another worker or the log. A view that is late from its own work, its input or a
- * general overload has no such member, and keeps its term.
+ * cannot reach another worker or the log, or is silent for too long for the view's freshness. A
+ * view that is late from its own work, its input or a general overload has no such member, and
+ * keeps its term.
  */
 final class ProgressMonitor {
   /** By how much the estimate of overload can rise in one check. */
@@ -36,7 +41,8 @@ final class ProgressMonitor {
   private record ViewMember(long viewId, String nodeId) {}
 
   private final LeaderContext context;
-  private final Collection<ViewSupervisor> supervisors;
+  private final Map<Long, ViewSupervisor> supervisors;
+  private final Set<TermDriver> waitingDrivers;
   private final LongSupplier typicalLatencyMillis;
   private final DegradedWorkers degraded;
   private final Map<ViewMember, Long> backoffEndMillis = new HashMap<>();
@@ -48,10 +54,12 @@ final class ProgressMonitor {
 
   ProgressMonitor(
       LeaderContext context,
-      Collection<ViewSupervisor> supervisors,
+      Map<Long, ViewSupervisor> supervisors,
+      Set<TermDriver> waitingDrivers,
       LongSupplier typicalLatencyMillis) {
     this.context = context;
     this.supervisors = supervisors;
+    this.waitingDrivers = waitingDrivers;
     this.typicalLatencyMillis = typicalLatencyMillis;
     degraded = context.membership().getDegradedWorkers();
     links = new LinkMonitor(context, this::handleBrokenLinks);
@@ -59,6 +67,7 @@ final class ProgressMonitor {
   }
 
   void handleTick() {
+    leaveSilentMembers();
     long nowMillis = context.clock().getMillis();
     if (nowMillis < nextCheckMillis) {
       if (degraded.hasSlowDomain() && degraded.checkSuspects(overloadMillis, surgeMillis)) {
@@ -80,7 +89,7 @@ final class ProgressMonitor {
             Math.min(
                 overloadMillis + OVERLOAD_STEP_MILLIS,
                 CoordinatorTiming.MAX_OVERLOAD_DELAY.getMillis()));
-    List<TermDriver> lateTerms = streamTerms().filter(this::isLate).toList();
+    List<TermDriver> lateTerms = waitingDrivers.stream().filter(this::isLate).toList();
     lateTerms.forEach(driver -> listMemberIds(driver).forEach(degraded::suspectWorker));
     surgeMillis = computeSurgeMillis(lateTerms);
     // A view that is not late yet would be later, so it leaves a degraded worker with the others.
@@ -91,6 +100,26 @@ final class ProgressMonitor {
     lateTerms.stream().filter(TermDriver::isActive).forEach(this::checkLinks);
     logLinks.checkWorkers(degraded.listLogPartitionedIds());
     lateTerms.stream().filter(TermDriver::isActive).forEach(this::checkStalledTerm);
+  }
+
+  /** Moves the views whose freshness cannot wait until a silent member is degraded. */
+  private void leaveSilentMembers() {
+    SilentWorkers silentWorkers = context.membership().getSilentWorkers();
+    silentWorkers.removeResumedWorkers();
+    if (overloadMillis > 0) {
+      return;
+    }
+    for (TermDriver driver : waitingDrivers.stream().filter(TermDriver::movesEarly).toList()) {
+      long timeoutMillis = driver.getFreshness().getSilenceTimeoutMillis(Long.MAX_VALUE);
+      for (Member member : driver.getMembers()) {
+        if (driver.isActive()
+            && silentWorkers.checkMember(
+                member.nodeId(), driver.getBarrierAgeMillis(), timeoutMillis)
+            && hasSpareWorker(driver, worker -> !silentWorkers.isInSilentDomain(worker))) {
+          requireNonNull(supervisors.get(driver.getViewId())).leaveSilentMember(member.nodeId());
+        }
+      }
+    }
   }
 
   private void checkStalledTerm(TermDriver driver) {
@@ -186,13 +215,16 @@ final class ProgressMonitor {
   }
 
   private Stream<TermDriver> streamTerms() {
-    return supervisors.stream().map(ViewSupervisor::findActiveDriver).filter(Objects::nonNull);
+    return supervisors.values().stream()
+        .map(ViewSupervisor::findActiveDriver)
+        .filter(Objects::nonNull);
   }
 
   private boolean isLate(TermDriver driver) {
     return driver.getBarrierAgeMillis()
             >= CoordinatorTiming.LATE_BARRIER.getMillis() + 2 * overloadMillis
-        || !listMemberIds(driver).stream().allMatch(context.membership()::hasSession);
+        || !driver.getMembers().stream()
+            .allMatch(member -> context.membership().hasSession(member.nodeId()));
   }
 
   private void checkLinks(TermDriver driver) {
@@ -248,19 +280,20 @@ final class ProgressMonitor {
     ViewMember key = createKey(driver, nodeId);
     if (driver.isActive()
         && !backoffEndMillis.containsKey(key)
-        && (hasSpareWorker(driver) || degraded.isPartitionedFromLog(nodeId))) {
+        && (hasSpareWorker(driver, _ -> true) || degraded.isPartitionedFromLog(nodeId))) {
       backoffEndMillis.put(
           key, context.clock().getMillis() + CoordinatorTiming.FAILOVER_BACKOFF.getMillis());
       driver.handleEvent(event);
     }
   }
 
-  private boolean hasSpareWorker(TermDriver driver) {
+  private boolean hasSpareWorker(TermDriver driver, Predicate<NodeRecord> isUsable) {
     return context.state().getNodes().listWorkers().stream()
         .anyMatch(
             worker ->
                 context.membership().hasSession(worker.getNodeId())
                     && !context.isDeprioritized(worker)
+                    && isUsable.test(worker)
                     && !driver.getMembers().contains(worker.toMember()));
   }
 

@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -31,12 +32,15 @@ import org.jspecify.annotations.Nullable;
 final class StandbyAssignments {
 
   private final LeaderContext context;
+  private final LongSupplier thresholdBytes;
   private final Map<Integer, Member> standbys = new TreeMap<>();
   private final Map<String, Long> refusalEndMillis = new HashMap<>();
   private boolean hasHandledCommit;
 
-  StandbyAssignments(LeaderContext context) {
+  /** {@code thresholdBytes} supplies the size from which a task is large. */
+  StandbyAssignments(LeaderContext context, LongSupplier thresholdBytes) {
     this.context = context;
+    this.thresholdBytes = thresholdBytes;
   }
 
   @Nullable String findNodeId(int taskIndex) {
@@ -50,7 +54,7 @@ final class StandbyAssignments {
     if (hasHandledCommit
         || epoch == null
         || taskIndex >= epoch.checkpoints().size()
-        || epoch.checkpoints().get(taskIndex).stateBytes() < context.standbyThresholdBytes()) {
+        || epoch.checkpoints().get(taskIndex).stateBytes() < thresholdBytes.getAsLong()) {
       return findNodeId(taskIndex);
     }
     return CheckpointLocations.listHolders(context.state().getNodes(), view, taskIndex).stream()
@@ -71,13 +75,17 @@ final class StandbyAssignments {
       // The lower threshold keeps a state near the limit from being loaded over and over.
       boolean isLarge =
           epoch.checkpoints().get(taskIndex).stateBytes()
-              >= context.standbyThresholdBytes() / (standbys.containsKey(taskIndex) ? 2 : 1);
+              >= thresholdBytes.getAsLong() / (standbys.containsKey(taskIndex) ? 2 : 1);
       HolderPolicy policy = policies.get(taskIndex);
       if (!isLarge) {
         assignStandby(viewId, taskIndex, null);
       } else if (policy != null) {
         Member standby = chooseStandby(view, epoch, taskIndex, policy);
-        if (standby != null && !standbys.containsValue(standby)) {
+        // For a smaller task, the scheduler's one run per plan shape and worker suffices.
+        if (standby != null
+            && !standbys.containsValue(standby)
+            && epoch.checkpoints().get(taskIndex).stateBytes()
+                >= context.standbyThresholdBytes() / 2) {
           WarmUpScheduler.requestWarmUp(context, viewId, epoch, standby);
         }
         assignStandby(viewId, taskIndex, standby);

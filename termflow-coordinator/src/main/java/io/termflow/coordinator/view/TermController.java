@@ -113,6 +113,17 @@ final class TermController {
     return phase == Phase.RUNNING && openEpochs.size() < MAX_OPEN_EPOCHS;
   }
 
+  /**
+   * Returns the oldest open epoch if it lacks an acknowledgement, 0 while ADOPTING, and otherwise
+   * -1.
+   */
+  long getAwaitedEpoch() {
+    if (phase == Phase.ADOPTING) {
+      return 0;
+    }
+    return openEpochs.isEmpty() || proposedEpoch > committedEpoch ? -1 : committedEpoch + 1;
+  }
+
   @Nullable OpenBarrier findOpenBarrier() {
     Map.Entry<Long, OpenEpoch> oldest = openEpochs.firstEntry();
     if (oldest == null) {

@@ -31,6 +31,7 @@ import io.termflow.protocol.message.TaskMessage.TaskId;
 import io.termflow.protocol.message.TaskMessage.UpdateHolders;
 import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.CommittedEpoch;
+import io.termflow.protocol.model.Freshness;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.WorkerEndpoint;
 import io.termflow.protocol.timing.CoordinatorTiming;
@@ -158,6 +159,20 @@ final class TermDriver {
     return context.clock().getMillis() < pauseEndMillis;
   }
 
+  long getViewId() {
+    return initialView.viewId();
+  }
+
+  Freshness getFreshness() {
+    return services.getFreshness(initialView.viewId());
+  }
+
+  /** Returns whether the view leaves a silent member before that member is degraded or dead. */
+  boolean movesEarly() {
+    long defaultMillis = CoordinatorTiming.SUSPICION_DELAY.getMillis();
+    return getFreshness().getSilenceTimeoutMillis(defaultMillis) < defaultMillis;
+  }
+
   long getTerm() {
     return initialView.term();
   }
@@ -218,9 +233,7 @@ final class TermDriver {
       controller
           .handleEvent(event, context.clock().getMillis(), context.loop().getWallMicros())
           .forEach(this::executeAction);
-      if (event instanceof TermEvent.EpochDue) {
-        updateAwaitedEpoch();
-      }
+      updateAwaitedEpoch();
     }
   }
 
@@ -239,19 +252,16 @@ final class TermDriver {
 
   /** Returns for how long the term has waited for the same barrier, or for its members' reports. */
   long getBarrierAgeMillis() {
-    updateAwaitedEpoch();
-    return context.clock().getMillis() - awaitedSinceMillis;
+    return awaitedEpoch < 0 ? 0 : context.clock().getMillis() - awaitedSinceMillis;
   }
 
-  private void updateAwaitedEpoch() {
-    OpenBarrier barrier = controller.findOpenBarrier();
-    long epoch =
-        controller.getPhase() == TermController.Phase.ADOPTING
-            ? 0
-            : barrier == null || barrier.pendingTasks().isEmpty() ? -1 : barrier.epoch();
-    if (epoch != awaitedEpoch || epoch < 0) {
+  /** Call it after the construction, and after each event. */
+  void updateAwaitedEpoch() {
+    long epoch = isActive() ? controller.getAwaitedEpoch() : -1;
+    if (epoch != awaitedEpoch) {
       awaitedEpoch = epoch;
       awaitedSinceMillis = context.clock().getMillis();
+      services.setWaiting(this, epoch >= 0);
     }
   }
 
@@ -277,6 +287,8 @@ final class TermDriver {
       HolderPolicy policy = chooseHolders(taskIndex);
       if (!policy.equals(previous)) {
         sendToTask(taskIndex, new UpdateHolders(getTaskId(taskIndex), policy));
+        // A task replaces lost copies after an epoch.
+        services.expediteEpochs(initialView.viewId());
       }
     }
   }
@@ -296,11 +308,11 @@ final class TermDriver {
       case TermAction.SendBarrier(Barrier barrier) ->
           sendToTask(
               barrier.task().taskIndex(),
-              barrier
-                  .withPartitionCounts(getPartitionCounts())
-                  .withMinRowLimit(meter.getMinRowLimit())
-                  .withSubscribers(
-                      context.state().getRetainedEpochs().hasHistory(initialView.viewId())));
+              barrier.withSettings(
+                  getPartitionCounts(),
+                  meter.getMinRowLimit(),
+                  context.state().getRetainedEpochs().hasHistory(initialView.viewId()),
+                  getFreshness()));
       case TermAction.DeployTask(int taskIndex) -> deployTask(taskIndex);
       case TermAction.EndTerm end -> endHandler.accept(end);
       case TermAction.ProposePin(Change.PinEpochs pin) -> proposePin(pin);
@@ -487,7 +499,12 @@ final class TermDriver {
                 owner,
                 listPreferredHolders(taskIndex),
                 standbys.findNodeId(taskIndex),
-                memberIds));
+                memberIds,
+                listSilentWorkers()));
+  }
+
+  private List<NodeRecord> listSilentWorkers() {
+    return movesEarly() ? context.membership().getSilentWorkers().listSilentWorkers() : List.of();
   }
 
   private List<String> listPreferredHolders(int taskIndex) {
@@ -506,7 +523,8 @@ final class TermDriver {
                 owner,
                 listPreferredHolders(taskIndex),
                 standbys.findNodeId(taskIndex),
-                initialView.getMemberIds());
+                initialView.getMemberIds(),
+                listSilentWorkers());
     sentPolicies.put(taskIndex, policy);
     return policy;
   }

@@ -37,6 +37,7 @@ import io.termflow.protocol.message.TaskMessage.TaskFailed;
 import io.termflow.protocol.message.TaskMessage.TaskId;
 import io.termflow.protocol.message.TaskMessage.TaskProgress;
 import io.termflow.protocol.model.CommittedEpoch;
+import io.termflow.protocol.model.Freshness;
 import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -66,6 +67,14 @@ public final class ViewRegistry implements Membership.Listener {
 
     void removeDriver(TermDriver driver);
 
+    /** Records whether the term waits for a barrier or for its members' reports. */
+    void setWaiting(TermDriver driver, boolean isWaiting);
+
+    Freshness getFreshness(long viewId);
+
+    /** Gives the view the default epoch interval for a while, unless its own is shorter. */
+    void expediteEpochs(long viewId);
+
     /** Places all views that need it, after the events that are pending. */
     void schedulePlacement();
 
@@ -89,11 +98,15 @@ public final class ViewRegistry implements Membership.Listener {
    */
   private final Queue<Runnable> holderUpdates = new ArrayDeque<>();
 
+  /** The terms that wait for a barrier, or for their members' reports. */
+  private final Set<TermDriver> waitingDrivers = new LinkedHashSet<>();
+
   private final Services services = new RegistryServices();
   private final Map<String, Long> availableDiskBytes = new HashMap<>();
   private final TaskMover mover;
   private final WarmUpScheduler warmUps;
   private final CutPlanner cuts;
+  private final EpochSchedule schedule;
   private final IdleCheckpointRepair idleRepair;
   private final ProgressMonitor progressMonitor;
   private @Nullable HolderSelector holderSelector;
@@ -109,7 +122,8 @@ public final class ViewRegistry implements Membership.Listener {
     this.context = context;
     this.changeListener = changeListener;
     progressMonitor =
-        new ProgressMonitor(context, supervisors.values(), this::getTypicalLatencyMillis);
+        new ProgressMonitor(context, supervisors, waitingDrivers, this::getTypicalLatencyMillis);
+    schedule = new EpochSchedule(context);
     idleRepair = new IdleCheckpointRepair(context, services);
     warmUps = new WarmUpScheduler(context, supervisors.values());
     mover = new TaskMover(context, supervisors, this::createPlacer);
@@ -127,6 +141,7 @@ public final class ViewRegistry implements Membership.Listener {
   /** Takes over the views from the previous leader, whose workers still run their terms. */
   public void adoptViews() {
     context.state().getViews().forEach(this::addSupervisor);
+    updateFreshness();
     cuts.synchronizeWithCatalog();
     supervisors.values().forEach(supervisor -> supervisor.synchronizeWithRecord(false));
   }
@@ -139,12 +154,31 @@ public final class ViewRegistry implements Membership.Listener {
   private ViewSupervisor addSupervisor(ViewRecord view) {
     ViewSupervisor supervisor = new ViewSupervisor(context, services, view);
     supervisors.put(view.viewId(), supervisor);
+    schedule.addView(supervisor);
 
     return supervisor;
   }
 
   /** Follows an applied change of the catalog. */
   public void handleCatalogChange(CatalogChange change, long createdId) {
+    synchronizeSupervisors(change, createdId);
+    updateFreshness();
+  }
+
+  private void updateFreshness() {
+    Map<Long, Freshness> freshnessByView = ViewFreshness.computeFreshness(context.state());
+    supervisors.forEach(
+        (viewId, supervisor) -> {
+          Freshness freshness = freshnessByView.getOrDefault(viewId, Freshness.DEFAULT);
+          if (!freshness.equals(supervisor.getFreshness())) {
+            supervisor.setFreshness(freshness);
+            // The tasks learn the freshness, and the standbys are assigned, with the next epoch.
+            services.expediteEpochs(viewId);
+          }
+        });
+  }
+
+  private void synchronizeSupervisors(CatalogChange change, long createdId) {
     switch (change) {
       case CreateRelation _ -> {
         ViewRecord view = context.state().findView(createdId);
@@ -162,7 +196,7 @@ public final class ViewRegistry implements Membership.Listener {
       }
       case CatalogMessage.PublishDefinitions publication -> {
         removeDroppedViews();
-        publication.actions().forEach(action -> handleCatalogChange(action, 0));
+        publication.actions().forEach(action -> synchronizeSupervisors(action, 0));
         publication.listChangedIds().forEach(this::handleNewDefinition);
       }
       case ResetView(long viewId) ->
@@ -200,6 +234,7 @@ public final class ViewRegistry implements Membership.Listener {
 
   private void removeSupervisor(long viewId) {
     ViewSupervisor supervisor = requireNonNull(supervisors.remove(viewId));
+    schedule.removeView(supervisor);
     supervisor.stopDriver();
 
     // Any worker may hold copies of the view's checkpoints.
@@ -250,6 +285,9 @@ public final class ViewRegistry implements Membership.Listener {
     TermDriver driver = requireNonNull(supervisors.get(viewId)).findActiveDriver();
     if (driver != null) {
       driver.expediteCommits();
+      services.expediteEpochs(viewId);
+      ViewInputs.listUpstreamViews(context.state(), viewId)
+          .forEach(upstream -> services.expediteEpochs(upstream.viewId()));
       cuts.requestEpoch(viewId);
     }
   }
@@ -382,14 +420,12 @@ public final class ViewRegistry implements Membership.Listener {
   /** Called about every {@link CoordinatorTiming#TICK}. */
   public void handleTick() {
     long nowMillis = context.clock().getMillis();
-    for (ViewSupervisor supervisor : supervisors.values()) {
-      if (supervisor.getTimer().pollDue(nowMillis, supervisor.getMeter().getLatencyMillis())) {
-        if (!cuts.isPacingView(supervisor.getView().viewId())) {
-          supervisor.handleEvent(new TermEvent.EpochDue());
-        }
-        if (supervisor.needsPlacement()) {
-          services.schedulePlacement();
-        }
+    while (schedule.pollDueView() instanceof ViewSupervisor supervisor) {
+      if (!cuts.isPacingView(supervisor.getViewId())) {
+        supervisor.handleEvent(new TermEvent.EpochDue());
+      }
+      if (supervisor.needsPlacement()) {
+        services.schedulePlacement();
       }
     }
     cuts.handleTick();
@@ -466,6 +502,11 @@ public final class ViewRegistry implements Membership.Listener {
     }
 
     @Override
+    public Freshness getPace(long viewId) {
+      return requireNonNull(supervisors.get(viewId)).getPace();
+    }
+
+    @Override
     public boolean canOpenEpoch(long viewId) {
       TermDriver driver = requireNonNull(supervisors.get(viewId)).findActiveDriver();
       return driver != null && driver.canOpenEpoch();
@@ -507,7 +548,29 @@ public final class ViewRegistry implements Membership.Listener {
     }
 
     @Override
+    public void setWaiting(TermDriver driver, boolean isWaiting) {
+      if (isWaiting) {
+        waitingDrivers.add(driver);
+      } else {
+        waitingDrivers.remove(driver);
+      }
+    }
+
+    @Override
+    public Freshness getFreshness(long viewId) {
+      return requireNonNull(supervisors.get(viewId)).getFreshness();
+    }
+
+    @Override
+    public void expediteEpochs(long viewId) {
+      ViewSupervisor supervisor = requireNonNull(supervisors.get(viewId));
+      supervisor.expediteEpochs();
+      schedule.rescheduleView(supervisor);
+    }
+
+    @Override
     public void removeDriver(TermDriver driver) {
+      waitingDrivers.remove(driver);
       for (Member member : driver.getMembers()) {
         driversByMember.computeIfPresent(
             member, (_, drivers) -> drivers.remove(driver) && drivers.isEmpty() ? null : drivers);

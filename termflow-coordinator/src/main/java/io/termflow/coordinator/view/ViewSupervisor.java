@@ -22,6 +22,7 @@ import io.termflow.protocol.message.MembershipMessage.ResetStatus;
 import io.termflow.protocol.message.TaskMessage.FenceView;
 import io.termflow.protocol.message.TaskMessage.TaskFailed;
 import io.termflow.protocol.model.CommittedEpoch;
+import io.termflow.protocol.model.Freshness;
 import io.termflow.protocol.model.ViewState;
 import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.ArrayList;
@@ -52,6 +53,8 @@ final class ViewSupervisor {
   private final Set<String> avoidedIds = new HashSet<>();
   private @Nullable TermDriver driver;
   private LoadMeter meter;
+  private Freshness freshness = Freshness.DEFAULT;
+  private long expeditedEndMillis;
   private List<Member> unfencedMembers = List.of();
   private List<String> previousMemberIds = List.of();
 
@@ -79,7 +82,9 @@ final class ViewSupervisor {
     this.services = services;
     viewId = view.viewId();
     timer = context.createEpochTimer();
-    standbys = new StandbyAssignments(context);
+    standbys =
+        new StandbyAssignments(
+            context, () -> freshness.getStandbyThresholdBytes(context.standbyThresholdBytes()));
     loggedTerm = view.term();
     CommittedEpoch committed = view.committed();
     meter =
@@ -92,6 +97,37 @@ final class ViewSupervisor {
 
   ViewRecord getView() {
     return requireNonNull(context.state().findView(viewId));
+  }
+
+  long getViewId() {
+    return viewId;
+  }
+
+  Freshness getFreshness() {
+    return freshness;
+  }
+
+  void setFreshness(Freshness newFreshness) {
+    freshness = newFreshness;
+    meter.setPauseMillis(freshness.getPauseMillis());
+  }
+
+  /**
+   * Returns the freshness that sets the epoch interval. Resets, moves, replacements and waiting
+   * clients all advance by commits.
+   */
+  Freshness getPace() {
+    return freshness.includesDefault()
+            || (context.clock().getMillis() >= expeditedEndMillis
+                && isRunning()
+                && !context.state().getCatalog().getView(viewId).isReplacement())
+        ? freshness
+        : freshness.combineWith(Freshness.DEFAULT);
+  }
+
+  void expediteEpochs() {
+    expeditedEndMillis =
+        context.clock().getMillis() + CoordinatorTiming.EXPEDITED_PERIOD.getMillis();
   }
 
   EpochTimer getTimer() {
@@ -141,6 +177,7 @@ final class ViewSupervisor {
    */
   void synchronizeWithRecord(boolean isNewTerm) {
     ViewRecord view = getView();
+    services.expediteEpochs(viewId);
     if (view.term() != loggedTerm) {
       loggedTerm = view.term();
       ResetStatus reset = context.state().findResetInProgress(viewId);
@@ -205,6 +242,7 @@ final class ViewSupervisor {
             this::handleTermEnd);
     driver = started;
     services.addDriver(started);
+    started.updateAwaitedEpoch();
     view.members().forEach(member -> checkMember(member.nodeId()));
     for (int taskIndex = 0; isNewTerm && taskIndex < view.members().size(); taskIndex++) {
       if (context.membership().hasSession(view.members().get(taskIndex).nodeId())) {
@@ -223,6 +261,35 @@ final class ViewSupervisor {
                 "worker " + nodeId + (hasRestarted ? " restarted" : " failed")));
       }
     }
+  }
+
+  /**
+   * Ends the term, and keeps the next one off the failure domain of {@code nodeId}, if the view's
+   * budget allows it.
+   */
+  void leaveSilentMember(String nodeId) {
+    if (!failures.tryRecordEarlyMove(context.clock().getMillis())) {
+      return;
+    }
+    List<String> memberIds = getView().getMemberIds();
+    handleEvent(
+        new TermEvent.ResetRequired(
+            "worker "
+                + nodeId
+                + " was silent for a quarter of the freshness of "
+                + freshness.millis()
+                + " ms"));
+    avoidedIds.add(nodeId);
+    context.membership().getSilentWorkers().listDomainWorkerIds(nodeId).stream()
+        .filter(id -> !memberIds.contains(id))
+        .forEach(avoidedIds::add);
+  }
+
+  /** Returns whether the view waits for a worker that has yet to register with this leader. */
+  private boolean isExpected(String nodeId) {
+    return context.membership().isExpected(nodeId)
+        && !(avoidedIds.contains(nodeId)
+            && context.membership().getSilentWorkers().isSilent(nodeId));
   }
 
   /**
@@ -284,6 +351,7 @@ final class ViewSupervisor {
       return;
     }
     LOGGER.info("view {} prepares a move: {}", getName(), cause);
+    services.expediteEpochs(viewId);
     move =
         new PlannedMove(
             context,
@@ -467,7 +535,7 @@ final class ViewSupervisor {
       surveyCheckpoint(view);
       deferPlacement(view, resetError);
     } else if (failures.isBackingOff(context.clock().getMillis())
-        || ownerIds.stream().anyMatch(context.membership()::isExpected)) {
+        || ownerIds.stream().anyMatch(this::isExpected)) {
       deferPlacement(view, resetError);
     } else if (committed == null && placer.findIrreplaceableDomain() instanceof String hostId) {
       suspendForCapacity(

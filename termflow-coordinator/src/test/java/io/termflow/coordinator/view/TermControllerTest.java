@@ -16,6 +16,7 @@ import io.termflow.protocol.message.TaskMessage.TaskFailed;
 import io.termflow.protocol.message.TaskMessage.TaskId;
 import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.EpochInput;
+import io.termflow.protocol.model.Freshness;
 import io.termflow.protocol.model.ViewState;
 import java.util.ArrayList;
 import java.util.List;
@@ -123,7 +124,8 @@ class TermControllerTest {
         List.of(TermController.Phase.ADOPTING, TermController.Phase.RUNNING)) {
       TermController controller = createController(phase);
       RunningTask task = createRunningTask(1, TIME_MICROS);
-      Barrier barrier = task.openBarriers().getFirst().withPartitionCounts(Map.of(3L, 6));
+      Barrier barrier =
+          task.openBarriers().getFirst().withSettings(Map.of(3L, 6), 0, false, Freshness.DEFAULT);
 
       sendEvent(
           controller,

@@ -247,7 +247,7 @@ public final class RecordCodec {
 
   private static final class SubtypeCodec extends Codec {
     private final TagTable<ComponentCodec> codecsByTag = new TagTable<>();
-    private final Map<Class<?>, ComponentCodec> codecsByClass = new IdentityHashMap<>();
+    private final IdentityHashMap<Class<?>, ComponentCodec> codecsByClass = new IdentityHashMap<>();
 
     SubtypeCodec(Class<?> type) {
       addSubtypes(type);

@@ -226,7 +226,8 @@ final class BackupExecutor {
             /* hasDependencyIds= */ true,
             view.dependencyIds(),
             view.hasStrictInput(),
-            relation instanceof Relation.View planned && ViewDefinition.hasUncertainZone(planned)));
+            relation instanceof Relation.View planned && ViewDefinition.hasUncertainZone(planned),
+            relation instanceof Relation.View scheduled ? scheduled.freshnessMillis() : 0));
   }
 
   private Snapshot takeSnapshot() {

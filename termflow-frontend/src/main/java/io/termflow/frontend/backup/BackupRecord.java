@@ -55,7 +55,8 @@ public sealed interface BackupRecord {
       @Added boolean hasDependencyIds,
       @Added List<Long> dependencyIds,
       @Added boolean hasStrictInput,
-      @Added boolean hasUncertainZone)
+      @Added boolean hasUncertainZone,
+      @Added long freshnessMillis)
       implements BackupRecord {}
 
   @StoredName("SavedRole")

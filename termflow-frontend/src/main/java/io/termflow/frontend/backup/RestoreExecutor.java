@@ -306,6 +306,7 @@ final class RestoreExecutor {
               .withPredecessor(
                   Predecessor.createInitial(catalog.getRelations(), ThreadLocalRandom.current()))
               .withStateLimit(saved.stateLimitBytes())
+              .withFreshness(saved.freshnessMillis())
               .withErrorPolicy(saved.skipsFailingRows());
     }
     if (!view.hasColumnKinds(

@@ -175,6 +175,7 @@ public final class DeferredDrops {
                 List.of(),
                 0,
                 false,
+                0,
                 0),
             List.of(current));
       }

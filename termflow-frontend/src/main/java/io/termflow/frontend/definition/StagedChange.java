@@ -99,14 +99,16 @@ record StagedChange(
         alter.droppedViewIds(),
         alter.stateLimitBytes(),
         isRename,
-        alter.acceptedPlannerVersion());
+        alter.acceptedPlannerVersion(),
+        alter.freshnessMillis());
   }
 
   private static boolean hasSameSchema(Relation seen, Relation current) {
     return seen.columns().equals(current.columns())
         && (!(seen instanceof Relation.View seenView && current instanceof Relation.View view)
             || (seenView.indexes().equals(view.indexes())
-                && seenView.stateLimitBytes() == view.stateLimitBytes()));
+                && seenView.stateLimitBytes() == view.stateLimitBytes()
+                && seenView.freshnessMillis() == view.freshnessMillis()));
   }
 
   private boolean dropsColumn() {

@@ -304,7 +304,8 @@ final class CatalogExecutor {
                 alter.droppedViews().stream().map(Relation::id).toList(),
                 relation instanceof Relation.View view ? view.stateLimitBytes() : 0,
                 !relation.name().equals(execution.plan.catalog().getRelation(relation.id()).name()),
-                relation instanceof Relation.View view ? view.acceptedPlannerVersion() : 0));
+                relation instanceof Relation.View view ? view.acceptedPlannerVersion() : 0,
+                relation instanceof Relation.View view ? view.freshnessMillis() : 0));
     alter.notices().forEach(session.client::sendNotice);
     return result;
   }

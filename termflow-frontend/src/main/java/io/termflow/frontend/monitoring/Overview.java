@@ -27,7 +27,7 @@ record Overview(
     ResetTimeline.@Nullable Incident incident,
     @Nullable String logOutage,
     Address sqlAddress) {
-  /** Healthy views commit every second. */
+  /** Healthy views without the freshness option commit every second. */
   static final long STALE_MILLIS = 3000;
 
   /**
@@ -138,11 +138,14 @@ record Overview(
               .distinct()
               .collect(Collectors.joining("; "));
       return reason.isEmpty() ? "no epoch has committed in this term" : reason;
-    } else if (view.stalenessMillis() < STALE_MILLIS) {
+    } else if (view.stalenessMillis()
+        < (view.freshnessMillis() == 0 ? STALE_MILLIS : view.freshnessMillis())) {
       return null;
     } else if (progress.laggingInput() != null) {
       return "it waits for its input view " + progress.laggingInput();
-    } else if (barrier == null || nowMicros - barrier.startMicros() < STALE_MILLIS * 1000 / 2) {
+    } else if (barrier == null
+        || nowMicros - barrier.startMicros()
+            < Math.min(STALE_MILLIS, view.stalenessMillis()) * 1000 / 2) {
       return "it commits, but has a backlog of input";
     } else if (barrier.pendingTasks().isEmpty()) {
       return "epoch " + barrier.epoch() + " waits for the coordinator's log";

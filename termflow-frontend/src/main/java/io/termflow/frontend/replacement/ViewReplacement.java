@@ -136,8 +136,8 @@ public final class ViewReplacement {
   }
 
   /**
-   * {@code parallelism}, and the state limit of {@code definition}, are 0 to keep the old one.
-   * Returns the ranges of input that the replacement had read before the switch.
+   * {@code parallelism}, and the state limit and freshness of {@code definition}, are 0 to keep the
+   * old one. Returns the ranges of input that the replacement had read before the switch.
    */
   public List<PartitionRange> replaceView(
       Relation.View replaced, Relation.View definition, int parallelism, boolean keepsErrorPolicy) {
@@ -150,6 +150,9 @@ public final class ViewReplacement {
     }
     if (definition.stateLimitBytes() == 0) {
       keptProperties.add(ViewProperty.STATE_LIMIT);
+    }
+    if (definition.freshnessMillis() == 0) {
+      keptProperties.add(ViewProperty.FRESHNESS);
     }
     replaceWithDependents(
         List.of(replaced),
@@ -502,6 +505,9 @@ public final class ViewReplacement {
                 .withStateLimit(
                     (view.stateLimitBytes() > 0 ? view : (Relation.View) replaced)
                         .stateLimitBytes())
+                .withFreshness(
+                    (view.freshnessMillis() > 0 ? view : (Relation.View) replaced)
+                        .freshnessMillis())
             : ((Relation.PlainView) definition).withSchema(name, definition.columns());
     List<Relation> boundRelations =
         relation.listDependencyIds().stream()

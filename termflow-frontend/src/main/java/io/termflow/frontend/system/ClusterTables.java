@@ -40,7 +40,7 @@ final class ClusterTables {
           define(
               SCHEMA,
               "views",
-              "view_name, state, term bigint, committed_epoch bigint, staleness_ms bigint, state_bytes bigint, last_error",
+              "view_name, state, term bigint, committed_epoch bigint, staleness_ms bigint, state_bytes bigint, last_error, freshness_ms bigint",
               snapshot ->
                   snapshot.getStatus().views().stream()
                       .map(
@@ -52,7 +52,8 @@ final class ClusterTables {
                                   view.committedEpoch(),
                                   view.stalenessMillis(),
                                   view.stateBytes(),
-                                  snapshot.findLastError(view)))),
+                                  snapshot.findLastError(view),
+                                  view.freshnessMillis() == 0 ? null : view.freshnessMillis()))),
           define(
               SCHEMA,
               "tasks",

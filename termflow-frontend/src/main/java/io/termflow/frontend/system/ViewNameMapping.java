@@ -31,7 +31,8 @@ record ViewNameMapping(Function<String, @Nullable String> visibleNames) {
                 view.stalenessMillis(),
                 view.stateBytes(),
                 view.lastError(),
-                view.taskNodeIds()));
+                view.taskNodeIds(),
+                view.freshnessMillis()));
       }
     }
     List<ResetStatus> resets = new ArrayList<>();

@@ -88,7 +88,8 @@ final class BackupFormatTest {
                 false,
                 List.of(),
                 false,
-                false),
+                false,
+                0),
             new BackupRecord.SavedRole(
                 new SqlRole(
                     1,

@@ -136,7 +136,8 @@ final class StormProbe implements ClusterProbe {
               id == 1 ? 60_000 : id == STALLED_VIEW_ID ? 20_000 : isResetting ? 10_000 : 400,
               id * 4096L,
               id == 1 ? UNTRUSTED_ERROR : id == STALLED_VIEW_ID ? inputError : null,
-              id == 1 ? List.of() : List.of(getLiveWorker(worker), getLiveWorker(worker + 2))));
+              id == 1 ? List.of() : List.of(getLiveWorker(worker), getLiveWorker(worker + 2)),
+              0));
       progress.add(
           new ViewProgress(
               25_000,

@@ -264,6 +264,7 @@ public final class RelationCatalog {
       case Relation.View view ->
           view.withSchema(name, change.columns(), change.indexes())
               .withStateLimit(change.stateLimitBytes())
+              .withFreshness(change.freshnessMillis())
               .withAcceptedPlannerVersion(change.acceptedPlannerVersion());
     };
   }
@@ -475,6 +476,9 @@ public final class RelationCatalog {
     }
     if (isKept.test(ViewProperty.STATE_LIMIT)) {
       view = view.withStateLimit(oldView.stateLimitBytes());
+    }
+    if (isKept.test(ViewProperty.FRESHNESS)) {
+      view = view.withFreshness(oldView.freshnessMillis());
     }
     return view.withComments(oldView.comment(), oldView.columns());
   }

@@ -163,7 +163,8 @@ public sealed interface CatalogMessage extends Message {
       List<Long> droppedViewIds,
       @Added long stateLimitBytes,
       @Added boolean isRename,
-      @Added int acceptedPlannerVersion)
+      @Added int acceptedPlannerVersion,
+      @Added long freshnessMillis)
       implements CatalogChange {}
 
   /**
@@ -265,7 +266,8 @@ public sealed interface CatalogMessage extends Message {
     INDEXES,
     ERROR_POLICY,
     STATE_LIMIT,
-    PARALLELISM
+    PARALLELISM,
+    FRESHNESS
   }
 
   /**

@@ -302,7 +302,7 @@ public sealed interface MembershipMessage extends Message {
     }
   }
 
-  /** {@code taskNodeIds} is indexed by task. */
+  /** {@code taskNodeIds} is indexed by task. {@code freshnessMillis} is 0 without the option. */
   record ViewStatus(
       long viewId,
       String name,
@@ -312,7 +312,8 @@ public sealed interface MembershipMessage extends Message {
       long stalenessMillis,
       long stateBytes,
       @Nullable String lastError,
-      List<String> taskNodeIds) {
+      List<String> taskNodeIds,
+      long freshnessMillis) {
     public ViewStatus withLastError(@Nullable String error) {
       return new ViewStatus(
           viewId,
@@ -323,7 +324,8 @@ public sealed interface MembershipMessage extends Message {
           stalenessMillis,
           stateBytes,
           error,
-          taskNodeIds);
+          taskNodeIds,
+          freshnessMillis);
     }
   }
 

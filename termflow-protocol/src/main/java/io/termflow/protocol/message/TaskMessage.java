@@ -6,6 +6,7 @@ import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.EpochInput;
+import io.termflow.protocol.model.Freshness;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.WorkerEndpoint;
@@ -137,6 +138,7 @@ public sealed interface TaskMessage extends Message {
    *
    * @param minRowLimit the task's row limit for this epoch is at least this
    * @param hasSubscribers whether the task should keep the recent changes of its result
+   * @param freshness applies to the task from this barrier on
    */
   record Barrier(
       TaskId task,
@@ -145,32 +147,29 @@ public sealed interface TaskMessage extends Message {
       long committedEpoch,
       EpochInput input,
       long minRowLimit,
-      boolean hasSubscribers)
+      boolean hasSubscribers,
+      Freshness freshness)
       implements TaskMessage {
     public Barrier(
         TaskId task, long epoch, long timeMicros, long committedEpoch, EpochInput input) {
-      this(task, epoch, timeMicros, committedEpoch, input, 0, false);
+      this(task, epoch, timeMicros, committedEpoch, input, 0, false, Freshness.DEFAULT);
     }
 
-    public Barrier withMinRowLimit(long rowCount) {
-      return new Barrier(task, epoch, timeMicros, committedEpoch, input, rowCount, hasSubscribers);
-    }
-
-    public Barrier withSubscribers(boolean isSubscribed) {
-      return new Barrier(task, epoch, timeMicros, committedEpoch, input, minRowLimit, isSubscribed);
-    }
-
-    public Barrier withPartitionCounts(Map<Long, Integer> counts) {
-      return counts.isEmpty()
-          ? this
-          : new Barrier(
-              task,
-              epoch,
-              timeMicros,
-              committedEpoch,
-              input.withPartitionCounts(counts),
-              minRowLimit,
-              hasSubscribers);
+    /** Adds what is no part of the epoch's plan, and can differ when the barrier is repeated. */
+    public Barrier withSettings(
+        Map<Long, Integer> partitionCounts,
+        long rowCount,
+        boolean isSubscribed,
+        Freshness newFreshness) {
+      return new Barrier(
+          task,
+          epoch,
+          timeMicros,
+          committedEpoch,
+          partitionCounts.isEmpty() ? input : input.withPartitionCounts(partitionCounts),
+          rowCount,
+          isSubscribed,
+          newFreshness);
     }
   }
 

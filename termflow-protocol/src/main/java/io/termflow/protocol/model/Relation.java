@@ -404,6 +404,7 @@ public sealed interface Relation {
    * @param stateLimitBytes no epoch with more state commits; 0 for no limit
    * @param hasStrictInput false for a query that 9ed61b1f or an earlier release has stored, whose
    *     conversions keep accepting some input that PostgreSQL refuses
+   * @param freshnessMillis see {@link Freshness}; 0 without the option
    */
   @StoredName("View")
   record View(
@@ -420,7 +421,8 @@ public sealed interface Relation {
       @Added long stateLimitBytes,
       @Added @Nullable String comment,
       @Added int acceptedPlannerVersion,
-      @Added boolean hasStrictInput)
+      @Added boolean hasStrictInput,
+      @Added long freshnessMillis)
       implements Relation {
     public static final int MAX_PARALLELISM = 1024;
 
@@ -429,7 +431,7 @@ public sealed interface Relation {
         long id, String name, List<ColumnDefinition> columns, String query, DataflowPlan plan) {
       this(
           id, name, columns, query, plan, List.of(), List.of(), List.of(), null, false, 0, null, 0,
-          true);
+          true, 0);
     }
 
     /** Returns whether {@code plan} scans the relation itself, and not only through other views. */
@@ -453,7 +455,8 @@ public sealed interface Relation {
           stateLimitBytes,
           newComment,
           acceptedPlannerVersion,
-          hasStrictInput);
+          hasStrictInput,
+          freshnessMillis);
     }
 
     public View withId(long newId) {
@@ -471,7 +474,8 @@ public sealed interface Relation {
           stateLimitBytes,
           comment,
           acceptedPlannerVersion,
-          hasStrictInput);
+          hasStrictInput,
+          freshnessMillis);
     }
 
     public View withSchema(
@@ -490,7 +494,8 @@ public sealed interface Relation {
           stateLimitBytes,
           comment,
           acceptedPlannerVersion,
-          hasStrictInput);
+          hasStrictInput,
+          freshnessMillis);
     }
 
     /** Returns this view with a plan that reads and yields nothing. */
@@ -519,7 +524,8 @@ public sealed interface Relation {
           stateLimitBytes,
           comment,
           acceptedPlannerVersion,
-          hasStrictInput);
+          hasStrictInput,
+          freshnessMillis);
     }
 
     public View withInputBindings(List<InputBinding> bindings) {
@@ -537,7 +543,8 @@ public sealed interface Relation {
           stateLimitBytes,
           comment,
           acceptedPlannerVersion,
-          hasStrictInput);
+          hasStrictInput,
+          freshnessMillis);
     }
 
     public View withErrorPolicy(boolean shouldSkip) {
@@ -555,7 +562,8 @@ public sealed interface Relation {
           stateLimitBytes,
           comment,
           acceptedPlannerVersion,
-          hasStrictInput);
+          hasStrictInput,
+          freshnessMillis);
     }
 
     public View withStateLimit(long byteCount) {
@@ -573,7 +581,27 @@ public sealed interface Relation {
           byteCount,
           comment,
           acceptedPlannerVersion,
-          hasStrictInput);
+          hasStrictInput,
+          freshnessMillis);
+    }
+
+    public View withFreshness(long millis) {
+      return new View(
+          id,
+          name,
+          columns,
+          query,
+          plan,
+          dependencyIds,
+          inputBindings,
+          indexes,
+          predecessor,
+          skipsFailingRows,
+          stateLimitBytes,
+          comment,
+          acceptedPlannerVersion,
+          hasStrictInput,
+          millis);
     }
 
     public View withAcceptedPlannerVersion(int version) {
@@ -591,7 +619,8 @@ public sealed interface Relation {
           stateLimitBytes,
           comment,
           version,
-          hasStrictInput);
+          hasStrictInput,
+          freshnessMillis);
     }
 
     public View withPredecessor(@Nullable Predecessor replaced) {
@@ -609,7 +638,8 @@ public sealed interface Relation {
           stateLimitBytes,
           comment,
           acceptedPlannerVersion,
-          hasStrictInput);
+          hasStrictInput,
+          freshnessMillis);
     }
 
     /**

@@ -56,6 +56,11 @@ public enum CoordinatorTiming implements Timing {
   MAINTENANCE_INTERVAL(1000),
   MIN_EPOCH_INTERVAL(300),
   MAX_EPOCH_INTERVAL(600),
+  /**
+   * For how long a view with a longer epoch interval has the default one after an event. It exceeds
+   * {@link #LONG_POLL_TIMEOUT}.
+   */
+  EXPEDITED_PERIOD(2000),
   MIN_CUT_TIMEOUT(100),
   MAX_CUT_TIMEOUT(1000),
   /** A term that commits for this long clears the record of the failures before it. */
@@ -78,6 +83,8 @@ public enum CoordinatorTiming implements Timing {
   MAX_OVERLOAD_DELAY(300),
   /** A view that finds no better placement is not reset for the same worker any sooner. */
   FAILOVER_BACKOFF(10_000),
+  /** A view earns one move from a silent member in this time, and can save a few. */
+  EARLY_MOVE_INTERVAL(10_000),
 
   // Moves and capacity
   MEMORY_FAILURE_WINDOW(600_000),

@@ -60,6 +60,7 @@ public sealed interface BoundStatement {
       String queryText,
       int parallelism,
       long stateLimitBytes,
+      long freshnessMillis,
       @Nullable Boolean skipsFailingRows,
       boolean isIfNotExists,
       List<Long> dependencyIds,
@@ -83,7 +84,8 @@ public sealed interface BoundStatement {
           stateLimitBytes,
           null,
           0,
-          hasStrictInput);
+          hasStrictInput,
+          freshnessMillis);
     }
 
     public List<Relation.ColumnDefinition> getColumns() {

@@ -13,6 +13,7 @@ import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.value.Interval;
 import io.termflow.dataflow.value.Intervals;
 import io.termflow.dataflow.value.ValueFormat;
+import io.termflow.protocol.model.Freshness;
 import io.termflow.protocol.model.KafkaSource;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.Relation.ColumnDefinition;
@@ -103,6 +104,7 @@ final class DefinitionBinder {
     int parallelism = options.takeCount("parallelism", Relation.View.MAX_PARALLELISM, 0);
     String errorPolicy = options.takeText("on_error");
     long stateLimitBytes = options.takeSize("state_limit");
+    long freshnessMillis = parseFreshness(options.takeText("freshness"));
     boolean allowsRemovedRows = options.takeBoolean("allow_removed_rows");
     if (create.isReplace() && create.isIfNotExists()) {
       throw createSyntaxError("OR REPLACE cannot be combined with IF NOT EXISTS");
@@ -116,6 +118,7 @@ final class DefinitionBinder {
         create.queryText(),
         parallelism,
         stateLimitBytes,
+        freshnessMillis,
         errorPolicy == null ? null : parseErrorPolicy(errorPolicy),
         create.isIfNotExists(),
         context.getDependencyIds(),
@@ -216,6 +219,18 @@ final class DefinitionBinder {
           List.of(),
           List.of());
     }
+    if (relation instanceof Relation.View view
+        && alter.options().stream().anyMatch(option -> option.name().equals("freshness"))) {
+      if (alter.options().size() > 1) {
+        throw TermflowException.createUnsupported(
+            "changing freshness and another option in one statement");
+      }
+      return new BoundStatement.AlterSchema(
+          "ALTER MATERIALIZED VIEW",
+          view.withFreshness(alter.isReset() ? 0 : parseFreshness(options.takeText("freshness"))),
+          List.of(),
+          List.of());
+    }
     if (alter.isReset()) {
       options.takeList(alter.isView() ? "parallelism" : "retention");
     }
@@ -308,19 +323,38 @@ final class DefinitionBinder {
           "a table with a primary key keeps its rows, so it cannot have retention "
               + quoteName(text));
     }
-    Interval interval =
-        Intervals.fromValue(
-            ValueFormat.create(DataType.INTERVAL, context.getZone())
-                .parseValue(text.getBytes(StandardCharsets.UTF_8), false));
-    long millis =
-        ((long) interval.months() * Intervals.DAYS_PER_MONTH + interval.days()) * MILLIS_PER_DAY
-            + interval.micros() / 1000;
+    long millis = parseIntervalMillis(text);
     if (millis <= 0) {
       throw createError(
           SqlState.INVALID_PARAMETER_VALUE,
           "retention " + quoteName(text) + " must be at least 1 millisecond, or 'unlimited'");
     }
     return millis;
+  }
+
+  /** Returns 0 if the option is absent. */
+  private long parseFreshness(@Nullable String text) {
+    if (text == null) {
+      return 0;
+    }
+    long millis = parseIntervalMillis(text);
+    if (millis < Freshness.MIN_MILLIS || millis > Freshness.MAX_MILLIS) {
+      throw createError(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "invalid value "
+              + quoteName(text)
+              + " for option \"freshness\": expected an interval from '500 milliseconds' to '1 day'");
+    }
+    return millis;
+  }
+
+  private long parseIntervalMillis(String text) {
+    Interval interval =
+        Intervals.fromValue(
+            ValueFormat.create(DataType.INTERVAL, context.getZone())
+                .parseValue(text.getBytes(StandardCharsets.UTF_8), false));
+    return ((long) interval.months() * Intervals.DAYS_PER_MONTH + interval.days()) * MILLIS_PER_DAY
+        + interval.micros() / 1000;
   }
 
   void checkSessionIndependent(String construct) {

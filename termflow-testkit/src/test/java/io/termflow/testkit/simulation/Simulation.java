@@ -43,9 +43,14 @@ import java.util.stream.IntStream;
  * the {@link FaultScenarios}, and the others overlap all kinds of faults. Every run checks its
  * {@link History}, and that every view commits all writes once the faults end (P5). Every
  * thousandth seed has 400 workers and 300 views. Up to two seeds in five have views on views and a
- * subscriber.
+ * subscriber. From {@link #FIRST_FRESHNESS_SEED} on, the views have random freshness options.
  */
 final class Simulation {
+  static final long FIRST_FRESHNESS_SEED = 1_000_000;
+
+  /** The first three keep a view within {@link #MAX_COMMIT_GAP_MILLIS}. */
+  private static final long[] FRESHNESS_MILLIS = {0, 500, 1000, 1000, 4000, 60_000};
+
   private static final long MAX_COMMIT_GAP_MILLIS = 250 + 2000;
   private static final long RECOVERY_TIMEOUT_MILLIS = 90_000;
 
@@ -58,6 +63,7 @@ final class Simulation {
   private final boolean isContained;
   private final boolean hasLargeStatements;
   private final boolean usesRowFiles;
+  private final boolean hasMixedFreshness;
   private final boolean checksRetention;
   private final FaultScenarios.Kind scenario;
   private final Map<String, WorkerNode> workers = new TreeMap<>();
@@ -75,12 +81,14 @@ final class Simulation {
     isLarge = seed % 1000 == 0;
     isContained = seed % 3 == 0;
     usesRowFiles = seed % 11 < 4;
+    hasMixedFreshness = seed >= FIRST_FRESHNESS_SEED;
     int coordinatorCount = layout.nextInt(4) == 0 ? 1 : 3;
     int logServerCount = layout.nextInt(3) == 0 ? 1 : seed % 7 == 1 ? 6 : 3;
     hasLargeStatements = !isLarge && layout.nextInt(25) == 0;
     checksRetention = !isLarge && layout.nextInt(12) == 0;
+    // The scenarios expect the default's epoch interval and tolerance of stalls.
     scenario =
-        isLarge || isContained || layout.nextInt(10) >= 4
+        isLarge || isContained || hasMixedFreshness || layout.nextInt(10) >= 4
             ? FaultScenarios.Kind.NONE
             : List.of(FaultScenarios.Kind.values()).get(1 + layout.nextInt(4));
     int minHostCount = scenario == FaultScenarios.Kind.LOST_DISKS ? 5 : 3;
@@ -160,7 +168,12 @@ final class Simulation {
     }
   }
 
-  private long createRelation(Relation relation, int parallelism) {
+  private long createRelation(Relation template, int parallelism) {
+    Relation relation =
+        hasMixedFreshness && template instanceof Relation.View view
+            ? view.withFreshness(
+                FRESHNESS_MILLIS[random.nextInt(isContained ? 3 : FRESHNESS_MILLIS.length)])
+            : template;
     return cluster
         .await(administrator.changeCatalog(new CreateRelation(relation, parallelism)), 10_000)
         .relationId();

@@ -13,6 +13,11 @@ class SimulationTest {
   }
 
   @Test
+  void keepsEveryPromiseWithMixedFreshness() {
+    assertEquals(Map.of(), SimulationRunner.runSeeds(Simulation.FIRST_FRESHNESS_SEED + 1, 200));
+  }
+
+  @Test
   void repeatsARunFromItsSeed() {
     for (long seed = 1; seed <= 5; seed++) {
       assertEquals(

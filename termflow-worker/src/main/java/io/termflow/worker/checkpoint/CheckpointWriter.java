@@ -7,6 +7,7 @@ import io.termflow.protocol.message.TaskMessage.Deploy;
 import io.termflow.protocol.message.TaskMessage.HolderPolicy;
 import io.termflow.protocol.message.TaskMessage.TaskId;
 import io.termflow.protocol.model.Checkpoint;
+import io.termflow.protocol.model.Freshness;
 import io.termflow.protocol.model.WorkerEndpoint;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.worker.runtime.Peers;
@@ -122,6 +123,10 @@ public final class CheckpointWriter {
     holders.setPolicy(policy);
     pendingDeltas.forEach(pending -> pending.upload().sendCopies());
     reportDurableDeltas();
+  }
+
+  public void setFreshness(Freshness freshness) {
+    holders.setFreshness(freshness);
   }
 
   public long countPendingBytes() {

@@ -121,7 +121,7 @@ final class DeltaUpload {
    */
   private int getRequiredRemoteCount() {
     boolean hasSubstitute = holders.getCandidates().size() > holders.getRemoteCopyCount();
-    return !hasSubstitute && waitedMillis >= WorkerTiming.SILENT_DOMAIN_TIMEOUT.getMillis()
+    return !hasSubstitute && waitedMillis >= holders.getSilentDomainTimeoutMillis()
         ? Math.min(1, holders.getRemoteCopyCount())
         : holders.getRemoteCopyCount();
   }

@@ -3,6 +3,7 @@ package io.termflow.worker.checkpoint;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Request;
 import io.termflow.protocol.message.TaskMessage.HolderPolicy;
+import io.termflow.protocol.model.Freshness;
 import io.termflow.protocol.model.WorkerEndpoint;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.timing.WorkerTiming;
@@ -25,6 +26,7 @@ final class HolderSet {
   private final Map<WorkerEndpoint, Long> failureTimes = new HashMap<>();
   private final Set<WorkerEndpoint> slowWorkers = new HashSet<>();
   private HolderPolicy policy;
+  private Freshness freshness = Freshness.DEFAULT;
   private long responseCount;
 
   HolderSet(EventLoop loop, Peers peers, HolderPolicy policy) {
@@ -37,6 +39,15 @@ final class HolderSet {
     policy = newPolicy;
     failureTimes.keySet().retainAll(policy.candidates());
     slowWorkers.retainAll(policy.candidates());
+  }
+
+  void setFreshness(Freshness newFreshness) {
+    freshness = newFreshness;
+  }
+
+  /** Returns for how long an epoch waits for a failure domain that has no substitute. */
+  long getSilentDomainTimeoutMillis() {
+    return freshness.getSilenceTimeoutMillis(WorkerTiming.SILENT_DOMAIN_TIMEOUT.getMillis());
   }
 
   List<WorkerEndpoint> getCandidates() {

@@ -12,7 +12,7 @@ import java.util.Map;
 /**
  * Gives each slice of the worker's thread to the ready job that has the lowest recent usage, and
  * handles network events between slices. A light job thus waits for one slice, however many heavy
- * ones there are, and those share the rest equally.
+ * ones there are, and those share the rest by their weights.
  *
  * <p>Reads have a queue of their own, because clients choose their number. All reads together get a
  * quarter of the time while other jobs, except background ones, are ready.
@@ -61,13 +61,22 @@ public final class Scheduler {
 
     private long micros;
     private long period;
+    private double weight = 1;
+
+    /**
+     * Later processing time counts {@code newWeight} times, so that a busy job's share is inversely
+     * proportional to that.
+     */
+    public void setWeight(double newWeight) {
+      weight = newWeight;
+    }
 
     private long getMicros(long nowMillis) {
       return micros >> Math.clamp(nowMillis / HALF_LIFE_MILLIS - period, 0, Long.SIZE - 1);
     }
 
     private void addMicros(long addedMicros, long nowMillis) {
-      micros = getMicros(nowMillis) + addedMicros;
+      micros = getMicros(nowMillis) + (long) (weight * addedMicros);
       period = nowMillis / HALF_LIFE_MILLIS;
     }
   }

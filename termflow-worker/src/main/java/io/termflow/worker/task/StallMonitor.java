@@ -43,7 +43,7 @@ final class StallMonitor {
   }
 
   void handleTick() {
-    if (task.isStopped() || task.getCommittedEpoch() != lastCommittedEpoch) {
+    if (task.isStopped() || task.isPausing() || task.getCommittedEpoch() != lastCommittedEpoch) {
       lastCommittedEpoch = task.getCommittedEpoch();
       stalledTickCount = 0;
       checkpointTickCount = 0;

@@ -17,6 +17,7 @@ import io.termflow.protocol.message.TaskMessage.HolderPolicy;
 import io.termflow.protocol.message.TaskMessage.RunningTask;
 import io.termflow.protocol.message.TaskMessage.TaskFailed;
 import io.termflow.protocol.model.CommittedEpoch;
+import io.termflow.protocol.model.Freshness;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.runtime.MemoryShares;
 import io.termflow.worker.channel.TaskChannels;
@@ -63,6 +64,12 @@ final class Task implements Scheduler.Job {
   private @Nullable Barrier runningBarrier;
   private long lastBarrierEpoch;
   private long committedEpoch;
+  private long barrierMillis;
+
+  /** For how long after {@link #barrierMillis} a healthy view can have no further epoch. */
+  private long pauseMillis;
+
+  private long acknowledgementMillis;
   private long stepCount;
   private long busyMicros;
   private long partialDeltaBytes;
@@ -245,9 +252,26 @@ final class Task implements Scheduler.Job {
         || (failure.kind() != FailureKind.QUERY && failure.kind() != FailureKind.CAPACITY);
   }
 
+  /** Returns whether all epochs are acknowledged, and the next one is not overdue. */
+  boolean isPausing() {
+    return runningBarrier == null
+        && waitingBarriers.isEmpty()
+        && !isWaitingForStorage()
+        && services.loop().getMonotonicMillis() - barrierMillis < pauseMillis;
+  }
+
   void handleBarrier(Barrier barrier) {
+    Freshness freshness = barrier.freshness();
+    usage.setWeight(freshness.getCostWeight());
+    state.setFreshness(freshness);
+    checkpoints.setFreshness(freshness);
+    barrierMillis = services.loop().getMonotonicMillis();
     committedEpoch = Math.max(committedEpoch, barrier.committedEpoch());
-    rowLimit.handleCommit(committedEpoch, services.loop().getMonotonicMillis());
+    // The task learns of a commit only now, and a pause is no part of that epoch's duration.
+    rowLimit.handleCommit(
+        committedEpoch,
+        barrierMillis - Math.min(pauseMillis, barrierMillis - acknowledgementMillis));
+    pauseMillis = freshness.getPauseMillis();
     openBarriers.removeIf(open -> open.epoch() <= committedEpoch);
     openAcknowledgements.removeIf(open -> open.epoch() <= committedEpoch);
     channels.discardCommittedData(committedEpoch);
@@ -517,6 +541,7 @@ final class Task implements Scheduler.Job {
           if (!hasBacklog) {
             memory.recordCatchUp();
           }
+          acknowledgementMillis = services.loop().getMonotonicMillis();
           openAcknowledgements.add(acknowledgement);
           services.coordinatorOutput().accept(acknowledgement);
           if (runningBarrier != null) {

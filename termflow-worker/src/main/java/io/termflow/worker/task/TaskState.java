@@ -14,6 +14,7 @@ import io.termflow.protocol.message.ReadMessage.ReadResult;
 import io.termflow.protocol.message.TaskMessage.Deploy;
 import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.CommittedEpoch;
+import io.termflow.protocol.model.Freshness;
 import io.termflow.protocol.runtime.MemoryShares;
 import io.termflow.protocol.timing.WorkerTiming;
 import io.termflow.worker.checkpoint.ChainPosition;
@@ -84,6 +85,7 @@ final class TaskState {
   private long runningTerm = NO_TERM;
 
   private boolean hasSavepoints;
+  private Freshness freshness = Freshness.DEFAULT;
 
   /** Whether a failed {@link #takeOver} has left the tables inconsistent. */
   private boolean isDestroyed;
@@ -347,10 +349,16 @@ final class TaskState {
     }
   }
 
+  void setFreshness(Freshness newFreshness) {
+    freshness = newFreshness;
+  }
+
   /** Between epochs, lets a large state return to the last one without loading it. */
   void createSavepoint(long committedEpoch) {
     hasSavepoints =
-        hasSavepoints || getProgram().getStateBytes() >= services.standbyThresholdBytes() / 2;
+        hasSavepoints
+            || getProgram().getStateBytes()
+                >= freshness.getStandbyThresholdBytes(services.standbyThresholdBytes()) / 2;
     if (hasSavepoints) {
       getProgram().createSavepoint(committedEpoch);
     }

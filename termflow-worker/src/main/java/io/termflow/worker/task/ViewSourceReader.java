@@ -12,6 +12,7 @@ import io.termflow.protocol.message.TaskMessage.Barrier;
 import io.termflow.protocol.message.TaskMessage.Deploy;
 import io.termflow.protocol.model.EpochInput;
 import io.termflow.protocol.model.EpochStep;
+import io.termflow.protocol.model.Freshness;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.timing.WorkerTiming;
 import io.termflow.worker.runtime.EvaluationInputMemory;
@@ -63,6 +64,7 @@ final class ViewSourceReader {
   private List<EpochStep> steps = List.of();
   private @Nullable CompletableFuture<?> pendingRead;
   private long epoch;
+  private Freshness freshness = Freshness.DEFAULT;
 
   /** Describes the current part if it was discarded for lack of memory. */
   private @Nullable InputSummary discardedPart;
@@ -88,6 +90,7 @@ final class ViewSourceReader {
 
   void beginEpoch(Barrier barrier) {
     epoch = barrier.epoch();
+    freshness = barrier.freshness();
     steps = barrier.input().views().stream().map(EpochInput.ViewInput::step).toList();
     services.views().addWorkers(barrier.input().workers());
     steps.forEach(this::addSources);
@@ -188,9 +191,9 @@ final class ViewSourceReader {
     for (int index = 0; index < deployment.plan().sources().size(); index++) {
       DataflowPlan.Source source = deployment.plan().sources().get(index);
       if (source.relationId() == step.viewId()) {
-        sources.add(
-            new Source(
-                index, new ChangeReader(services.views(), step, source.scan(), isOwnTask, memory)));
+        var reader = new ChangeReader(services.views(), step, source.scan(), isOwnTask, memory);
+        reader.setFreshness(freshness);
+        sources.add(new Source(index, reader));
       }
     }
   }
