@@ -107,6 +107,12 @@ public final class Expressions {
 
   public static final String ALL_ELEMENTS = "all";
 
+  /** Returns whether a text is valid input for the type of the second argument, a NULL. */
+  public static final String IS_VALID_INPUT = "is_valid_input";
+
+  /** Returns an array with the text form of each row of regexp_matches. */
+  public static final String ALL_MATCHES = "regexp_to_matches";
+
   /** Returns an array with [element] for each element of a json array. */
   public static final String JSON_ELEMENTS = "json_to_elements";
 

@@ -64,6 +64,8 @@ public final class Functions {
     StringFunctions.defineOverloads(name, functions);
     PatternFunctions.defineOverloads(name, functions);
     JsonFunctions.defineOverloads(name, functions);
+    JsonModifications.defineOverloads(name, functions);
+    InputValidation.defineOverloads(name, functions);
     JsonTextFunctions.defineOverloads(name, functions);
     ArrayFunctions.defineOverloads(name, functions);
     QuantifiedComparison.defineOverloads(name, functions);

@@ -100,6 +100,14 @@ final class PatternFunctions {
         functions.define(TEXT_ARRAY, TEXT, TEXT).markExpensive().computeObject(kernel);
         functions.define(TEXT_ARRAY, TEXT, TEXT, TEXT).markExpensive().computeObject(kernel);
       }
+      case Expressions.ALL_MATCHES ->
+          functions
+              .define(TEXT_ARRAY, TEXT, TEXT, TEXT)
+              .markExpensive()
+              .computeObject(
+                  row ->
+                      getRegexWithFlags(row, 2)
+                          .formatMatches(row.getString(0), row.getString(2).contains("g")));
       case "regexp_like" -> {
         functions
             .define(BOOLEAN, TEXT, TEXT)

@@ -7,6 +7,8 @@ import io.termflow.dataflow.regex.RegexPattern;
 import io.termflow.dataflow.regex.RegexPattern.Match;
 import io.termflow.dataflow.value.ArrayValue;
 import io.termflow.dataflow.value.Limits;
+import io.termflow.dataflow.value.ValueFormat;
+import java.time.ZoneOffset;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -36,9 +38,22 @@ final class Regex {
   /** Returns an array of the first match's groups, or of that match if the pattern has none. */
   Value findGroups(String text) {
     Match match = pattern.findMatch(text, 0);
-    if (match == null) {
-      return Value.NULL;
+    return match == null ? Value.NULL : listGroups(match);
+  }
+
+  /** Returns an array with the text form of the groups of the first match, or of each. */
+  Value formatMatches(String text, boolean isGlobal) {
+    ValueFormat format = ValueFormat.create(DataType.TEXT_ARRAY, ZoneOffset.UTC);
+    ArrayValue.Builder matches = new ArrayValue.Builder(DataType.TEXT);
+    for (Match match = pattern.findMatch(text, 0);
+        match != null;
+        match = isGlobal ? findNext(match, text) : null) {
+      matches.addElement(Value.of(format.formatValue(listGroups(match))));
     }
+    return matches.build();
+  }
+
+  private Value listGroups(Match match) {
     ArrayValue.Builder groups = new ArrayValue.Builder(DataType.TEXT);
     for (int group = getFirstGroup(); group <= pattern.getGroupCount(); group++) {
       groups.addElement(Value.of(match.getGroup(group)));

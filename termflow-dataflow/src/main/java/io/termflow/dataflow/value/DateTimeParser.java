@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Parses those of PostgreSQL's date and timestamp spellings that have only one reading. */
 final class DateTimeParser {
@@ -40,6 +41,21 @@ final class DateTimeParser {
           compileSpelling(DAY + "[-/ ]*" + MONTH_NAME + "[-/, ]*" + YEAR, TIME),
           compileSpelling(YEAR + " +" + MONTH_NAME + " +" + DAY, TIME),
           Pattern.compile(WEEKDAY + MONTH_NAME + " +" + DAY + " +" + TIME + " +" + YEAR + SUFFIX));
+
+  /**
+   * Adds those of access logs and of date(1). The casts of stored plans refuse them, because they
+   * must retract the failures that they have counted.
+   */
+  private static final List<Pattern> STRICT_SPELLINGS =
+      Stream.concat(
+              SPELLINGS.stream(),
+              Stream.of(
+                  Pattern.compile(DAY + "/" + MONTH_NAME + "/" + YEAR + ":" + TIME + SUFFIX),
+                  Pattern.compile(
+                      WEEKDAY + MONTH_NAME + " +" + DAY + " +" + TIME + SUFFIX + " +" + YEAR),
+                  Pattern.compile(
+                      WEEKDAY + DAY + " +" + MONTH_NAME + " +" + TIME + SUFFIX + " +" + YEAR)))
+          .toList();
 
   private static final List<Pattern> TIME_SPELLINGS =
       List.of(
@@ -84,7 +100,7 @@ final class DateTimeParser {
               kind.getSqlName() + " value \"" + normalized + "\"");
       default -> {}
     }
-    for (Pattern spelling : SPELLINGS) {
+    for (Pattern spelling : isStrict ? STRICT_SPELLINGS : SPELLINGS) {
       Matcher fields = spelling.matcher(normalized);
       if (normalized.length() <= MAX_LENGTH && fields.matches()) {
         long day = parseDate(fields);

@@ -5,6 +5,7 @@ import static io.termflow.sql.binder.Errors.quoteName;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.function.CastContext;
@@ -17,6 +18,7 @@ import io.termflow.sql.ast.QualifiedName;
 import io.termflow.sql.ast.TypeName;
 import io.termflow.sql.logical.AggregateSignatures;
 import io.termflow.sql.logical.OrderKey;
+import io.termflow.sql.parser.SqlParser;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -160,10 +162,27 @@ final class CallBinder {
     if (arguments.size() == 1 && TypeBinder.isTypeFunction(name)) {
       return context.getCatalogTypes().bindCast(arguments.getFirst(), TypeName.of(name));
     }
+    if (name.equals("pg_input_is_valid") && arguments.size() == 2) {
+      return bindInputCheck(arguments.getFirst(), arguments.getLast());
+    }
     if (name.equals("current_time")) {
       throw TermflowException.createUnsupported(name.toUpperCase(Locale.ROOT));
     }
     return context.resolveCall(name, arguments);
+  }
+
+  private Expression bindInputCheck(Expression text, Expression typeName) {
+    if (!(context.resolveUnknown(typeName)
+        instanceof Expression.Literal(Value.BytesValue name, _))) {
+      throw TermflowException.createUnsupported(
+          "pg_input_is_valid with a type name that is not a constant");
+    }
+    TypeName type = SqlParser.parseTypeName(name.getString());
+    if (CatalogTypes.isCatalogType(type)) {
+      throw TermflowException.createUnsupported("pg_input_is_valid for type " + type.name());
+    }
+    return context.resolveCall(
+        Expressions.IS_VALID_INPUT, text, Expressions.createNull(TypeBinder.bindType(type)));
   }
 
   /** An aggregate belongs to the innermost query whose columns it names, or else to its own. */

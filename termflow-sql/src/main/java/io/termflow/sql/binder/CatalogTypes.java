@@ -89,9 +89,13 @@ final class CatalogTypes {
     this.context = context;
   }
 
+  static boolean isCatalogType(TypeName name) {
+    return TYPES_BY_NAME.containsKey(name.name());
+  }
+
   /** A stored column would accept the values of the representing type. */
   static void checkColumnType(String columnName, TypeName name) {
-    if (TYPES_BY_NAME.containsKey(name.name())) {
+    if (isCatalogType(name)) {
       throw TermflowException.createUnsupported(
           "column %s of type %s (use %s)"
               .formatted(

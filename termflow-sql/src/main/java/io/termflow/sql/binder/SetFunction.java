@@ -36,7 +36,8 @@ record SetFunction(
           "string_to_table", "string_to_array", "regexp_split_to_table", "regexp_split_to_array");
 
   static boolean isSetFunction(String name) {
-    return Set.of("generate_series", "generate_subscripts", "unnest").contains(name)
+    return Set.of("generate_series", "generate_subscripts", "regexp_matches", "unnest")
+            .contains(name)
         || ARRAY_FUNCTIONS.containsKey(name)
         || JsonSetFunctions.isDefined(name);
   }
@@ -51,6 +52,7 @@ record SetFunction(
     return switch (name) {
       case "generate_series" -> bindSeries(arguments, context);
       case "generate_subscripts" -> bindSubscripts(arguments, context);
+      case "regexp_matches" -> bindMatches(arguments, context);
       case "unnest" -> bindUnnest(arguments, context);
       default -> JsonSetFunctions.bindCall(name, arguments, context);
     };
@@ -66,6 +68,23 @@ record SetFunction(
 
   SetFunction withProjection(Function<Expression, List<Expression>> newProjection) {
     return new SetFunction(sourceName, arguments, type, newProjection);
+  }
+
+  /** Arrays have one dimension, so each match is an element in its text form. */
+  private static SetFunction bindMatches(List<Expression> arguments, BindContext context) {
+    if (arguments.size() < 2
+        || arguments.size() > 3
+        || !arguments.stream()
+            .allMatch(
+                argument ->
+                    FunctionResolver.canCast(
+                        argument.type(), DataType.TEXT, CastContext.IMPLICIT))) {
+      throw createUndefined("regexp_matches", arguments);
+    }
+    Expression flags = arguments.size() == 3 ? arguments.getLast() : Expressions.createText("");
+    return expandArray(
+            context.resolveCall(Expressions.ALL_MATCHES, arguments.get(0), arguments.get(1), flags))
+        .withProjection(match -> List.of(context.resolveCast(match, DataType.TEXT_ARRAY)));
   }
 
   private static SetFunction bindSubscripts(List<Expression> arguments, BindContext context) {

@@ -2,7 +2,10 @@ package io.termflow.sql.parser;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.sql.ast.ExpressionNode;
+import io.termflow.sql.ast.QueryNode;
 import io.termflow.sql.ast.StatementNode;
+import io.termflow.sql.ast.TypeName;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -45,6 +48,19 @@ public final class SqlParser {
       }
     }
     return statements;
+  }
+
+  /** Parses the name of a type, as a function's argument gives it. */
+  public static TypeName parseTypeName(String text) {
+    List<StatementNode> statements = parseStatements("SELECT CAST(NULL AS " + text + "\n)");
+    if (statements.size() == 1
+        && statements.getFirst() instanceof StatementNode.Query(QueryNode query)
+        && query.body() instanceof QueryNode.Select select
+        && select.items().size() == 1
+        && select.items().getFirst().expression() instanceof ExpressionNode.Cast cast) {
+      return cast.type();
+    }
+    throw new TermflowException(SqlState.SYNTAX_ERROR, "invalid type name \"" + text + "\"");
   }
 
   private static StatementNode parseStatement(List<SqlToken> tokens, String sql) {
