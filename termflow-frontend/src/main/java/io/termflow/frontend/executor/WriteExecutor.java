@@ -125,6 +125,16 @@ final class WriteExecutor {
     return appendRows("INSERT 0", table, returning);
   }
 
+  /** Returns the relations that the statement's query reads, also through materialized views. */
+  private List<Relation> listInputs() {
+    List<Relation> inputs = new ArrayList<>(execution.getRelations());
+    execution
+        .views
+        .views()
+        .forEach(view -> inputs.addAll(execution.plan.catalog().listUpstream(view)));
+    return inputs;
+  }
+
   private ReturningClause createReturningClause() {
     if (writeId != null || (block != null && transaction.isCoveredByWriteId())) {
       // A repeat would return values that were not stored.
@@ -352,7 +362,7 @@ final class WriteExecutor {
           }
           Result result = statement.apply(writes);
           transaction.recordRequest(writes, table, digest.getValue());
-          transaction.recordInputs(writes, execution.getRelations());
+          transaction.recordInputs(writes, listInputs());
           return result;
         };
     execution.cancellation.throwIfCanceled();

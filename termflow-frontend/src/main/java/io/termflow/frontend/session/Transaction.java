@@ -19,7 +19,9 @@ import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.model.Relation;
 import io.termflow.sql.ast.StatementNode;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -47,8 +49,11 @@ public final class Transaction {
   /** The relations and columns that an early publication has renamed instead of dropping them. */
   private final List<String> retainedNames = new ArrayList<>();
 
-  /** The committed tables that a repeated write of the batch has read. */
-  private final List<Relation.Table> uncopiedTables = new ArrayList<>();
+  /** The committed tables that the batch's writes with an id have read. */
+  private final Set<Relation.Table> readTables = new LinkedHashSet<>();
+
+  /** Those of {@link #readTables} whose rows can have gone into a repeated write. */
+  private final Set<Relation.Table> uncopiedTables = new LinkedHashSet<>();
 
   private @Nullable TransactionBlock block;
   private @Nullable Start start;
@@ -134,7 +139,10 @@ public final class Transaction {
 
   /** Returns whether a definition is its whole transaction, so that it need not be staged. */
   public boolean isSingleStatement() {
-    return block == null && !hasChanges() && session.batch.isLastStatement();
+    return block == null
+        && !hasChanges()
+        && uncopiedTables.isEmpty()
+        && session.batch.isLastStatement();
   }
 
   /** Returns whether an earlier statement's write id covers the next write. */
@@ -188,8 +196,10 @@ public final class Transaction {
                         && !ProvisionalIds.isProvisional(input))
             .map(Relation.Table.class::cast)
             .toList();
-    if (!tables.isEmpty() && pending.findOriginal() != null) {
-      uncopiedTables.addAll(tables);
+    readTables.addAll(tables);
+    // The rows can have passed through a table that the batch has created.
+    if (!inputs.isEmpty() && !readTables.isEmpty() && pending.findOriginal() != null) {
+      uncopiedTables.addAll(readTables);
     }
   }
 
@@ -532,6 +542,7 @@ public final class Transaction {
     scope = null;
     hasCommittedEarly = false;
     retainedNames.clear();
+    readTables.clear();
     uncopiedTables.clear();
     if (block == null) {
       startMicros = null;
