@@ -26,3 +26,19 @@ SELECT code, sum(CASE WHEN bound > 3 THEN 1.5 ELSE bound END) OVER (PARTITION BY
 
 -- Grouping sets of keyed tables
 SELECT a.kind, b.kind, grouping(a.kind, b.kind), count(*), avg(a.bound), max(b.code) FROM items a JOIN items b USING (bound) GROUP BY CUBE (a.kind, b.kind)
+
+-- Joins with constant rows
+SELECT i, count(*), sum(n * i) FROM events, generate_series(1, 5) i WHERE at > now() - INTERVAL '10 seconds' GROUP BY 1
+SELECT v.label, v.rate::text, count(*) FROM (VALUES ('new', 'open', 0.5), ('paid', NULL, 1), ('paid', 'done', 1.25), (NULL, 'x', 0)) v (state, label, rate) JOIN events e USING (state) GROUP BY 1, 2
+SELECT id, low FROM events JOIN (VALUES (0, 3), (2, 5), (2, 5)) v (low, high) ON n >= low AND n < high WHERE at > now() - INTERVAL '5 seconds'
+
+-- Hash buckets
+SELECT i.code, count(*), sum(e.amount) FROM events e JOIN items i ON e.n > i.bound AND e.latitude < i.latitude WHERE e.at > now() - INTERVAL '10 seconds' GROUP BY 1
+SELECT e.id, i.code FROM events e LEFT JOIN items i ON e.n < i.bound - 4 AND e.state <> i.kind WHERE e.at > now() - INTERVAL '5 seconds'
+SELECT id FROM events e WHERE at > now() - INTERVAL '8 seconds' AND NOT EXISTS (SELECT FROM items i WHERE i.bound BETWEEN e.n AND e.n + 1 AND i.code < e.code)
+SELECT code, bound FROM items ORDER BY bound DESC, code LIMIT 4 OFFSET 2
+SELECT bound FROM items ORDER BY bound LIMIT 5
+SELECT min(bound), max(code), count(bound), count(*) FROM items WHERE kind = 'kind 1' AND bound > 4
+SELECT e.id, i.kind FROM events e JOIN items i USING (code) WHERE e.at > now() - INTERVAL '10 seconds' ORDER BY i.bound + e.latitude, e.id LIMIT 7
+SELECT max(e.latitude + i.latitude), min(i.kind) FROM events e JOIN items i USING (code) WHERE e.at > now() - INTERVAL '10 seconds'
+SELECT id FROM events WHERE at > now() - INTERVAL '10 seconds' AND latitude > (SELECT max(latitude) FROM items WHERE bound = 3)

@@ -130,6 +130,14 @@ public final class Expressions {
   public static final String TIME_BOUNDARY = "time_boundary";
 
   /**
+   * A bigint from 1 to {@link #HASH_BUCKET_COUNT} that depends only on its arguments' stored
+   * values.
+   */
+  public static final String HASH_BUCKET = "hash_bucket";
+
+  public static final int HASH_BUCKET_COUNT = 32;
+
+  /**
    * The product of an interval or floating-point value and a bigint, as the argument of a sum. An
    * overflow yields a marker of {@code SumOverflows}.
    */

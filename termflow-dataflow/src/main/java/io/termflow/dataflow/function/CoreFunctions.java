@@ -10,6 +10,8 @@ import static io.termflow.dataflow.function.Overload.ANY;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.core.batch.BytesVector;
+import io.termflow.core.batch.Hashing;
 import io.termflow.core.batch.LongVector;
 import io.termflow.core.batch.Value;
 import io.termflow.core.batch.Vector;
@@ -24,6 +26,7 @@ import io.termflow.dataflow.value.Json;
 import io.termflow.dataflow.value.SumOverflows;
 import io.termflow.dataflow.value.Utf8;
 import io.termflow.dataflow.value.ValueOrder;
+import java.util.Arrays;
 import java.util.List;
 
 /** Casts, comparisons, and the functions that work on every type. */
@@ -119,6 +122,13 @@ final class CoreFunctions {
                           ? null
                           : TypeNames.formatType(
                               row.getLong(0), row.isNull(1) ? null : row.getInt(1)));
+      case Expressions.HASH_BUCKET ->
+          functions
+              .define(TypeKind.BIGINT, ANY)
+              .markVariadic()
+              .markNonStrict()
+              .markInfallible()
+              .computeVector(CoreFunctions::assignBuckets);
       case "num_nulls" ->
           functions
               .define(INTEGER, ANY)
@@ -181,6 +191,23 @@ final class CoreFunctions {
           "more than one row returned by a subquery used as an expression");
     }
     return true;
+  }
+
+  private static Vector assignBuckets(Arguments arguments) {
+    long[] hashes = new long[arguments.getRowCount()];
+    for (int index = 0; index < arguments.getCount(); index++) {
+      Vector vector = arguments.getVector(index);
+      for (int row = 0; row < hashes.length; row++) {
+        long word =
+            switch (vector) {
+              case LongVector longs -> longs.values()[row];
+              case BytesVector bytes -> bytes.dictionary().hashEntry(bytes.codes()[row]);
+            };
+        hashes[row] = Hashing.combineHash(hashes[row], vector.isNull(row) ? 0 : word);
+      }
+    }
+    Arrays.setAll(hashes, row -> 1 + (hashes[row] & (Expressions.HASH_BUCKET_COUNT - 1)));
+    return new LongVector(hashes, null);
   }
 
   private static long countNulls(Arguments row) {

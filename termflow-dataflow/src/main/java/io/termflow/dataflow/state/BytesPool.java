@@ -37,6 +37,7 @@ public final class BytesPool {
   private static final long NUMBERED_FLAGS = PackedBytes.FLAG | PackedBytes.UNUSED_FLAG;
 
   private static final int NUMBER_BITS = 27;
+  private static final long NUMBER_MASK = (1 << NUMBER_BITS) - 1;
   private static final int DIGIT_COUNT_SHIFT = 58;
   private static final long ENTRY_MASK = (1 << 30) - 1;
   private static final int CODE_CACHE_BITS = 10;
@@ -286,7 +287,7 @@ public final class BytesPool {
       ShortBytes.setLong(
           target,
           start + length - digitCount,
-          DigitWords.formatDigits(id & ((1 << NUMBER_BITS) - 1), digitCount));
+          DigitWords.formatDigits(id & NUMBER_MASK, digitCount));
     } else if (length <= MAX_SPLIT_LENGTH) {
       ShortBytes.setInt(target, start + length - SUFFIX_LENGTH, (int) id);
     }
@@ -361,7 +362,7 @@ public final class BytesPool {
     if (format == null || !isNumbered(firstId)) {
       return 0;
     }
-    long baseId = firstId & -(1L << NUMBER_BITS);
+    long baseId = firstId & ~NUMBER_MASK;
     for (int index = 0; index < count; index++) {
       long number = format.parseValue(data, offsets[codes[index]], offsets[codes[index] + 1]);
       if (number == NumberedText.NO_NUMBER) {
@@ -404,7 +405,21 @@ public final class BytesPool {
     return codeCount;
   }
 
+  private static boolean differOnlyInNumbers(long[] ids, int count) {
+    long differences = 0;
+    for (int index = 1; index < count; index++) {
+      differences |= ids[index] ^ ids[0];
+    }
+    return (differences & ~NUMBER_MASK) == 0;
+  }
+
   private BytesDictionary createDictionary(long[] ids, int count) {
+    if (count > 0 && isNumbered(ids[0]) && differOnlyInNumbers(ids, count)) {
+      byte[] first = getData(ids[0]);
+      int digitCount = getDigitCount(ids[0]);
+      return new NumberedText(first, 0, getLength(ids[0]) - digitCount, digitCount)
+          .createDictionary(ids, NUMBER_MASK, count);
+    }
     if (maxLength > MAX_SPLIT_LENGTH || space.getSpilledBytes() > 0) {
       int[] entries = new int[count];
       for (int code = 0; code < count; code++) {

@@ -135,7 +135,10 @@ public final class ColumnCodec {
             new NumberedText(
                 input.getBuffer(), input.skipBytes(prefixLength), prefixLength, digitCount);
         LongVector numbers = readIntegers(input, input.readByte(), count, values);
-        yield format.createVector(values, count, numbers.nulls());
+        yield new BytesVector(
+            IntStream.range(0, count).toArray(),
+            format.createDictionary(values, -1, count),
+            numbers.nulls());
       }
       case DICTIONARY -> {
         BytesVector entries = (BytesVector) readColumn(input, input.readVarInt(), values);

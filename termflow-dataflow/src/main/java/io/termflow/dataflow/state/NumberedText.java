@@ -101,17 +101,16 @@ final class NumberedText {
         target, position + prefixLength, DigitWords.formatDigits(number, digitCount));
   }
 
-  BytesVector createVector(long[] numbers, int count, boolean @Nullable [] nulls) {
+  /** Returns an entry for the bits {@code mask} of each of {@code numbers[0..count)}. */
+  BytesDictionary createDictionary(long[] numbers, long mask, int count) {
     int length = getLength();
     byte[] bytes = new byte[count * length + SLACK_BYTES];
     int[] offsets = new int[count + 1];
-    int[] codes = new int[count];
-    for (int row = 0; row < count; row++) {
-      writeValue(numbers[row], bytes, row * length);
-      offsets[row + 1] = (row + 1) * length;
-      codes[row] = row;
+    for (int entry = 0; entry < count; entry++) {
+      writeValue(numbers[entry] & mask, bytes, entry * length);
+      offsets[entry + 1] = (entry + 1) * length;
     }
-    return new BytesVector(codes, new BytesDictionary(bytes, offsets, count), nulls);
+    return new BytesDictionary(bytes, offsets, count);
   }
 
   /** Returns the last 8 bytes of a value that is not empty; a shorter one is preceded by zeros. */

@@ -159,9 +159,25 @@ public final class NearestJoinOperator implements Operator {
     int count = changedCandidates.removeInto(candidateRows);
     int[] probeGroups = new int[count];
     probes.tree.findGroups(candidates.rows.gatherKeys(candidateRows, count), probeGroups);
-    for (int index = count - 1; index >= 0; index--) {
+    // Most candidates arrive after all probes of their key.
+    int[] lastProbes = new int[count];
+    Arrays.setAll(
+        lastProbes,
+        index -> probeGroups[index] == NONE ? NONE : probes.tree.getLast(probeGroups[index]));
+    if (probes.rows.getStore().getRowCount() > 0) {
+      probes.rows.getStore().prefetchRows(lastProbes, count);
+    }
+    int matchedCount = 0;
+    for (int index = 0; index < count; index++) {
+      if (lastProbes[index] != NONE && isMatch(candidateRows[index], lastProbes[index])) {
+        probeGroups[matchedCount] = probeGroups[index];
+        candidateRows[matchedCount++] = candidateRows[index];
+      }
+    }
+    candidates.tree.prefetchNeighbours(candidateRows, matchedCount);
+    for (int index = matchedCount - 1; index >= 0; index--) {
       int first = candidateRows[index];
-      if (probeGroups[index] == NONE || visitedCandidates.get(first)) {
+      if (visitedCandidates.get(first)) {
         continue;
       }
       int end = visitChangedRun(first);

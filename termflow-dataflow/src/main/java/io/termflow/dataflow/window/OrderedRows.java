@@ -22,7 +22,7 @@ final class OrderedRows {
   /** With {@code hasTotals}, rows can be found by their weighted position. */
   OrderedRows(
       OperatorContext context, PlanNode.JoinInput input, List<SortKey> keys, boolean hasTotals) {
-    rows = new KeyedRows(context, input, false, hasTotals ? 3 : 2);
+    rows = new KeyedRows(context, input, false, RowTreap.DERIVED_WORD_COUNT + (hasTotals ? 1 : 0));
     tree =
         rows.getStore()
             .obtainDerivedIndex(

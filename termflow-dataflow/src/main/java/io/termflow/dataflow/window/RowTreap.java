@@ -10,7 +10,9 @@ import io.termflow.dataflow.state.IntList;
 import io.termflow.dataflow.state.StateStore;
 import io.termflow.dataflow.state.StateTable;
 import io.termflow.dataflow.state.TableSpec;
+import io.termflow.dataflow.state.Thresholds;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.TreeMap;
@@ -19,9 +21,9 @@ import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 
 /**
- * Keeps the rows of each key of a table in order, as a treap in their derived words. A search
- * starts at the end with the greatest values, so a row that arrives in order costs one comparison;
- * a removal costs none.
+ * Keeps the rows of each key of a table in order, as a doubly linked list in their derived words. A
+ * sample of the rows also forms a treap, which leads a search to the right part of the list. A row
+ * that arrives in order thus costs one comparison, and usually touches only its neighbour.
  */
 final class RowTreap extends DerivedIndex {
   static final int NONE = -1;
@@ -33,6 +35,17 @@ final class RowTreap extends DerivedIndex {
 
   /** The group plus 1; 0 in a row that is not linked. */
   private static final int GROUP = 3;
+
+  /** The neighbour on the left in the list; the next field has the one on the right. */
+  private static final int PREVIOUS = 4;
+
+  static final int DERIVED_WORD_COUNT = 3;
+
+  /** Without totals, one in this many rows is in the treap. It is a power of two. */
+  private static final int SAMPLE_INTERVAL = Thresholds.selectValue(8, 2);
+
+  /** An inserted row is compared with so many rows at the end of the list before the treap. */
+  private static final int END_COMPARISON_COUNT = 3;
 
   private final StateTable store;
   private final List<Integer> groupKeys;
@@ -69,7 +82,7 @@ final class RowTreap extends DerivedIndex {
     this.store = store;
     this.firstWord = firstWord;
     groupKeys = input.keys();
-    totalWord = hasTotals ? firstWord + 2 : -1;
+    totalWord = hasTotals ? firstWord + DERIVED_WORD_COUNT : -1;
     List<DataType> types = input.node().getOutputTypes();
     order = new StoredRowOrder(store, keys, types.size());
     arrivalSide = !keys.isEmpty() && keys.getFirst().isDescending() ? LEFT : RIGHT;
@@ -127,7 +140,7 @@ final class RowTreap extends DerivedIndex {
       if (group != NONE) {
         unlinkRow(row);
         groupIds[emptyGroupCount] = group;
-        emptyGroupCount += getRoot(group) == NONE ? 1 : 0;
+        emptyGroupCount += getFirst(group) == NONE ? 1 : 0;
       }
     }
     groups.deleteRows(groupIds, emptyGroupCount);
@@ -162,8 +175,16 @@ final class RowTreap extends DerivedIndex {
     }
     if (totalWord < 0) {
       store.prefetchRows(prefetchedRows, count);
-      prefetchLinks(prefetchedRows, count, PARENT);
-      prefetchLinks(prefetchedRows, count, PARENT);
+      for (int step = 1; step < END_COMPARISON_COUNT; step++) {
+        // The rows of one epoch are often out of order.
+        for (int index = 0; index < count; index++) {
+          int end = prefetchedRows[index];
+          boolean isEarlier = end != rows[index] && findSide(rows[index], end) != arrivalSide;
+          int next = isEarlier ? getNeighbour(end, arrivalSide ^ 1) : NONE;
+          prefetchedRows[index] = next == NONE ? rows[index] : next;
+        }
+        store.prefetchRows(prefetchedRows, count);
+      }
     } else {
       // Percentiles order by value, so rows arrive in no order.
       prefetchPaths(
@@ -181,9 +202,8 @@ final class RowTreap extends DerivedIndex {
   /** Overlaps the cache misses of the usual searches for the rows beside {@code rows[0..count)}. */
   void prefetchNeighbours(int[] rows, int count) {
     store.prefetchRows(rows, count);
-    prefetchLinks(rows, count, PARENT);
-    prefetchLinks(rows, count, arrivalSide);
-    prefetchLinks(prefetchedRows, count, arrivalSide ^ 1);
+    prefetchLinks(rows, count, PREVIOUS + LEFT);
+    prefetchLinks(rows, count, PREVIOUS + RIGHT);
   }
 
   /**
@@ -191,13 +211,14 @@ final class RowTreap extends DerivedIndex {
    */
   void prefetchPositions(int[] rows, int count, double fraction) {
     prefetchPaths(count, index -> rows[index], (_, node) -> getField(node, PARENT));
+    int[] changedGroups = Arrays.stream(rows, 0, count).map(this::getGroup).distinct().toArray();
     long[] remaining = new long[count];
     int[] parents = new int[count];
     // A path continues at the left child, whose total decides the direction.
     prefetchPaths(
-        count,
+        changedGroups.length,
         index -> {
-          parents[index] = getRoot(getGroup(rows[index]));
+          parents[index] = getRoot(changedGroups[index]);
           remaining[index] = (long) (fraction * (double) getTotal(parents[index]));
           return getField(parents[index], LEFT);
         },
@@ -332,58 +353,90 @@ final class RowTreap extends DerivedIndex {
   }
 
   private int findBoundary(int group, IntPredicate condition, int side) {
+    int end = getEnd(group, side);
+    if (end == NONE || condition.test(end)) {
+      return end;
+    }
     int found = NONE;
     for (int node = getRoot(group); node != NONE; ) {
       boolean isMet = condition.test(node);
       found = isMet ? node : found;
       node = getField(node, isMet ? side : side ^ 1);
     }
+    for (int node = found == NONE ? getEnd(group, side ^ 1) : getNeighbour(found, side);
+        node != end && condition.test(node);
+        node = getNeighbour(node, side)) {
+      found = node;
+    }
     return found;
   }
 
   private int getNeighbour(int row, int side) {
-    int node = row;
-    for (int child = getField(row, side); child != NONE; child = getField(child, side ^ 1)) {
-      node = child;
-    }
-    if (node != row) {
-      return node;
-    }
-    if (row == getEnd(getGroup(row), side)) {
-      return NONE;
-    }
-    int parent = getField(node, PARENT);
-    while (parent != NONE && getField(parent, side) == node) {
-      node = parent;
-      parent = getField(node, PARENT);
-    }
-    return parent;
+    return getField(row, PREVIOUS + side);
+  }
+
+  private boolean isInTreap(int row) {
+    return totalWord >= 0 || (computePriority(row) >>> Integer.SIZE & (SAMPLE_INTERVAL - 1)) == 0;
   }
 
   private void linkRow(int group, int row) {
-    store.setWord(row, firstWord, -1L);
+    int neighbour = findInsertionPoint(group, row);
+    int follower =
+        neighbour == NONE ? getEnd(group, arrivalSide ^ 1) : getNeighbour(neighbour, arrivalSide);
     setField(row, GROUP, group + 1);
+    joinRows(group, neighbour, arrivalSide, row);
+    joinRows(group, row, arrivalSide, follower);
+    if (isInTreap(row)) {
+      insertNode(group, row);
+    }
+  }
+
+  /** Returns the row on whose arrival side {@code row} belongs, or {@link #NONE}. */
+  private int findInsertionPoint(int group, int row) {
+    int node = getEnd(group, arrivalSide);
+    for (int count = 0; totalWord < 0 && count < END_COMPARISON_COUNT; count++) {
+      if (node == NONE || findSide(row, node) == arrivalSide) {
+        return node;
+      }
+      node = getNeighbour(node, arrivalSide ^ 1);
+    }
+    return findBoundary(group, other -> findSide(row, other) == arrivalSide, arrivalSide);
+  }
+
+  /** Makes {@code second} the neighbour of {@code first} on {@code side}; NONE is a list's end. */
+  private void joinRows(int group, int first, int side, int second) {
+    if (first == NONE) {
+      setEnd(group, side ^ 1, second);
+    } else {
+      setField(first, PREVIOUS + side, second);
+    }
+    if (second == NONE) {
+      setEnd(group, side, first);
+    } else {
+      setField(second, PREVIOUS + (side ^ 1), first);
+    }
+  }
+
+  /** Adds a row of the list to the treap. */
+  private void insertNode(int group, int row) {
+    store.setWord(row, firstWord, -1L);
     if (totalWord >= 0) {
       store.setWord(row, totalWord, 0);
     }
-    int parent = totalWord < 0 ? getEnd(group, arrivalSide) : NONE;
-    while (parent != NONE && findSide(row, parent) != arrivalSide) {
-      parent = getField(parent, PARENT);
-    }
-    int side = arrivalSide;
-    for (int node = parent == NONE ? getRoot(group) : getField(parent, side);
-        node != NONE;
-        node = getField(node, side)) {
-      parent = node;
-      side = findSide(row, node);
+    int parent = NONE;
+    int side = LEFT;
+    if (totalWord >= 0) {
+      // Of two adjacent nodes, exactly one lacks the child that lies between them.
+      int previous = getPrevious(row);
+      side = previous != NONE && getField(previous, RIGHT) == NONE ? RIGHT : LEFT;
+      parent = getNeighbour(row, side ^ 1);
+    } else {
+      for (int node = getRoot(group); node != NONE; node = getField(node, side)) {
+        parent = node;
+        side = findSide(row, node);
+      }
     }
     setChild(group, parent, side, row);
-    if (parent == NONE) {
-      setEnd(group, side ^ 1, row);
-    }
-    if (parent == getEnd(group, side)) {
-      setEnd(group, side, row);
-    }
     while (parent != NONE && computePriority(row) > computePriority(parent)) {
       rotateUp(row);
       parent = getField(row, PARENT);
@@ -399,17 +452,20 @@ final class RowTreap extends DerivedIndex {
     if (totalWord >= 0) {
       addToTotals(row, -getOwnWeight(row));
     }
-    int last = row == getEnd(group, RIGHT) ? getPrevious(row) : getEnd(group, RIGHT);
-    int first = row == getEnd(group, LEFT) ? getNext(row) : getEnd(group, LEFT);
-    setEnd(group, RIGHT, last);
-    setEnd(group, LEFT, first);
+    joinRows(group, getPrevious(row), RIGHT, getNext(row));
+    if (isInTreap(row)) {
+      removeNode(row);
+    }
+    setField(row, GROUP, 0);
+  }
+
+  private void removeNode(int row) {
     while (getField(row, LEFT) != NONE && getField(row, RIGHT) != NONE) {
       int left = getField(row, LEFT);
       int right = getField(row, RIGHT);
       rotateUp(computePriority(left) > computePriority(right) ? left : right);
     }
     replaceNode(row, Math.max(getField(row, LEFT), getField(row, RIGHT)));
-    setField(row, GROUP, 0);
   }
 
   private void rotateUp(int row) {

@@ -73,6 +73,9 @@ public final class PlanProperties {
                   translateKeys(getUniqueKeys(aggregate.input()), aggregate.keys()),
                   List.of(Columns.collectIds(Assignment.getColumns(aggregate.keys()))));
           case Window window -> getUniqueKeys(window.input());
+          case TableFunction function when function.ordinality() instanceof Column position ->
+              Lists.mapList(
+                  getUniqueKeys(function.input()), key -> Columns.addIds(key, List.of(position)));
           case TopN topN -> getTopNKeys(topN);
           case Join join -> getJoinKeys(join);
           default -> List.of();

@@ -51,6 +51,7 @@ final class CallBinder {
           Expressions.PARTIAL_SUM_OF_COPIES,
           Expressions.ADD_SATURATING,
           Expressions.TIME_BOUNDARY,
+          Expressions.HASH_BUCKET,
           Expressions.CAST_TO_NAME,
           Expressions.CAST_TO_CHAR,
           Expressions.CAST_TO_OID,

@@ -1,10 +1,12 @@
 package io.termflow.sql.optimizer;
 
+import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.JoinKind;
 import io.termflow.sql.analysis.Columns;
 import io.termflow.sql.analysis.Failures;
+import io.termflow.sql.analysis.JoinCondition;
 import io.termflow.sql.analysis.Lists;
 import io.termflow.sql.analysis.PartialAggregation;
 import io.termflow.sql.analysis.PlanDefect;
@@ -194,7 +196,16 @@ public final class EagerAggregation {
     Expression upperPredicate = lower.rewriteExpression(predicate);
     List<AggregateFunction> functions =
         Lists.mapList(aggregate.functions(), lower::rewriteFunction);
-    if (!lower.reducesRows()) {
+    boolean isSliding =
+        aggregate.keys().stream()
+            .noneMatch(key -> key.column().type().kind() == TypeKind.TIMESTAMPTZ);
+    // See journal/stream-side-of-joins.md.
+    if (!lower.reducesRows()
+        || (canPackRows
+            && !isOneOff
+            && isSliding
+            && !JoinCondition.split(join).listLeftKeys().isEmpty()
+            && lower.hasFineGroups())) {
       return null;
     }
     Aggregate partials = lower.createPlan();

@@ -22,9 +22,11 @@ import io.termflow.sql.logical.LogicalPlan;
 import io.termflow.sql.logical.LogicalPlan.Aggregate;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The aggregate that {@link EagerAggregation} puts below a join. It collects its keys and partial
@@ -46,6 +48,8 @@ final class LowerAggregate {
 
   private final Map<Expression, Assignment> keys = new LinkedHashMap<>();
   private final List<AggregateFunction> partials = new ArrayList<>();
+  private final Set<Expression> joinKeys = new HashSet<>();
+  private final Set<Expression> groupKeys = new HashSet<>();
   private boolean hasUnsuitableKey;
   private boolean multipliesIntervals;
 
@@ -65,6 +69,18 @@ final class LowerAggregate {
         && !PlanProperties.isUnique(input, List.copyOf(keys.keySet()));
   }
 
+  /**
+   * Returns whether the groups split the rows of a join key further, or are already the groups of
+   * the result. Few of their rows then share an epoch, and a changed group costs more than a row.
+   */
+  boolean hasFineGroups() {
+    return partials.stream().anyMatch(call -> Set.of("count", "sum").contains(call.name()))
+        && (!joinKeys.containsAll(keys.keySet())
+            || (groupKeys.containsAll(joinKeys)
+                && partials.stream()
+                    .noneMatch(call -> Set.of("min", "max").contains(call.name()))));
+  }
+
   Aggregate createPlan() {
     if (multipliesIntervals) {
       context.avoidedDefects().add(PlanDefect.ROUNDED_INTERVAL_SUM);
@@ -74,16 +90,16 @@ final class LowerAggregate {
 
   Expression rewriteJoinConjunct(Expression conjunct) {
     EquiCondition equality = EquiCondition.matchJoinKey(conjunct, inputIds);
-    return equality == null
-        ? rewriteExpression(conjunct)
-        : Expressions.createCall(
-            ((Call) conjunct).name(),
-            DataType.BOOLEAN,
-            addKey(equality.inside()),
-            equality.outside());
+    if (equality == null) {
+      return rewriteExpression(conjunct);
+    }
+    joinKeys.add(equality.inside());
+    return Expressions.createCall(
+        ((Call) conjunct).name(), DataType.BOOLEAN, addKey(equality.inside()), equality.outside());
   }
 
   Expression rewriteGroupKey(Expression key) {
+    groupKeys.add(key);
     return canComputeBelow(key) ? addKey(key) : rewriteExpression(key);
   }
 

@@ -24,11 +24,13 @@ import io.termflow.sql.normalizer.SubqueryGuards;
 import io.termflow.sql.normalizer.SubqueryHoisting;
 import io.termflow.sql.normalizer.TieBreaking;
 import io.termflow.sql.normalizer.WindowedCalls;
+import io.termflow.sql.optimizer.ConstantJoins;
 import io.termflow.sql.optimizer.DimensionChains;
 import io.termflow.sql.optimizer.EagerAggregation;
 import io.termflow.sql.optimizer.EagerTopN;
 import io.termflow.sql.optimizer.ExistenceReduction;
 import io.termflow.sql.optimizer.ExtremeJoins;
+import io.termflow.sql.optimizer.HashBuckets;
 import io.termflow.sql.optimizer.OperandDomains;
 import io.termflow.sql.physical.AdditiveJoins;
 import io.termflow.sql.physical.IgnoredDuplicates;
@@ -49,12 +51,14 @@ public final class Planner {
   private static final List<Class<?>> OPTIONAL_RULES =
       List.of(
           AdditiveJoins.class,
+          ConstantJoins.class,
           DimensionChains.class,
           EagerAggregation.class,
           EagerTopN.class,
           ExistenceReduction.class,
           ExtremeJoins.class,
           GroupingSets.class,
+          HashBuckets.class,
           IgnoredDuplicates.class,
           LookupJoinPlanner.class,
           NearestJoins.class,
@@ -148,6 +152,7 @@ public final class Planner {
             context);
     plan =
         applyRule(OperandDomains.class, new OperandDomains(context)::optimizePlan, plan, context);
+    plan = applyRule(HashBuckets.class, new HashBuckets(context)::optimizePlan, plan, context);
     plan = new ClockJoins(context).rewritePlan(plan);
     return new PhysicalPlanner(context, false).planView(plan, columns);
   }
@@ -185,6 +190,10 @@ public final class Planner {
             normalized,
             context);
     plan = new PredicatePushdown(context).optimizePlan(plan);
+    if (!isOneOff) {
+      plan =
+          applyRule(ConstantJoins.class, new ConstantJoins(context)::optimizePlan, plan, context);
+    }
     plan = applyRule(DimensionChains.class, DimensionChains::optimizePlan, plan, context);
     plan = applyRule(ExtremeJoins.class, new ExtremeJoins(context)::optimizePlan, plan, context);
     plan =
