@@ -42,3 +42,8 @@ SELECT min(bound), max(code), count(bound), count(*) FROM items WHERE kind = 'ki
 SELECT e.id, i.kind FROM events e JOIN items i USING (code) WHERE e.at > now() - INTERVAL '10 seconds' ORDER BY i.bound + e.latitude, e.id LIMIT 7
 SELECT max(e.latitude + i.latitude), min(i.kind) FROM events e JOIN items i USING (code) WHERE e.at > now() - INTERVAL '10 seconds'
 SELECT id FROM events WHERE at > now() - INTERVAL '10 seconds' AND latitude > (SELECT max(latitude) FROM items WHERE bound = 3)
+
+-- Events that each task drops before a top-N
+SELECT id, n FROM events WHERE at > now() - INTERVAL '10 seconds' AND id % 4 = 0 ORDER BY n DESC, id LIMIT 6 OFFSET 1
+SELECT id, latitude FROM events WHERE at > now() - INTERVAL '6 seconds' ORDER BY latitude, id LIMIT 2
+SELECT amount FROM events WHERE at > now() - INTERVAL '3 seconds' ORDER BY amount DESC NULLS LAST FETCH FIRST 3 ROWS WITH TIES

@@ -336,8 +336,8 @@ public sealed interface PlanNode {
   }
 
   /**
-   * Precedes an aggregate that computes one min or max per group and member of an append-only
-   * input. It may drop each row whose value follows those of {@code rankCount} members of its
+   * Precedes a top-N of an append-only input, or an aggregate of it with one min or max per group
+   * and member. It may drop each row whose value follows those of {@code rankCount} members of its
    * group, with NULL last.
    */
   @StoredName("RankFilter")

@@ -1,5 +1,7 @@
 package io.termflow.sql.physical;
 
+import static java.util.Objects.requireNonNull;
+
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
@@ -26,7 +28,16 @@ final class TopNPlanner {
     List<Integer> groupKeys = layout.addKeys(source, topN.keys()).stream().distinct().toList();
     List<SortKey> order = layout.addOrder(source, topN.order(), groupKeys);
     Map<Integer, Expression> definitions = source.addColumns(layout, usedIds, true);
-    Dataflow input = source.materializeColumns(layout, new BitSet()).colocateRows(groupKeys);
+    Dataflow input = source.materializeColumns(layout, new BitSet());
+    if (groupKeys.isEmpty()
+        && input.findPartitioning(groupKeys) == null
+        && input.isExpiringStream()
+        && context.isEnabled(TopNPruning.class)
+        && !expiresInOrder(
+            requireNonNull(input.expiry()), groupKeys, order, input.node().getOutputTypes())) {
+      input = TopNPruning.pruneEvents(input, topN, order);
+    }
+    input = input.colocateRows(groupKeys);
     Expression expiry = input.expiry();
     PlanNode node =
         expiry == null

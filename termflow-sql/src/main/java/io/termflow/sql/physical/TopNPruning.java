@@ -1,5 +1,8 @@
 package io.termflow.sql.physical;
 
+import static java.util.Objects.requireNonNull;
+
+import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.AggregateCall;
 import io.termflow.dataflow.plan.Expression;
@@ -7,14 +10,17 @@ import io.termflow.dataflow.plan.Expression.Column;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.plan.Ranking;
 import io.termflow.dataflow.plan.SortKey;
+import io.termflow.sql.analysis.Lists;
 import io.termflow.sql.analysis.PlanProperties;
+import io.termflow.sql.analysis.TemporalBounds;
 import io.termflow.sql.logical.LogicalPlan;
 import io.termflow.sql.logical.OrderKey;
+import io.termflow.sql.normalizer.Streams;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps most groups of an aggregate from reaching the top-N that ranks them. */
+/** Keeps most groups of an aggregate, or most events, from reaching the top-N that ranks them. */
 public final class TopNPruning {
   private static final int MAX_RANK_COUNT = 1024;
 
@@ -47,6 +53,44 @@ public final class TopNPruning {
                 new SortKey(column.index(), key.isDescending(), key.areNullsFirst()),
                 rankCount))
         : source;
+  }
+
+  /**
+   * Lets each task drop the rows of an expiring stream that follow enough others of the same expiry
+   * second, before a top-N without groups collects them on one task.
+   */
+  static Dataflow pruneEvents(Dataflow stream, LogicalPlan.TopN topN, List<SortKey> order) {
+    List<DataType> types = stream.node().getOutputTypes();
+    Expression expiry = requireNonNull(stream.expiry());
+    if (order.isEmpty()
+        || !types.get(order.getFirst().column()).isLong()
+        || Expressions.canFail(expiry)
+        || topN.ranking() == Ranking.DENSE_RANK
+        || topN.limit() <= 0
+        || topN.limit() > MAX_RANK_COUNT - topN.offset()
+        || !Streams.isStream(topN.input())) {
+      return stream;
+    }
+    List<Expression> columns =
+        Lists.mapList(
+            stream.getAllPositions(), position -> new Column(position, types.get(position)));
+    SortKey key = order.getFirst();
+    Expression value = columns.get(key.column());
+    PlanNode filter =
+        new PlanNode.RankFilter(
+            new PlanNode.Project(
+                stream.node(),
+                Lists.concatenate(
+                    columns,
+                    // The filter drops NULLs, so they get groups of their own, without a threshold.
+                    List.of(
+                        TemporalBounds.roundUpToSecond(expiry), Expressions.createIsNull(value)))),
+            List.of(types.size(), types.size() + 1),
+            stream.getAllPositions(),
+            key.column(),
+            key.isDescending(),
+            (int) (topN.offset() + topN.limit()));
+    return stream.withNode(new PlanNode.Project(filter, columns));
   }
 
   /**
