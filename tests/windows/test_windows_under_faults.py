@@ -65,13 +65,9 @@ def write_until(cluster, postgres, generator, stop_event):
             now = datetime.datetime.now(datetime.UTC)
             events = [create_event(generator, now) for _ in range(300)]
             truck, fleet = f"T-{generator.randrange(20):05}", f"fleet {generator.randrange(4)}"
-            change = generator.choice(
-                [
-                    f"INSERT INTO trucks VALUES ('{truck}', '{fleet}') ON CONFLICT (truck) DO UPDATE SET fleet = '{fleet}'"
-                ]
-                * 4
-                + [f"DELETE FROM trucks WHERE truck = '{truck}'"]
-            )
+            upsert = f"INSERT INTO trucks VALUES ('{truck}', '{fleet}') ON CONFLICT (truck) DO UPDATE"
+            upsert += " SET fleet = excluded.fleet"
+            change = generator.choice([upsert] * 4 + [f"DELETE FROM trucks WHERE truck = '{truck}'"])
             for server in (connection, postgres):
                 copy_events(server, events)
                 server.execute(change)
