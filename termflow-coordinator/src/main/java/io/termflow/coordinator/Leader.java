@@ -392,6 +392,7 @@ final class Leader {
             response.completeExceptionally(outcome.error());
             return;
           }
+          views.resumeEpochs(request.viewId());
           List<CompletableFuture<?>> calls = new ArrayList<>();
           for (NodeRecord worker : state.getNodes().listWorkers()) {
             Connection session = membership.findConnection(worker.getNodeId());

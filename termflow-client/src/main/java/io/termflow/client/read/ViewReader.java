@@ -83,7 +83,7 @@ public final class ViewReader {
     return new ReadResult(
         read.viewId(),
         epoch.term(),
-        epoch.epoch(),
+        epoch.getTaskEpoch(),
         taskIndex,
         epoch.checkpoints().get(taskIndex),
         read.scan(),

@@ -22,10 +22,16 @@ public final class EpochTimer {
   public EpochTimer(long nowMillis, RandomGenerator random, int fixedIntervalMillis) {
     this.random = random;
     this.fixedIntervalMillis = fixedIntervalMillis;
+    restart(nowMillis);
+  }
+
+  /** Makes the next epoch due within the default interval. */
+  public void restart(long nowMillis) {
     dueMillis =
         nowMillis
             + random.nextLong(
                 Math.max(CoordinatorTiming.MIN_EPOCH_INTERVAL.getMillis(), fixedIntervalMillis));
+    intervalMillis = 0;
   }
 
   public long getDueMillis() {

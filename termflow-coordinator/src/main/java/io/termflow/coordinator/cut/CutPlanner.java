@@ -183,6 +183,11 @@ public final class CutPlanner {
         : null;
   }
 
+  /** Returns whether the view reads another view, or is read by one. */
+  public boolean isConnected(long viewId) {
+    return dependents.containsKey(viewId) || dependentIds.containsKey(viewId);
+  }
+
   public void handleTick() {
     groups.forEach(group -> group.handleTick(context.clock().getMillis()));
   }
@@ -223,7 +228,7 @@ public final class CutPlanner {
 
   /** Offers the view's new epoch to its dependents, and starts those that can use it. */
   public void handleCommit(long viewId, EpochPlan plan, boolean hasBacklog) {
-    if (!dependents.containsKey(viewId) && !dependentIds.containsKey(viewId)) {
+    if (!isConnected(viewId)) {
       return;
     }
     if (hasBacklog) {

@@ -9,6 +9,7 @@ import io.termflow.protocol.message.MembershipMessage.NodeInfo;
 import io.termflow.protocol.message.TaskMessage.TaskId;
 import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.Checkpoint;
+import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.EntryPosition;
 import io.termflow.protocol.model.InputBinding;
 import io.termflow.protocol.model.PartitionRange;
@@ -100,7 +101,18 @@ public sealed interface Change {
   @StoredName("SuspendView")
   record SuspendView(long viewId, long term, SqlState sqlState, String error) implements Change {}
 
-  /** Requires that {@code term} is current, the next epoch, and a checkpoint of every task. */
+  /**
+   * Each of the views whose current term has committed gets one more epoch, with the same input and
+   * state. The leader names only views whose rows at {@code timeMicros} are those of their
+   * committed epoch.
+   */
+  @StoredName("CommitIdleEpochs")
+  record CommitIdleEpochs(long timeMicros, List<Long> viewIds) implements Change {}
+
+  /**
+   * Requires that {@code term} is current, the next {@linkplain CommittedEpoch#getTaskEpoch task
+   * epoch}, and a checkpoint of every task.
+   */
   @StoredName("CommitEpoch")
   record CommitEpoch(
       long viewId,

@@ -205,6 +205,7 @@ public final class ClusterState {
       boolean isApplied =
           switch (change) {
             case Change.CommitEpoch commit -> commitEpoch(commit, index, wallMicros);
+            case Change.CommitIdleEpochs commit -> commitIdleEpochs(commit, wallMicros);
             case Change.PlaceView placement -> placeView(placement, wallMicros);
             case Change.SuspendView suspension -> suspendView(suspension, wallMicros);
             case Change.AddHolder addition -> addHolder(addition, index);
@@ -263,7 +264,7 @@ public final class ClusterState {
   private boolean commitEpoch(Change.CommitEpoch commit, long index, long wallMicros) {
     ViewRecord view = findActiveView(commit.viewId(), commit.term());
     if (view == null
-        || commit.epoch() != view.getCommittedEpoch() + 1
+        || commit.epoch() + view.getIdleEpochCount() != view.getCommittedEpoch() + 1
         || view.members().isEmpty()
         || commit.checkpoints().size() != view.members().size()
         || (view.committed() != null && !continuesEpoch(view.committed(), commit))) {
@@ -272,11 +273,12 @@ public final class ClusterState {
     CommittedEpoch epoch =
         new CommittedEpoch(
             commit.term(),
-            commit.epoch(),
+            view.getCommittedEpoch() + 1,
             commit.timeMicros(),
             commit.offsets(),
             commit.checkpoints(),
-            view.getMemberIds());
+            view.getMemberIds(),
+            view.getIdleEpochCount());
     views.put(view.viewId(), view.withCommit(epoch, index));
     retainedEpochs.handleCommit(
         view,
@@ -284,6 +286,22 @@ public final class ClusterState {
         commit.timeMicros(),
         wallMicros);
     resets.endReset(view.viewId(), ResetOutcome.FINISHED, wallMicros);
+    return true;
+  }
+
+  private boolean commitIdleEpochs(Change.CommitIdleEpochs commit, long wallMicros) {
+    for (long viewId : commit.viewIds()) {
+      ViewRecord view = views.get(viewId);
+      if (view != null
+          && view.state() == ViewState.RUNNING
+          && retainedEpochs.findFailure(viewId) == null) {
+        CommittedEpoch epoch =
+            requireNonNull(view.committed()).createIdleSuccessor(commit.timeMicros());
+        // No holder has confirmed its copies since.
+        views.put(viewId, view.withHolders(epoch, view.holderIndex()));
+        retainedEpochs.handleCommit(view, null, epoch.timeMicros(), wallMicros);
+      }
+    }
     return true;
   }
 

@@ -158,7 +158,8 @@ public final class EpochHistory {
                 List.of(),
                 (epoch.checkpoints().equals(previous.checkpoints()) ? previous : epoch)
                     .checkpoints(),
-                (epoch.owners().equals(previous.owners()) ? previous : epoch).owners()),
+                (epoch.owners().equals(previous.owners()) ? previous : epoch).owners(),
+                epoch.idleEpochCount()),
             past.supersededMicros(),
             past.isRenewed()));
   }

@@ -47,7 +47,8 @@ record HolderUpdate(NodeTable nodes, Change.AddHolder addition, long index) {
             epoch.timeMicros(),
             epoch.offsets(),
             checkpoints,
-            epoch.owners()),
+            epoch.owners(),
+            epoch.idleEpochCount()),
         index);
   }
 }

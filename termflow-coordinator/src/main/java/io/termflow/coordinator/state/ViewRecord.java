@@ -38,6 +38,11 @@ public record ViewRecord(
     return committed == null ? 0 : committed.epoch();
   }
 
+  /** See {@link CommittedEpoch#idleEpochCount}. */
+  public long getIdleEpochCount() {
+    return committed == null ? 0 : committed.idleEpochCount();
+  }
+
   /** Returns the parallelism that the user chose, or 0. */
   public int getRequestedParallelism() {
     return isParallelismFixed ? parallelism : 0;

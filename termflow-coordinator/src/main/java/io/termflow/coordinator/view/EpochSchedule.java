@@ -1,6 +1,8 @@
 package io.termflow.coordinator.view;
 
 import io.termflow.coordinator.context.LeaderContext;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -21,7 +23,21 @@ final class EpochSchedule {
     this.context = context;
   }
 
+  /**
+   * Returns the views whose tasks have epochs, which follows later changes. It omits those that are
+   * idle.
+   */
+  Collection<ViewSupervisor> getViews() {
+    return Collections.unmodifiableCollection(views);
+  }
+
   void addView(ViewSupervisor view) {
+    views.add(view);
+  }
+
+  /** Adds a view that was idle, with a new phase. */
+  void restoreView(ViewSupervisor view) {
+    view.getTimer().restart(context.clock().getMillis());
     views.add(view);
   }
 

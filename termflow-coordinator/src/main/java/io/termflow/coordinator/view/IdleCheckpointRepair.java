@@ -61,7 +61,7 @@ final class IdleCheckpointRepair {
     nextCheckMillis = nowMillis + CoordinatorTiming.IDLE_REPAIR_INTERVAL.getMillis();
     List<PinnedEpoch> epochs = context.state().getRetainedEpochs().listPins();
     for (ViewRecord view : context.state().getViews()) {
-      if (view.committed() != null) {
+      if (view.committed() != null && !services.isPausing(view.viewId())) {
         epochs.add(new PinnedEpoch(view.viewId(), view.committed(), view.holderIndex()));
       }
     }

@@ -115,6 +115,20 @@ final class LoadMeter {
     }
   }
 
+  /** Records that the view had no new input at the wall time {@code checkedMicros}. */
+  void recordIdleEpoch(long nowMillis, long checkedMicros) {
+    double elapsedMillis = (double) (nowMillis - lastEpochMillis);
+    double remainder = Math.exp(-elapsedMillis / SMOOTHING_MILLIS);
+    for (int taskIndex = 0; taskIndex < busyFractions.length; taskIndex++) {
+      busyFractions[taskIndex] *= remainder;
+    }
+    latencyMillis = 0;
+    peakLatencyMillis = 0;
+    recentMaxBusyFraction = 0;
+    lastEpochMillis = nowMillis;
+    freshMicros = Math.max(freshMicros, checkedMicros);
+  }
+
   /** Returns the measured load of the task, or its equal share at another {@code taskCount}. */
   double getBusyFraction(int taskIndex, int taskCount) {
     return taskCount == busyFractions.length

@@ -12,6 +12,7 @@ import io.termflow.core.SqlState;
 import io.termflow.protocol.message.TaskMessage.FailureKind;
 import io.termflow.protocol.message.TaskMessage.TaskFailed;
 import io.termflow.protocol.timing.CoordinatorTiming;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -42,6 +43,10 @@ final class ProgressMonitor {
 
   private final LeaderContext context;
   private final Map<Long, ViewSupervisor> supervisors;
+
+  /** Idle views show nothing about the load, so shares of the views refer to these. */
+  private final Collection<ViewSupervisor> scheduledViews;
+
   private final Set<TermDriver> waitingDrivers;
   private final LongSupplier typicalLatencyMillis;
   private final DegradedWorkers degraded;
@@ -55,10 +60,12 @@ final class ProgressMonitor {
   ProgressMonitor(
       LeaderContext context,
       Map<Long, ViewSupervisor> supervisors,
+      Collection<ViewSupervisor> scheduledViews,
       Set<TermDriver> waitingDrivers,
       LongSupplier typicalLatencyMillis) {
     this.context = context;
     this.supervisors = supervisors;
+    this.scheduledViews = scheduledViews;
     this.waitingDrivers = waitingDrivers;
     this.typicalLatencyMillis = typicalLatencyMillis;
     degraded = context.membership().getDegradedWorkers();
@@ -149,7 +156,7 @@ final class ProgressMonitor {
             .mapToLong(TermDriver::getBarrierAgeMillis)
             .sorted()
             .toArray();
-    int index = ages.length - 1 - supervisors.size() / 3;
+    int index = ages.length - 1 - scheduledViews.size() / 3;
     return index < 0
         ? 0
         : Math.min(
@@ -185,10 +192,15 @@ final class ProgressMonitor {
                 .entrySet(),
             Map.Entry.comparingByValue());
     long hostedCount =
-        streamTerms().flatMap(this::streamHostIds).filter(host.getKey()::equals).count();
+        scheduledViews.stream()
+            .map(ViewSupervisor::findActiveDriver)
+            .filter(Objects::nonNull)
+            .flatMap(this::streamHostIds)
+            .filter(host.getKey()::equals)
+            .count();
     return 10 * host.getValue() >= 9L * stalledTerms.size()
         && 3 * host.getValue() >= 2 * hostedCount
-        && 2 * hostedCount <= supervisors.size()
+        && 2 * hostedCount <= scheduledViews.size()
         && degraded.degradeStalledHost(host.getKey());
   }
 

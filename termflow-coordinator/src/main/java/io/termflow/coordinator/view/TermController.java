@@ -41,7 +41,8 @@ import org.jspecify.annotations.Nullable;
  * <p>While ADOPTING it collects open barriers and acknowledgements but starts no epoch, because a
  * member that has not reported may hold a barrier of the previous leader. ENDED ignores every
  * event, and every phase ignores duplicates and the messages of other terms. The tasks whose
- * acknowledgements a commit needs are fixed by the term's placement.
+ * acknowledgements a commit needs are fixed by the term's placement. Epochs have their {@linkplain
+ * CommittedEpoch#getTaskEpoch numbers for workers}.
  */
 final class TermController {
   static final int MAX_OPEN_EPOCHS = 2;
@@ -96,7 +97,7 @@ final class TermController {
     viewId = view.viewId();
     term = view.term();
     taskCount = view.members().size();
-    committedEpoch = view.getCommittedEpoch();
+    committedEpoch = view.getCommittedEpoch() - view.getIdleEpochCount();
     proposedEpoch = committedEpoch;
     CommittedEpoch committed = view.committed();
     if (committed != null) {
@@ -107,6 +108,16 @@ final class TermController {
 
   Phase getPhase() {
     return phase;
+  }
+
+  /** Returns whether the term has committed, and no epoch is open or due. */
+  boolean isQuiescent() {
+    return phase == Phase.RUNNING && hasTermCommitted && openEpochs.isEmpty() && !isEpochDue;
+  }
+
+  /** Later epochs have at least this time. */
+  void advanceTime(long timeMicros) {
+    latestTimeMicros = Math.max(latestTimeMicros, timeMicros);
   }
 
   boolean canOpenEpoch() {

@@ -67,6 +67,7 @@ final class TermDriver {
   private final Map<Integer, HolderPolicy> sentPolicies = new HashMap<>();
   private @Nullable ResetStatus unfinishedReset;
   private boolean isStopped;
+  private boolean mayBarrierBeLast;
   private long urgentCommitEndMillis;
   private long pauseEndMillis = Long.MIN_VALUE;
   private long commitMicros;
@@ -134,7 +135,8 @@ final class TermDriver {
     if (isPaused()) {
       return null;
     }
-    ViewRecord view = requireNonNull(context.state().findView(initialView.viewId()));
+    mayBarrierBeLast = services.isQuiet(getViewId());
+    ViewRecord view = getView();
     boolean isFirstEpoch =
         openEpoch == null && view.getCommittedEpoch() == initialView.getCommittedEpoch();
     return services
@@ -142,8 +144,55 @@ final class TermDriver {
         .planEpoch(new CutPlanner.Request(view.viewId(), openEpoch, isRebuilding && isFirstEpoch));
   }
 
-  private long getClientEpoch(long epoch) {
-    return context.state().getClientEpoch(initialView.viewId(), epoch);
+  private long getClientEpoch(long taskEpoch) {
+    return context.state().getClientEpoch(getViewId(), taskEpoch + getView().getIdleEpochCount());
+  }
+
+  private ViewRecord getView() {
+    return requireNonNull(context.state().findView(getViewId()));
+  }
+
+  /**
+   * Returns whether the view may become idle now: its tasks expect that, and nothing is in
+   * progress.
+   */
+  boolean canBecomeIdle() {
+    return isActive() && mayBarrierBeLast && !isPaused() && controller.isQuiescent();
+  }
+
+  /** Call it before an idle epoch with {@code timeMicros} is proposed. */
+  void advanceTime(long timeMicros) {
+    controller.advanceTime(timeMicros);
+  }
+
+  void announceToStandbys() {
+    standbys.handleCommit(getViewId(), sentPolicies);
+  }
+
+  /**
+   * Returns whether every chunk of the committed epoch has the copies that the task's policy asks
+   * for, on usable workers.
+   */
+  boolean hasAllCopies() {
+    ViewRecord view = getView();
+    NodeTable nodes = context.state().getNodes();
+    List<Checkpoint> checkpoints = requireNonNull(view.committed()).checkpoints();
+    for (int taskIndex = 0; taskIndex < checkpoints.size(); taskIndex++) {
+      HolderPolicy policy = sentPolicies.get(taskIndex);
+      for (Checkpoint.ChunkRange range : checkpoints.get(taskIndex).ranges()) {
+        if (policy == null
+            || range.holders().size() < policy.copyCount()
+            || !range.holders().stream()
+                .allMatch(
+                    nodeId ->
+                        nodes.hasKeptStorage(nodeId, view.holderIndex())
+                            && nodes.getNode(nodeId).isAlive()
+                            && !nodes.getNode(nodeId).isDraining())) {
+          return false;
+        }
+      }
+    }
+    return true;
   }
 
   boolean canOpenEpoch() {
@@ -239,14 +288,16 @@ final class TermDriver {
 
   /** Ends the term if it depends on a lost checkpoint, its own or an input's. */
   void checkForLoss() {
-    ViewRecord view = requireNonNull(context.state().findView(initialView.viewId()));
+    ViewRecord view = getView();
     long epoch = view.getCommittedEpoch();
     if ((!(isRebuilding && epoch == initialView.getCommittedEpoch())
             && CheckpointLocations.needsRebuild(context.state(), view))
         || CheckpointLocations.isInputLost(context.state(), view, epoch + 1)) {
       handleEvent(
           new TermEvent.ResetRequired(
-              "a checkpoint that epoch " + getClientEpoch(epoch + 1) + " needs is lost"));
+              "a checkpoint that epoch "
+                  + context.state().getClientEpoch(getViewId(), epoch + 1)
+                  + " needs is lost"));
     }
   }
 
@@ -312,7 +363,8 @@ final class TermDriver {
                   getPartitionCounts(),
                   meter.getMinRowLimit(),
                   context.state().getRetainedEpochs().hasHistory(initialView.viewId()),
-                  getFreshness()));
+                  getFreshness(),
+                  mayBarrierBeLast));
       case TermAction.DeployTask(int taskIndex) -> deployTask(taskIndex);
       case TermAction.EndTerm end -> endHandler.accept(end);
       case TermAction.ProposePin(Change.PinEpochs pin) -> proposePin(pin);
@@ -334,7 +386,7 @@ final class TermDriver {
                           proposal, context.clock().getMillis(), context.loop().getWallMicros());
                       commitMicros =
                           Math.max(0, context.loop().getWallMicros() - proposal.startMicros());
-                      standbys.handleCommit(initialView.viewId(), sentPolicies);
+                      announceToStandbys();
                       logCommit(proposal);
                       logResetEnd(proposal, eventMicros);
                       failures = proposal.failures();
@@ -345,6 +397,9 @@ final class TermDriver {
                       services.handleCommit(initialView.viewId());
                     }
                     handleEvent(new TermEvent.CommitDecided(outcome.isApplied()));
+                    if (canBecomeIdle()) {
+                      services.offerIdleView(getViewId());
+                    }
                   });
     }
   }
@@ -427,7 +482,7 @@ final class TermDriver {
       handleEvent(
           new TermEvent.ResetRequired(
               "the checkpoint of epoch "
-                  + getClientEpoch(initialView.getCommittedEpoch())
+                  + context.state().getClientEpoch(getViewId(), initialView.getCommittedEpoch())
                   + " is lost"));
     } else {
       sendToTask(taskIndex, createDeployment(taskIndex));
@@ -451,7 +506,7 @@ final class TermDriver {
       restored =
           new CommittedEpoch(
               restored.term(),
-              restored.epoch(),
+              restored.getTaskEpoch(),
               restored.timeMicros(),
               restored.offsets(),
               List.of(),
@@ -475,7 +530,7 @@ final class TermDriver {
         view.plan(),
         catalog.listInputTables(view.id()),
         members.stream().map(member -> nodes.getNode(member.nodeId()).toEndpoint()).toList(),
-        restored,
+        restored == null ? null : restored.toTaskEpoch(),
         List.copyOf(checkpointWorkers.values()),
         holders,
         task.term() == getTerm() ? exceededLimitBytes : 0);
@@ -509,7 +564,7 @@ final class TermDriver {
 
   private List<String> listPreferredHolders(int taskIndex) {
     NodeTable nodes = context.state().getNodes();
-    ViewRecord view = requireNonNull(context.state().findView(initialView.viewId()));
+    ViewRecord view = getView();
     return CheckpointLocations.listHolders(nodes, view, taskIndex);
   }
 

@@ -72,8 +72,22 @@ public final class ViewRegistry implements Membership.Listener {
 
     Freshness getFreshness(long viewId);
 
-    /** Gives the view the default epoch interval for a while, unless its own is shorter. */
+    /**
+     * Gives the view the default epoch interval for a while, unless its own is shorter, and ends
+     * its idleness.
+     */
     void expediteEpochs(long viewId);
+
+    /**
+     * Returns whether the view runs, and waits for its next epoch as long as its freshness allows.
+     */
+    boolean isPausing(long viewId);
+
+    /** Returns whether the view can become idle, if its next epoch has no input either. */
+    boolean isQuiet(long viewId);
+
+    /** The view's tasks have no open epoch, and know that none may follow. */
+    void offerIdleView(long viewId);
 
     /** Places all views that need it, after the events that are pending. */
     void schedulePlacement();
@@ -107,6 +121,7 @@ public final class ViewRegistry implements Membership.Listener {
   private final WarmUpScheduler warmUps;
   private final CutPlanner cuts;
   private final EpochSchedule schedule;
+  private final IdleViews idleViews;
   private final IdleCheckpointRepair idleRepair;
   private final ProgressMonitor progressMonitor;
   private @Nullable HolderSelector holderSelector;
@@ -121,13 +136,20 @@ public final class ViewRegistry implements Membership.Listener {
   public ViewRegistry(LeaderContext context, LogClient log, Consumer<Long> changeListener) {
     this.context = context;
     this.changeListener = changeListener;
-    progressMonitor =
-        new ProgressMonitor(context, supervisors, waitingDrivers, this::getTypicalLatencyMillis);
     schedule = new EpochSchedule(context);
+    progressMonitor =
+        new ProgressMonitor(
+            context,
+            supervisors,
+            schedule.getViews(),
+            waitingDrivers,
+            this::getTypicalLatencyMillis);
     idleRepair = new IdleCheckpointRepair(context, services);
     warmUps = new WarmUpScheduler(context, supervisors.values());
     mover = new TaskMover(context, supervisors, this::createPlacer);
-    cuts = new CutPlanner(context, log, new PlannedViews());
+    PlannedViews plannedViews = new PlannedViews();
+    cuts = new CutPlanner(context, log, plannedViews);
+    idleViews = new IdleViews(context, log, services, schedule, plannedViews::getEpochTimeMicros);
   }
 
   /** Returns the epochs of the view whose chunks only this leader knows to be needed. */
@@ -149,6 +171,7 @@ public final class ViewRegistry implements Membership.Listener {
   /** Ends the use of the replicated state, which another leader changes from now on. */
   public void stop() {
     isStopped = true;
+    idleViews.stop();
   }
 
   private ViewSupervisor addSupervisor(ViewRecord view) {
@@ -185,11 +208,18 @@ public final class ViewRegistry implements Membership.Listener {
         if (view != null) {
           ViewSupervisor supervisor = addSupervisor(view);
           cuts.synchronizeWithCatalog();
+          context
+              .state()
+              .listInputViews(createdId)
+              .forEach(input -> services.expediteEpochs(input.viewId()));
           supervisor.synchronizeWithRecord(true);
         }
       }
-      case DropRelations _, CatalogMessage.AlterSchema _, CatalogMessage.PublishTables _ ->
-          removeDroppedViews();
+      case DropRelations _, CatalogMessage.PublishTables _ -> removeDroppedViews();
+      case CatalogMessage.AlterSchema alteration -> {
+        removeDroppedViews();
+        resumeEpochs(alteration.relationId());
+      }
       case CatalogMessage.ReplaceViews replacement -> {
         removeDroppedViews();
         replacement.replacementIds().values().forEach(this::handleNewDefinition);
@@ -204,7 +234,10 @@ public final class ViewRegistry implements Membership.Listener {
       case CatalogMessage.SetErrorPolicy(long viewId, _) -> services.handleViewChange(viewId);
       case SetParallelism(long viewId, _) ->
           requireNonNull(supervisors.get(viewId)).synchronizeWithRecord(true);
-      case SetDraining _ -> invalidateHolders();
+      case SetDraining _ -> {
+        invalidateHolders();
+        idleViews.checkViews();
+      }
       case SetRetention _,
           CatalogMessage.SetPartitionCount _,
           AttachKafkaSource _,
@@ -234,6 +267,7 @@ public final class ViewRegistry implements Membership.Listener {
 
   private void removeSupervisor(long viewId) {
     ViewSupervisor supervisor = requireNonNull(supervisors.remove(viewId));
+    idleViews.removeView(supervisor);
     schedule.removeView(supervisor);
     supervisor.stopDriver();
 
@@ -292,12 +326,20 @@ public final class ViewRegistry implements Membership.Listener {
     }
   }
 
+  /** Ends the view's idleness after a change that takes effect with its next barrier. */
+  public void resumeEpochs(long viewId) {
+    if (supervisors.containsKey(viewId)) {
+      services.expediteEpochs(viewId);
+    }
+  }
+
   public void pauseViews(CatalogMessage.PauseViews request) {
     for (long viewId : request.viewIds()) {
       ViewSupervisor supervisor = supervisors.get(viewId);
       TermDriver driver = supervisor == null ? null : supervisor.findActiveDriver();
       if (driver != null) {
         driver.pauseEpochs(request.durationMillis());
+        services.expediteEpochs(viewId);
       }
     }
   }
@@ -341,12 +383,12 @@ public final class ViewRegistry implements Membership.Listener {
   }
 
   /**
-   * Returns the median over the views of their recent peak commit latency. Only epochs that commit
-   * count, so a silent worker does not raise it.
+   * Returns the median over the views that are not idle of their recent peak commit latency. Only
+   * epochs that commit count, so a silent worker does not raise it.
    */
   public long getTypicalLatencyMillis() {
     long[] latencies =
-        supervisors.values().stream()
+        schedule.getViews().stream()
             .mapToLong(supervisor -> supervisor.getMeter().getPeakLatencyMillis())
             .sorted()
             .toArray();
@@ -409,6 +451,7 @@ public final class ViewRegistry implements Membership.Listener {
     for (ViewSupervisor supervisor : supervisors.values()) {
       supervisor.checkMember(worker.getNodeId());
     }
+    idleViews.checkViews();
     services.schedulePlacement();
   }
 
@@ -421,7 +464,7 @@ public final class ViewRegistry implements Membership.Listener {
   public void handleTick() {
     long nowMillis = context.clock().getMillis();
     while (schedule.pollDueView() instanceof ViewSupervisor supervisor) {
-      if (!cuts.isPacingView(supervisor.getViewId())) {
+      if (!cuts.isPacingView(supervisor.getViewId()) && idleViews.needsEpoch(supervisor)) {
         supervisor.handleEvent(new TermEvent.EpochDue());
       }
       if (supervisor.needsPlacement()) {
@@ -429,6 +472,7 @@ public final class ViewRegistry implements Membership.Listener {
       }
     }
     cuts.handleTick();
+    idleViews.handleTick();
     for (int count = 0; count < MAX_HOLDER_UPDATES_PER_TICK && !holderUpdates.isEmpty(); count++) {
       holderUpdates.remove().run();
     }
@@ -562,9 +606,27 @@ public final class ViewRegistry implements Membership.Listener {
     }
 
     @Override
+    public boolean isPausing(long viewId) {
+      ViewSupervisor supervisor = requireNonNull(supervisors.get(viewId));
+      return supervisor.isRunning()
+          && supervisor.getIdleMillis() < supervisor.getFreshness().getPauseMillis();
+    }
+
+    @Override
+    public boolean isQuiet(long viewId) {
+      return idleViews.isQuiet(requireNonNull(supervisors.get(viewId)));
+    }
+
+    @Override
+    public void offerIdleView(long viewId) {
+      idleViews.offerView(requireNonNull(supervisors.get(viewId)));
+    }
+
+    @Override
     public void expediteEpochs(long viewId) {
       ViewSupervisor supervisor = requireNonNull(supervisors.get(viewId));
       supervisor.expediteEpochs();
+      idleViews.removeView(supervisor);
       schedule.rescheduleView(supervisor);
     }
 

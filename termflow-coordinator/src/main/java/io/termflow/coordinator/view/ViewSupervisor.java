@@ -23,6 +23,7 @@ import io.termflow.protocol.message.TaskMessage.FenceView;
 import io.termflow.protocol.message.TaskMessage.TaskFailed;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.Freshness;
+import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.ViewState;
 import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.ArrayList;
@@ -54,6 +55,11 @@ final class ViewSupervisor {
   private @Nullable TermDriver driver;
   private LoadMeter meter;
   private Freshness freshness = Freshness.DEFAULT;
+  private List<PartitionRange> committedOffsets = List.of();
+
+  /** When the view last committed new input, or was expedited. */
+  private long lastActivityMillis;
+
   private long expeditedEndMillis;
   private List<Member> unfencedMembers = List.of();
   private List<String> previousMemberIds = List.of();
@@ -125,7 +131,16 @@ final class ViewSupervisor {
         : freshness.combineWith(Freshness.DEFAULT);
   }
 
+  /**
+   * Returns whether the view has had neither input nor any other reason for an epoch for a while.
+   */
+  boolean isQuiet() {
+    return context.clock().getMillis() - lastActivityMillis
+        >= CoordinatorTiming.IDLE_DELAY.getMillis();
+  }
+
   void expediteEpochs() {
+    lastActivityMillis = context.clock().getMillis();
     expeditedEndMillis =
         context.clock().getMillis() + CoordinatorTiming.EXPEDITED_PERIOD.getMillis();
   }
@@ -371,10 +386,15 @@ final class ViewSupervisor {
   }
 
   void handleCommit() {
+    List<PartitionRange> offsets = requireNonNull(getView().committed()).offsets();
+    if (!offsets.equals(committedOffsets)) {
+      committedOffsets = offsets;
+      lastActivityMillis = context.clock().getMillis();
+    }
     demand.handleCommit();
     unusedEpoch = move == null ? getView().getCommittedEpoch() : 0;
     if (move != null && findActiveDriver() != null) {
-      move.handleCommit(requireNonNull(getView().committed()));
+      move.handleCommit(requireNonNull(getView().committed()).toTaskEpoch());
       if (!move.areMembersUsable()) {
         // The cause of the move persists, and starts another.
         move.dropStandbys();
@@ -394,6 +414,7 @@ final class ViewSupervisor {
   private void handleTermEnd(TermAction.EndTerm end) {
     ViewRecord view = getView();
     long nowMillis = context.clock().getMillis();
+    services.expediteEpochs(viewId);
     resetCause = truncateText(end.cause());
     if (view.state() == ViewState.RUNNING
         && meter.getAgeMillis(nowMillis) - meter.getIdleMillis(nowMillis)

@@ -125,7 +125,9 @@ class TermControllerTest {
       TermController controller = createController(phase);
       RunningTask task = createRunningTask(1, TIME_MICROS);
       Barrier barrier =
-          task.openBarriers().getFirst().withSettings(Map.of(3L, 6), 0, false, Freshness.DEFAULT);
+          task.openBarriers()
+              .getFirst()
+              .withSettings(Map.of(3L, 6), 0, false, Freshness.DEFAULT, false);
 
       sendEvent(
           controller,

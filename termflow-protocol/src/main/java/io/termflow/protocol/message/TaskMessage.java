@@ -139,6 +139,7 @@ public sealed interface TaskMessage extends Message {
    * @param minRowLimit the task's row limit for this epoch is at least this
    * @param hasSubscribers whether the task should keep the recent changes of its result
    * @param freshness applies to the task from this barrier on
+   * @param mayBeLast whether the view can become idle after this epoch, so that no barrier follows
    */
   record Barrier(
       TaskId task,
@@ -148,11 +149,12 @@ public sealed interface TaskMessage extends Message {
       EpochInput input,
       long minRowLimit,
       boolean hasSubscribers,
-      Freshness freshness)
+      Freshness freshness,
+      boolean mayBeLast)
       implements TaskMessage {
     public Barrier(
         TaskId task, long epoch, long timeMicros, long committedEpoch, EpochInput input) {
-      this(task, epoch, timeMicros, committedEpoch, input, 0, false, Freshness.DEFAULT);
+      this(task, epoch, timeMicros, committedEpoch, input, 0, false, Freshness.DEFAULT, false);
     }
 
     /** Adds what is no part of the epoch's plan, and can differ when the barrier is repeated. */
@@ -160,7 +162,8 @@ public sealed interface TaskMessage extends Message {
         Map<Long, Integer> partitionCounts,
         long rowCount,
         boolean isSubscribed,
-        Freshness newFreshness) {
+        Freshness newFreshness,
+        boolean canBeLast) {
       return new Barrier(
           task,
           epoch,
@@ -169,7 +172,8 @@ public sealed interface TaskMessage extends Message {
           partitionCounts.isEmpty() ? input : input.withPartitionCounts(partitionCounts),
           rowCount,
           isSubscribed,
-          newFreshness);
+          newFreshness,
+          canBeLast);
     }
   }
 

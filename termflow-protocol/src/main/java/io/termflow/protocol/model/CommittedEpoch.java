@@ -1,5 +1,6 @@
 package io.termflow.protocol.model;
 
+import io.termflow.core.schema.Added;
 import java.util.List;
 
 /**
@@ -10,6 +11,8 @@ import java.util.List;
  *     that its input views read
  * @param checkpoints by task index
  * @param owners the id of the worker that ran each task
+ * @param idleEpochCount how many of the epochs up to this one the coordinator has committed without
+ *     the tasks
  */
 public record CommittedEpoch(
     long term,
@@ -17,9 +20,48 @@ public record CommittedEpoch(
     long timeMicros,
     List<PartitionRange> offsets,
     List<Checkpoint> checkpoints,
-    List<String> owners) {
+    List<String> owners,
+    @Added long idleEpochCount) {
   /** For how long a transaction can read an epoch after it has pinned it. */
   public static final long PIN_MILLIS = 30_000;
+
+  /** An epoch of a view that has never been idle. */
+  public CommittedEpoch(
+      long term,
+      long epoch,
+      long timeMicros,
+      List<PartitionRange> offsets,
+      List<Checkpoint> checkpoints,
+      List<String> owners) {
+    this(term, epoch, timeMicros, offsets, checkpoints, owners, 0);
+  }
+
+  /**
+   * Returns the number under which workers know this epoch's state. They do not count idle epochs.
+   */
+  public long getTaskEpoch() {
+    return epoch - idleEpochCount;
+  }
+
+  /** Returns this epoch with its number for workers. */
+  public CommittedEpoch toTaskEpoch() {
+    return new CommittedEpoch(term, getTaskEpoch(), timeMicros, offsets, checkpoints, owners);
+  }
+
+  /**
+   * Returns the next epoch, with the same input and state, and at least the time {@code
+   * minTimeMicros}.
+   */
+  public CommittedEpoch createIdleSuccessor(long minTimeMicros) {
+    return new CommittedEpoch(
+        term,
+        epoch + 1,
+        Math.max(timeMicros, minTimeMicros),
+        offsets,
+        checkpoints,
+        owners,
+        idleEpochCount + 1);
+  }
 
   /** Returns the state that task {@code taskIndex} of {@code taskCount} has after a restore. */
   public long estimateTaskBytes(int taskIndex, int taskCount) {

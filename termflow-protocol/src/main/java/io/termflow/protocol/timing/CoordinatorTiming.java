@@ -61,6 +61,14 @@ public enum CoordinatorTiming implements Timing {
    * {@link #LONG_POLL_TIMEOUT}.
    */
   EXPEDITED_PERIOD(2000),
+  /** A view without input for this long becomes idle. */
+  IDLE_DELAY(5000),
+  /** The interval of an idle view's check for lost copies, which also renews its standbys. */
+  IDLE_CHECK_INTERVAL(10_000),
+  /**
+   * If the log does not report its end offsets in this time, the views' tasks ask it themselves.
+   */
+  IDLE_POLL_TIMEOUT(600),
   MIN_CUT_TIMEOUT(100),
   MAX_CUT_TIMEOUT(1000),
   /** A term that commits for this long clears the record of the failures before it. */

@@ -4,6 +4,7 @@ import io.termflow.coordinator.state.Change;
 import io.termflow.coordinator.state.ClusterState;
 import io.termflow.coordinator.state.LogEntry;
 import io.termflow.protocol.model.Address;
+import io.termflow.protocol.model.ViewState;
 import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeEnvironment;
@@ -75,6 +76,11 @@ final class CommitObserver implements ConsensusGroup.Factory {
                 commit.viewId(),
                 state.findView(commit.viewId()).committed(),
                 commit.failedRow() != null);
+        case Change.CommitIdleEpochs commit ->
+            commit.viewIds().stream()
+                .map(state::findView)
+                .filter(view -> view != null && view.state() == ViewState.RUNNING)
+                .forEach(view -> history.addIdleCommit(view.viewId(), view.committed()));
         case Change.AddHolder addition ->
             history
                 .getHolderChanges()

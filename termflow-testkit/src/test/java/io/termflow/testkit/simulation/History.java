@@ -54,6 +54,7 @@ final class History {
   private final List<Read> reads = new ArrayList<>();
   private final HolderChanges holderChanges = new HolderChanges();
   private final Map<Long, Long> lostEpochs = new HashMap<>();
+  private final Map<Long, Set<Long>> idleEpochs = new HashMap<>();
   private final Set<Long> droppedViewIds = new HashSet<>();
   private final Map<Long, NavigableMap<Long, CommittedEpoch>> epochsByView = new HashMap<>();
 
@@ -167,8 +168,16 @@ final class History {
     lostEpochs.put(viewId, epoch);
   }
 
+  void addIdleCommit(long viewId, CommittedEpoch epoch) {
+    addCommit(viewId, epoch, false);
+    idleEpochs.computeIfAbsent(viewId, _ -> new HashSet<>()).add(epoch.epoch());
+  }
+
+  /** An idle epoch has the checkpoint of the previous one, so it is lost if that is. */
   boolean isLost(long viewId, long epoch) {
-    return epoch <= lostEpochs.getOrDefault(viewId, -1L);
+    return idleEpochs.getOrDefault(viewId, Set.of()).contains(epoch)
+        ? isLost(viewId, epoch - 1)
+        : epoch <= lostEpochs.getOrDefault(viewId, -1L);
   }
 
   void addRead(View view, CommittedEpoch epoch, List<Batch> batches) {

@@ -69,6 +69,7 @@ final class HolderChanges {
         epoch.timeMicros(),
         epoch.offsets(),
         checkpoints,
-        epoch.owners());
+        epoch.owners(),
+        epoch.idleEpochCount());
   }
 }

@@ -67,6 +67,7 @@ final class SimulatedClient {
   private int pendingCount;
   private int largeStatementCount;
   private boolean isStopping;
+  private long writePauseEndMillis = Long.MIN_VALUE / 2;
 
   SimulatedClient(SimulatedProcess process, History history) {
     this.history = history;
@@ -190,7 +191,7 @@ final class SimulatedClient {
                 producer == null ? null : new WriteId(producer, sequence)),
         result -> {
           history.addWrite(new History.Write(Workload.EVENTS.id(), result, events, 0, null));
-          scheduleNext(400, () -> writeEvents(producer, sequence + 1, keyCount, mayPoison));
+          scheduleWrite(400, () -> writeEvents(producer, sequence + 1, keyCount, mayPoison));
         });
   }
 
@@ -201,7 +202,7 @@ final class SimulatedClient {
         new WriteId("labels", sequence),
         key,
         label,
-        () -> scheduleNext(600, () -> writeLabels(sequence + 1, keyCount)));
+        () -> scheduleWrite(600, () -> writeLabels(sequence + 1, keyCount)));
   }
 
   /** A null {@code label} deletes the key. */
@@ -289,6 +290,23 @@ final class SimulatedClient {
 
   void subscribe(History.View view) {
     new SimulatedSubscriber(loop, this, reader, history, view).requestStep();
+  }
+
+  /** The repeating writers start no statement for {@code durationMillis}. */
+  void pauseWrites(long durationMillis) {
+    writePauseEndMillis = loop.getMonotonicMillis() + durationMillis;
+  }
+
+  private void scheduleWrite(long maxDelayMillis, Runnable write) {
+    scheduleNext(
+        maxDelayMillis,
+        () -> {
+          if (loop.getMonotonicMillis() < writePauseEndMillis) {
+            scheduleWrite(maxDelayMillis, write);
+          } else {
+            write.run();
+          }
+        });
   }
 
   void scheduleNext(long maxDelayMillis, Runnable action) {

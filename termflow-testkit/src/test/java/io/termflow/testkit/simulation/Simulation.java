@@ -43,10 +43,12 @@ import java.util.stream.IntStream;
  * the {@link FaultScenarios}, and the others overlap all kinds of faults. Every run checks its
  * {@link History}, and that every view commits all writes once the faults end (P5). Every
  * thousandth seed has 400 workers and 300 views. Up to two seeds in five have views on views and a
- * subscriber. From {@link #FIRST_FRESHNESS_SEED} on, the views have random freshness options.
+ * subscriber. From {@link #FIRST_FRESHNESS_SEED} on, the views have random freshness options. From
+ * {@link #FIRST_IDLE_SEED} on, they are idle when the faults begin instead.
  */
 final class Simulation {
   static final long FIRST_FRESHNESS_SEED = 1_000_000;
+  static final long FIRST_IDLE_SEED = 2_000_000;
 
   /** The first three keep a view within {@link #MAX_COMMIT_GAP_MILLIS}. */
   private static final long[] FRESHNESS_MILLIS = {0, 500, 1000, 1000, 4000, 60_000};
@@ -64,6 +66,7 @@ final class Simulation {
   private final boolean hasLargeStatements;
   private final boolean usesRowFiles;
   private final boolean hasMixedFreshness;
+  private final boolean hasIdlePeriod;
   private final boolean checksRetention;
   private final FaultScenarios.Kind scenario;
   private final Map<String, WorkerNode> workers = new TreeMap<>();
@@ -81,7 +84,8 @@ final class Simulation {
     isLarge = seed % 1000 == 0;
     isContained = seed % 3 == 0;
     usesRowFiles = seed % 11 < 4;
-    hasMixedFreshness = seed >= FIRST_FRESHNESS_SEED;
+    hasIdlePeriod = seed >= FIRST_IDLE_SEED;
+    hasMixedFreshness = seed >= FIRST_FRESHNESS_SEED && !hasIdlePeriod;
     int coordinatorCount = layout.nextInt(4) == 0 ? 1 : 3;
     int logServerCount = layout.nextInt(3) == 0 ? 1 : seed % 7 == 1 ? 6 : 3;
     hasLargeStatements = !isLarge && layout.nextInt(25) == 0;
@@ -230,6 +234,11 @@ final class Simulation {
       clients.getLast().subscribe(views.get(random.nextInt(views.size())));
     }
     cluster.runFor(random.nextLong(1500));
+    if (hasIdlePeriod) {
+      long pauseMillis = 7000 + random.nextLong(15_000);
+      clients.forEach(client -> client.pauseWrites(pauseMillis));
+      cluster.runFor(7000);
+    }
     FaultInjector faults =
         new FaultInjector(cluster, machines, this::startNode, administrator, views, trace);
     cluster.runFor(random.nextLong(1500));

@@ -18,6 +18,11 @@ class SimulationTest {
   }
 
   @Test
+  void keepsEveryPromiseWithIdleViews() {
+    assertEquals(Map.of(), SimulationRunner.runSeeds(Simulation.FIRST_IDLE_SEED + 1, 200));
+  }
+
+  @Test
   void repeatsARunFromItsSeed() {
     for (long seed = 1; seed <= 5; seed++) {
       assertEquals(

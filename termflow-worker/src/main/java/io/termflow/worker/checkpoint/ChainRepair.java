@@ -74,6 +74,12 @@ final class ChainRepair {
     }
   }
 
+  void startIfExpired() {
+    if (!isCancelled && loop.getMonotonicMillis() >= confirmationExpiryMillis) {
+      startIfNeeded();
+    }
+  }
+
   void cancel() {
     isCancelled = true;
   }

@@ -129,6 +129,10 @@ public final class CheckpointWriter {
     holders.setFreshness(freshness);
   }
 
+  public void verifyCopiesIfDue() {
+    repair.startIfExpired();
+  }
+
   public long countPendingBytes() {
     return pendingBytes;
   }

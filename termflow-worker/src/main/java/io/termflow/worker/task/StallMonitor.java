@@ -43,7 +43,11 @@ final class StallMonitor {
   }
 
   void handleTick() {
-    if (task.isStopped() || task.isPausing() || task.getCommittedEpoch() != lastCommittedEpoch) {
+    boolean isPausing = task.isPausing();
+    if (isPausing) {
+      task.verifyCopiesIfDue();
+    }
+    if (task.isStopped() || isPausing || task.getCommittedEpoch() != lastCommittedEpoch) {
       lastCommittedEpoch = task.getCommittedEpoch();
       stalledTickCount = 0;
       checkpointTickCount = 0;

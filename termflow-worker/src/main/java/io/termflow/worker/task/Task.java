@@ -271,7 +271,7 @@ final class Task implements Scheduler.Job {
     rowLimit.handleCommit(
         committedEpoch,
         barrierMillis - Math.min(pauseMillis, barrierMillis - acknowledgementMillis));
-    pauseMillis = freshness.getPauseMillis();
+    pauseMillis = barrier.mayBeLast() ? Long.MAX_VALUE : freshness.getPauseMillis();
     openBarriers.removeIf(open -> open.epoch() <= committedEpoch);
     openAcknowledgements.removeIf(open -> open.epoch() <= committedEpoch);
     channels.discardCommittedData(committedEpoch);
@@ -284,6 +284,14 @@ final class Task implements Scheduler.Job {
       }
       services.scheduler().wakeJob(this);
     }
+  }
+
+  /**
+   * Between epochs, does the periodic check of the checkpoint's copies that otherwise follows an
+   * epoch.
+   */
+  void verifyCopiesIfDue() {
+    checkpoints.verifyCopiesIfDue();
   }
 
   void updateHolders(HolderPolicy policy) {
