@@ -48,14 +48,14 @@ STATEMENTS = [
     "SELECT jsonb_agg(n::oid) FROM generate_series(1, 1) n",
     "SELECT 1.5::oid",
 ]
+    """SELECT x::int FROM (SELECT '4'::"char" AS x) s""",
+    "SELECT to_jsonb(x) FROM (SELECT 12::oid AS x) s",
+    "SELECT x = -1 FROM (SELECT (-1)::oid AS x) s",
 # Only a cast is known to have a catalog type, and PostgreSQL drops the fraction of the interval.
 REFUSED_STATEMENTS = {
     "CREATE TABLE t (x name)": "0A000",
     'CREATE TABLE t (x "char"[])': "0A000",
     "CREATE TABLE t (x oid)": "0A000",
-    """SELECT x::int FROM (SELECT '4'::"char" AS x) s""": "0A000",
-    "SELECT to_jsonb(x) FROM (SELECT 12::oid AS x) s": "0A000",
-    "SELECT x = -1 FROM (SELECT (-1)::oid AS x) s": "0A000",
     """SELECT '\u00e9'::"char" > 'z'::"char" """: "0A000",
     "SELECT interval '01:00 1.5 days'": "22007",
 }

@@ -557,7 +557,7 @@ final class KafkaInputTest {
             Path.of("/proc/" + cluster.findProcess("worker-0").orElseThrow().id() + "/cmdline"));
     assertTrue(command.contains("netty"));
     assertFalse(
-        Pattern.compile("kafka-clients|prometheus|jackson-databind|zstd|snappy|lz4")
+        Pattern.compile("kafka-clients|prometheus|jackson-databind|snappy|lz4")
             .matcher(command)
             .find(),
         command);

@@ -3,7 +3,6 @@ package io.termflow.frontend.statement;
 import io.termflow.core.budget.HeapSizes;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.compatibility.ClientQueries;
-import io.termflow.frontend.write.RequestDigest;
 import io.termflow.protocol.model.Relation;
 import io.termflow.sql.ast.StatementNode;
 import io.termflow.sql.ast.UtilityStatement;

@@ -15,6 +15,7 @@ import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.cluster.ProvisionalIds;
 import io.termflow.frontend.memory.MemoryPool;
 import io.termflow.frontend.service.Services;
+import io.termflow.frontend.statement.RequestDigest;
 import io.termflow.protocol.message.LogMessage.CheckedMutation;
 import io.termflow.protocol.message.LogMessage.ConflictAction;
 import io.termflow.protocol.message.LogMessage.DeleteRows;

@@ -1,5 +1,6 @@
 package io.termflow.frontend.write;
 
+import io.termflow.frontend.statement.RequestDigest;
 import io.termflow.protocol.message.LogMessage.WriteId;
 import java.util.HashMap;
 import java.util.Map;

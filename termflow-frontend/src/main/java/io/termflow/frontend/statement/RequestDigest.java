@@ -1,4 +1,4 @@
-package io.termflow.frontend.write;
+package io.termflow.frontend.statement;
 
 import io.termflow.core.batch.Value;
 import java.nio.ByteBuffer;
