@@ -47,3 +47,10 @@ SELECT id FROM events WHERE at > now() - INTERVAL '10 seconds' AND latitude > (S
 SELECT id, n FROM events WHERE at > now() - INTERVAL '10 seconds' AND id % 4 = 0 ORDER BY n DESC, id LIMIT 6 OFFSET 1
 SELECT id, latitude FROM events WHERE at > now() - INTERVAL '6 seconds' ORDER BY latitude, id LIMIT 2
 SELECT amount FROM events WHERE at > now() - INTERVAL '3 seconds' ORDER BY amount DESC NULLS LAST FETCH FIRST 3 ROWS WITH TIES
+
+-- Partial aggregates below a join
+SELECT i.kind, count(*), count(e.state), sum(e.n), sum(e.amount)::text, max(e.at), min(e.amount), sum(i.bound) FROM events e JOIN items i USING (code) WHERE e.at > now() - INTERVAL '12 seconds' GROUP BY 1
+SELECT i.kind, count(e.id), avg(e.n) FROM events e LEFT JOIN items i ON i.code = 'ITEM-' || (9990 + e.id % 2) WHERE e.at > now() - INTERVAL '5 seconds' GROUP BY 1
+SELECT e.code, i.bound, sum(e.amount) FILTER (WHERE e.n > 2) FROM events e JOIN items i USING (code) WHERE e.at BETWEEN now() - INTERVAL '9 seconds' AND now() - INTERVAL '2 seconds' GROUP BY 1, 2
+SELECT count(*), sum(e.n) FROM events e JOIN items i ON i.bound = e.id % 2 WHERE e.at > now() - INTERVAL '7 seconds' AND extract(second FROM e.at - now())::integer % 3 <> 0
+SELECT e.latitude * 0, count(*), sum(e.id), max(e.latitude) FROM events e JOIN items i USING (code) WHERE e.at > now() - INTERVAL '7 seconds' GROUP BY 1

@@ -135,7 +135,7 @@ public final class Expressions {
    */
   public static final String HASH_BUCKET = "hash_bucket";
 
-  public static final int HASH_BUCKET_COUNT = 32;
+  public static final int HASH_BUCKET_COUNT = 16;
 
   /**
    * The product of an interval or floating-point value and a bigint, as the argument of a sum. An

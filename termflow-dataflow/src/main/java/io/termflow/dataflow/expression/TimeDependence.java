@@ -19,6 +19,7 @@ public final class TimeDependence {
               PlanNode.Exchange _,
               PlanNode.TableFunction _,
               PlanNode.RankFilter _,
+              PlanNode.PartialAggregate _,
               PlanNode.TopCandidates _,
               PlanNode.AdditiveJoin _,
               PlanNode.KeyedTable _ ->

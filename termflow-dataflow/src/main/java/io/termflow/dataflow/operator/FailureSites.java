@@ -120,6 +120,10 @@ public final class FailureSites {
       case PlanNode.Project project ->
           Expressions.substituteColumns(
               expiry, column -> project.expressions().get(column.index()));
+      case PlanNode.PartialAggregate aggregate ->
+          Expressions.collectColumns(expiry).length() <= aggregate.groupKeys().size()
+              ? Expressions.remapColumns(expiry, aggregate.groupKeys()::get)
+              : null;
       case PlanNode.TableFunction function ->
           Expressions.collectColumns(expiry).length() <= function.input().getOutputTypes().size()
               ? expiry

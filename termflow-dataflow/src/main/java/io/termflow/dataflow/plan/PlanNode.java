@@ -350,6 +350,27 @@ public sealed interface PlanNode {
       int rankCount)
       implements Unary {}
 
+  /**
+   * Emits the group keys and the calls for any subsets of each group of an append-only input, which
+   * together have each row once. It stores nothing. Results have LONG types, with the
+   * representation of their arguments; a sum must have room for {@link #MAX_GROUP_ROW_COUNT} rows.
+   */
+  @StoredName("PartialAggregate")
+  record PartialAggregate(PlanNode input, List<Integer> groupKeys, List<AggregateCall> calls)
+      implements Unary {
+    public static final int MAX_GROUP_ROW_COUNT = 1_000_000;
+
+    @Override
+    public List<DataType> getOutputTypes() {
+      return toAggregate().getOutputTypes();
+    }
+
+    /** Returns the aggregate that has one row for each whole group. */
+    public Aggregate toAggregate() {
+      return new Aggregate(input, groupKeys, calls, true, null, List.of());
+    }
+  }
+
   /** May omit each row of an aggregate that follows {@code rankCount} others by {@code key}. */
   @StoredName("TopCandidates")
   record TopCandidates(Aggregate input, SortKey key, int rankCount) implements Unary {}

@@ -26,6 +26,7 @@ import io.termflow.dataflow.operator.TemporalFilterOperator;
 import io.termflow.dataflow.operator.aggregate.AdditiveJoinOperator;
 import io.termflow.dataflow.operator.aggregate.AggregateOperator;
 import io.termflow.dataflow.operator.aggregate.PackedJoinOperator;
+import io.termflow.dataflow.operator.aggregate.PartialAggregateOperator;
 import io.termflow.dataflow.operator.aggregate.SlidingAggregateOperator;
 import io.termflow.dataflow.operator.topn.FirstRowOperator;
 import io.termflow.dataflow.operator.topn.RankFilterOperator;
@@ -306,6 +307,7 @@ final class ProgramBuilder {
       case PlanNode.AdditiveJoin join -> new AdditiveJoinOperator(context, join, isInputReduced);
       case PlanNode.SlidingAggregate aggregate ->
           new SlidingAggregateOperator(context, aggregate, isInputReduced);
+      case PlanNode.PartialAggregate aggregate -> new PartialAggregateOperator(context, aggregate);
       case PlanNode.Delay delay -> new DelayOperator(context, delay);
       case PlanNode.PackedJoin join -> new PackedJoinOperator(context, join);
       case PlanNode.RankFilter filter -> new RankFilterOperator(context, filter);

@@ -1,13 +1,27 @@
 package io.termflow.sql.analysis;
 
+import io.termflow.dataflow.plan.Expression.Column;
 import io.termflow.dataflow.value.SumOverflows;
 import io.termflow.sql.logical.AggregateFunction;
 import java.util.BitSet;
 
-/** The calls of a plan that produce or consume the markers of {@link SumOverflows}. */
+/** The partial aggregates of a plan, and the calls that handle markers of {@link SumOverflows}. */
 public final class PartialSums {
   private final BitSet partialIds = new BitSet();
   private final BitSet mergeIds = new BitSet();
+  private final BitSet subsetKeyIds = new BitSet();
+
+  /**
+   * Declares a constant group key that stands for an arbitrary subset of each group, so that no
+   * rule takes the other keys for unique.
+   */
+  public void addSubsetKey(Column key) {
+    subsetKeyIds.set(key.index());
+  }
+
+  public boolean isSubsetKey(Column key) {
+    return subsetKeyIds.get(key.index());
+  }
 
   void addPartial(AggregateFunction function) {
     partialIds.set(function.column().index(), canOverflow(function));

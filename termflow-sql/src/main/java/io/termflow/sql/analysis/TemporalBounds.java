@@ -177,6 +177,17 @@ public record TemporalBounds(@Nullable Expression validFrom, @Nullable Expressio
         : Expressions.canFail(bound);
   }
 
+  /** Returns whether the expiry is a column plus at most {@code micros}. */
+  public boolean expiresWithin(long micros) {
+    return expiry instanceof Call sum
+        && isAddition(sum)
+        && sum.arguments().getFirst() instanceof Expression.Column
+        && getInterval(sum.arguments().getLast()) instanceof Interval shift
+        && shift.months() == 0
+        && shift.days() == 0
+        && shift.micros() <= micros;
+  }
+
   public List<Expression> listBounds() {
     return Stream.of(validFrom, expiry).filter(Objects::nonNull).toList();
   }

@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ScaledBranches {
   private static final int MAX_SCALE_COUNT = 3;
-  private static final int MAX_LONG_PRECISION = 18;
 
   private final PlannerContext context;
 
@@ -59,7 +58,12 @@ public final class ScaledBranches {
     context.appliedRules().add(ScaledBranches.class);
     Expression total = null;
     for (int scale : scales) {
-      DataType type = DataType.ofNumeric(MAX_LONG_PRECISION, scale);
+      DataType type =
+          branches.stream()
+              .map(Expression::type)
+              .filter(branchType -> branchType.scale() == scale)
+              .max(Comparator.comparingInt(DataType::precision))
+              .orElseThrow();
       Expression part =
           mapBranches(
               argument,
@@ -158,7 +162,7 @@ public final class ScaledBranches {
     if (value instanceof Literal(Value.BytesValue bytes, _)) {
       BigDecimal number = Numerics.fromValue(bytes, type);
       int precision = Math.max(number.precision(), number.scale());
-      return number.scale() < 0 || precision > MAX_LONG_PRECISION
+      return number.scale() < 0 || precision > DataType.MAX_LONG_PRECISION
           ? null
           : new Literal(
               Value.of(number.unscaledValue().longValue()),

@@ -50,6 +50,9 @@ public final class ConstantJoins {
           LogicalPlan stream = isLeft ? join.left() : join.right();
           LogicalPlan pairs =
               Streams.isStream(stream)
+                      // A join would not evaluate such a column for a row without a match.
+                      && stream.getColumns().stream()
+                          .noneMatch(column -> Failures.canFailInside(column, stream))
                   ? appendRows(
                       stream,
                       isLeft ? join.right() : join.left(),

@@ -13,6 +13,7 @@ import io.termflow.sql.analysis.PlanDefect;
 import io.termflow.sql.analysis.PlanProperties;
 import io.termflow.sql.analysis.PlannerContext;
 import io.termflow.sql.analysis.Plans;
+import io.termflow.sql.analysis.TemporalBounds;
 import io.termflow.sql.logical.AggregateFunction;
 import io.termflow.sql.logical.Assignment;
 import io.termflow.sql.logical.LogicalPlan;
@@ -34,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  * group instead of one per event, and a hot key is reduced before it is exchanged.
  */
 public final class EagerAggregation {
+  /** Partial groups take a row per epoch, and sliding ones a smaller pane per second. */
+  private static final long MAX_PACKED_WINDOW_MICROS = 600_000_000;
+
   private final PlannerContext context;
   private final boolean isOneOff;
 
@@ -136,6 +140,24 @@ public final class EagerAggregation {
     return null;
   }
 
+  private boolean hasShortWindow(LogicalPlan stream) {
+    if (stream instanceof Filter filter) {
+      for (Expression conjunct : Expressions.splitConjuncts(filter.predicate())) {
+        if (TemporalBounds.solvePredicate(conjunct, context) instanceof TemporalBounds bounds
+            && bounds.expiresWithin(MAX_PACKED_WINDOW_MICROS)) {
+          return true;
+        }
+      }
+    }
+    List<LogicalPlan> inputs = Plans.getInputs(stream);
+    return !inputs.isEmpty() && inputs.stream().allMatch(this::hasShortWindow);
+  }
+
+  private static boolean readsTable(LogicalPlan plan) {
+    return plan instanceof LogicalPlan.Scan
+        || Plans.getInputs(plan).stream().anyMatch(EagerAggregation::readsTable);
+  }
+
   /**
    * Exchanges the last two keyed tables that an input joins; returns null if that is not possible.
    */
@@ -165,6 +187,16 @@ public final class EagerAggregation {
       Join join,
       boolean isLeft,
       boolean allowsOperandKeys) {
+    return pushToInput(aggregate, predicate, join, isLeft, allowsOperandKeys, !isOneOff);
+  }
+
+  private @Nullable LogicalPlan pushToInput(
+      Aggregate aggregate,
+      Expression predicate,
+      Join join,
+      boolean isLeft,
+      boolean allowsOperandKeys,
+      boolean maySplitGroups) {
     LogicalPlan other = isLeft ? join.right() : join.left();
     LogicalPlan input = isLeft ? join.left() : join.right();
     if (join.kind().hasRightColumns()
@@ -181,12 +213,23 @@ public final class EagerAggregation {
             && Streams.isStream(input)
             && Streams.usesNow(input)
             && Streams.readsOnlyKeyedTables(other);
+    // A changed sliding group costs several packed rows, and many keys rarely repeat in an epoch.
+    boolean splitsGroups =
+        maySplitGroups
+            && canPackRows
+            && (isLeft || join.kind() == JoinKind.INNER)
+            && hasShortWindow(input)
+            && readsTable(other)
+            && !JoinCondition.split(join).listLeftKeys().isEmpty()
+            && aggregate.keys().stream()
+                .noneMatch(key -> key.column().type().kind() == TypeKind.TIMESTAMPTZ);
     LowerAggregate lower =
         new LowerAggregate(
             context,
             input,
             isLeft ? join.kind().isRightPreserved() : join.kind().isLeftPreserved(),
-            allowsOperandKeys && Streams.hasRowPerEvent(input) && !canPackRows);
+            allowsOperandKeys && Streams.hasRowPerEvent(input) && !canPackRows,
+            splitsGroups);
     List<Assignment> keys =
         Lists.mapList(
             aggregate.keys(),
@@ -196,17 +239,11 @@ public final class EagerAggregation {
     Expression upperPredicate = lower.rewriteExpression(predicate);
     List<AggregateFunction> functions =
         Lists.mapList(aggregate.functions(), lower::rewriteFunction);
-    boolean isSliding =
-        aggregate.keys().stream()
-            .noneMatch(key -> key.column().type().kind() == TypeKind.TIMESTAMPTZ);
-    // See journal/stream-side-of-joins.md.
-    if (!lower.reducesRows()
-        || (canPackRows
-            && !isOneOff
-            && isSliding
-            && !JoinCondition.split(join).listLeftKeys().isEmpty()
-            && lower.hasFineGroups())) {
+    if (!lower.reducesRows()) {
       return null;
+    }
+    if (splitsGroups && !lower.canSplitGroups()) {
+      return pushToInput(aggregate, predicate, join, isLeft, allowsOperandKeys, false);
     }
     Aggregate partials = lower.createPlan();
     // These would fail for rows without a match too. A view without a window needs the rule to

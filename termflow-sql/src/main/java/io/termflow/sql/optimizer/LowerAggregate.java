@@ -22,7 +22,6 @@ import io.termflow.sql.logical.LogicalPlan;
 import io.termflow.sql.logical.LogicalPlan.Aggregate;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +35,9 @@ final class LowerAggregate {
   /** A numeric of more digits is assumed to differ in most rows of a group. */
   private static final int MAX_KEY_PRECISION = 6;
 
+  /** A long holds the sum of the most rows of a {@code PartialAggregate} with so many digits. */
+  private static final int MAX_SUMMED_PRECISION = 12;
+
   private final PlannerContext context;
   private final LogicalPlan input;
   private final BitSet inputIds;
@@ -46,15 +48,22 @@ final class LowerAggregate {
   /** Whether a value that is neither a join key nor a group key may become a key. */
   private final boolean allowsOperandKeys;
 
+  /** Whether the plan may have several rows for one group; see {@link #canSplitGroups}. */
+  private final boolean splitsGroups;
+
   private final Map<Expression, Assignment> keys = new LinkedHashMap<>();
   private final List<AggregateFunction> partials = new ArrayList<>();
-  private final Set<Expression> joinKeys = new HashSet<>();
-  private final Set<Expression> groupKeys = new HashSet<>();
   private boolean hasUnsuitableKey;
   private boolean multipliesIntervals;
+  private boolean hasWideSum;
 
   LowerAggregate(
-      PlannerContext context, LogicalPlan input, boolean isPadded, boolean allowsOperandKeys) {
+      PlannerContext context,
+      LogicalPlan input,
+      boolean isPadded,
+      boolean allowsOperandKeys,
+      boolean splitsGroups) {
+    this.splitsGroups = splitsGroups;
     this.allowsOperandKeys = allowsOperandKeys;
     this.context = context;
     this.input = input;
@@ -69,37 +78,40 @@ final class LowerAggregate {
         && !PlanProperties.isUnique(input, List.copyOf(keys.keySet()));
   }
 
-  /**
-   * Returns whether the groups split the rows of a join key further, or are already the groups of
-   * the result. Few of their rows then share an epoch, and a changed group costs more than a row.
-   */
-  boolean hasFineGroups() {
-    return partials.stream().anyMatch(call -> Set.of("count", "sum").contains(call.name()))
-        && (!joinKeys.containsAll(keys.keySet())
-            || (groupKeys.containsAll(joinKeys)
-                && partials.stream()
-                    .noneMatch(call -> Set.of("min", "max").contains(call.name()))));
+  /** Returns whether a {@code PartialAggregate} can compute the calls, and one of them adds up. */
+  boolean canSplitGroups() {
+    return !hasWideSum
+        && partials.stream().anyMatch(call -> Set.of("count", "sum").contains(call.name()))
+        && partials.stream()
+            .allMatch(
+                call ->
+                    call.column().type().isLong() && ValueOrder.isCanonical(call.column().type()));
   }
 
   Aggregate createPlan() {
     if (multipliesIntervals) {
       context.avoidedDefects().add(PlanDefect.ROUNDED_INTERVAL_SUM);
     }
-    return new Aggregate(input, List.copyOf(keys.values()), partials);
+    List<Assignment> allKeys = new ArrayList<>(keys.values());
+    if (splitsGroups) {
+      allKeys.add(context.createAssignment(Expressions.TRUE));
+      context.partialSums().addSubsetKey(allKeys.getLast().column());
+    }
+    return new Aggregate(input, allKeys, partials);
   }
 
   Expression rewriteJoinConjunct(Expression conjunct) {
     EquiCondition equality = EquiCondition.matchJoinKey(conjunct, inputIds);
-    if (equality == null) {
-      return rewriteExpression(conjunct);
-    }
-    joinKeys.add(equality.inside());
-    return Expressions.createCall(
-        ((Call) conjunct).name(), DataType.BOOLEAN, addKey(equality.inside()), equality.outside());
+    return equality == null
+        ? rewriteExpression(conjunct)
+        : Expressions.createCall(
+            ((Call) conjunct).name(),
+            DataType.BOOLEAN,
+            addKey(equality.inside()),
+            equality.outside());
   }
 
   Expression rewriteGroupKey(Expression key) {
-    groupKeys.add(key);
     return canComputeBelow(key) ? addKey(key) : rewriteExpression(key);
   }
 
@@ -191,6 +203,23 @@ final class LowerAggregate {
   }
 
   private Column addPartial(AggregateFunction function) {
+    if (splitsGroups && function.name().equals("sum")) {
+      DataType type = function.arguments().getFirst().type();
+      boolean isInteger = type.kind() == TypeKind.SMALLINT || type.kind() == TypeKind.INTEGER;
+      if (isInteger
+          || (type.kind() == TypeKind.NUMERIC
+              && type.isLong()
+              && type.precision() <= MAX_SUMMED_PRECISION)) {
+        DataType sumType =
+            isInteger
+                ? DataType.BIGINT
+                : DataType.ofNumeric(DataType.MAX_LONG_PRECISION, type.scale());
+        partials.add(
+            new AggregateFunction(context.createColumn(sumType), "sum", function.arguments()));
+        return partials.getLast().column();
+      }
+      hasWideSum = true;
+    }
     partials.addAll(PartialAggregation.split(List.of(function), context).partials());
     return partials.getLast().column();
   }

@@ -1,8 +1,11 @@
 package io.termflow.sql.physical;
 
+import static java.util.Objects.requireNonNull;
+
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.AggregateCall;
+import io.termflow.dataflow.plan.ColumnLists;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Column;
 import io.termflow.dataflow.plan.PlanNode;
@@ -55,6 +58,10 @@ final class AggregatePlanner {
   }
 
   Dataflow planAggregate(Dataflow input, Aggregate aggregate, BitSet usedIds) {
+    if (aggregate.keys().stream()
+        .anyMatch(key -> context.partialSums().isSubsetKey(key.column()))) {
+      return planSubsets(input, aggregate);
+    }
     // A canonical key can print differently, so the result shows one of the original values.
     List<Assignment> keys = new ArrayList<>();
     List<AggregateFunction> functions = new ArrayList<>(aggregate.functions());
@@ -107,6 +114,75 @@ final class AggregatePlanner {
       }
     }
     return merged.withDefinitions(results);
+  }
+
+  /** Aggregates rows that expire in the same second, as far as one task and epoch have them. */
+  private Dataflow planSubsets(Dataflow source, Aggregate aggregate) {
+    Map<Integer, Expression> definitions = new TreeMap<>();
+    if (!source.isExpiringStream()) {
+      Lists.concatenate(
+              aggregate.keys(),
+              Lists.mapList(aggregate.functions(), AggregatePlanner::aggregateSingleRow))
+          .forEach(
+              output ->
+                  definitions.put(
+                      output.column().index(), source.resolveColumns(output.expression())));
+      return source.withDefinitions(definitions);
+    }
+    Layout layout = new Layout();
+    for (Assignment key : aggregate.keys()) {
+      // Equal keys with different representations may stay apart, so none is canonicalized.
+      Expression value = source.resolveColumns(key.expression());
+      definitions.put(
+          key.column().index(),
+          value instanceof Expression.Literal
+              ? value
+              : new Column(layout.addColumn(value), value.type()));
+    }
+    Column expiry =
+        new Column(
+            layout.addColumn(TemporalBounds.roundUpToSecond(requireNonNull(source.expiry()))),
+            DataType.TIMESTAMPTZ);
+    int keyCount = layout.getExpressions().size();
+    List<AggregateCall> calls = new ArrayList<>();
+    for (AggregateFunction function : aggregate.functions()) {
+      addCall(function, source, layout, keyCount, calls, definitions);
+    }
+    return new Dataflow(
+        new PlanNode.PartialAggregate(
+            source.materializeColumns(layout, new BitSet()).node(),
+            ColumnLists.createRange(keyCount),
+            calls),
+        definitions,
+        expiry,
+        true,
+        List.of());
+  }
+
+  /** Appends the call unless {@code calls} has it, and defines its column. */
+  private void addCall(
+      AggregateFunction function,
+      Dataflow source,
+      Layout layout,
+      int keyCount,
+      List<AggregateCall> calls,
+      Map<Integer, Expression> definitions) {
+    int argument =
+        function.arguments().isEmpty()
+            ? -1
+            : layout.addColumn(source.resolveColumns(function.arguments().getFirst()));
+    AggregateCall call =
+        new AggregateCall(
+            AggregateCall.Kind.valueOf(function.name().toUpperCase(Locale.ROOT)),
+            argument,
+            function.column().type(),
+            /* hasCompactState= */ function.name().equals("sum"),
+            context.isEnabled(PartialSums.class) && context.partialSums().isPartial(function));
+    if (!calls.contains(call)) {
+      calls.add(call);
+    }
+    definitions.put(
+        function.column().index(), new Column(keyCount + calls.indexOf(call), call.type()));
   }
 
   private static boolean areExtremesOfOneValue(List<AggregateFunction> functions) {
@@ -176,23 +252,7 @@ final class AggregatePlanner {
     }
     List<AggregateCall> calls = new ArrayList<>();
     for (AggregateFunction function : functions) {
-      int argument =
-          function.arguments().isEmpty()
-              ? -1
-              : layout.addColumn(source.resolveColumns(function.arguments().getFirst()));
-      AggregateCall call =
-          new AggregateCall(
-              AggregateCall.Kind.valueOf(function.name().toUpperCase(Locale.ROOT)),
-              argument,
-              function.column().type(),
-              /* hasCompactState= */ function.name().equals("sum"),
-              context.isEnabled(PartialSums.class) && context.partialSums().isPartial(function));
-      if (!calls.contains(call)) {
-        calls.add(call);
-      }
-      definitions.put(
-          function.column().index(),
-          new Column(groupKeys.size() + calls.indexOf(call), call.type()));
+      addCall(function, source, layout, groupKeys.size(), calls, definitions);
     }
     Expression rowExpiry =
         source.expiry() == null || expiry != null

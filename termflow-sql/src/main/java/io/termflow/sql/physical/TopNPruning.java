@@ -15,7 +15,6 @@ import io.termflow.sql.analysis.PlanProperties;
 import io.termflow.sql.analysis.TemporalBounds;
 import io.termflow.sql.logical.LogicalPlan;
 import io.termflow.sql.logical.OrderKey;
-import io.termflow.sql.normalizer.Streams;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -67,8 +66,7 @@ public final class TopNPruning {
         || Expressions.canFail(expiry)
         || topN.ranking() == Ranking.DENSE_RANK
         || topN.limit() <= 0
-        || topN.limit() > MAX_RANK_COUNT - topN.offset()
-        || !Streams.isStream(topN.input())) {
+        || topN.limit() > MAX_RANK_COUNT - topN.offset()) {
       return stream;
     }
     List<Expression> columns =

@@ -201,6 +201,11 @@ final class PlanExplainer {
               + formatCalls(aggregate.getPanes(), names)
               + " expiry="
               + names.get(aggregate.expiryColumn());
+      case PlanNode.PartialAggregate aggregate ->
+          "PartialAggregate"
+              + formatColumns("keys", aggregate.groupKeys(), names)
+              + " calls="
+              + formatCalls(aggregate.toAggregate(), names);
       case PlanNode.AdditiveJoin _ -> "AdditiveJoin";
       case PlanNode.TopCandidates candidates ->
           "TopCandidates"
@@ -283,6 +288,8 @@ final class PlanExplainer {
           case PlanNode.LookupJoin _ ->
               Lists.concatenate(
                   Lists.concatenate(names, inputs.getLast().names()), List.of("has_match"));
+          case PlanNode.PartialAggregate aggregate ->
+              getNames(aggregate.toAggregate(), names, inputs);
           case PlanNode.PackedJoin _ -> Lists.concatenate(names, inputs.getLast().names());
           case PlanNode.SlidingAggregate aggregate ->
               Lists.concatenate(

@@ -152,6 +152,7 @@ public final class Planner {
             context);
     plan =
         applyRule(OperandDomains.class, new OperandDomains(context)::optimizePlan, plan, context);
+    plan = applyRule(ConstantJoins.class, new ConstantJoins(context)::optimizePlan, plan, context);
     plan = applyRule(HashBuckets.class, new HashBuckets(context)::optimizePlan, plan, context);
     plan = new ClockJoins(context).rewritePlan(plan);
     return new PhysicalPlanner(context, false).planView(plan, columns);
@@ -190,10 +191,6 @@ public final class Planner {
             normalized,
             context);
     plan = new PredicatePushdown(context).optimizePlan(plan);
-    if (!isOneOff) {
-      plan =
-          applyRule(ConstantJoins.class, new ConstantJoins(context)::optimizePlan, plan, context);
-    }
     plan = applyRule(DimensionChains.class, DimensionChains::optimizePlan, plan, context);
     plan = applyRule(ExtremeJoins.class, new ExtremeJoins(context)::optimizePlan, plan, context);
     plan =
