@@ -40,6 +40,11 @@ public abstract class PreReduction implements Operator {
     table.clear();
   }
 
+  /** Returns false if merging a few hot keys is worth passing all rows through the table. */
+  protected boolean mayBypass() {
+    return true;
+  }
+
   /** Returns what the consumer receives for input rows that bypass the table. */
   protected abstract Batch bypassRows(Batch batch);
 
@@ -80,7 +85,7 @@ public abstract class PreReduction implements Operator {
     outputRowCount += reduced.rowCount();
     context.emitBatch(reduced);
     if (nextEmittedRow == table.getRowCount()) {
-      if (inputRowCount < MIN_REDUCTION_FACTOR * outputRowCount) {
+      if (mayBypass() && inputRowCount < MIN_REDUCTION_FACTOR * outputRowCount) {
         remainingBypassRowCount = BYPASS_FACTOR * inputRowCount;
       }
       resetTable(outputRowCount);

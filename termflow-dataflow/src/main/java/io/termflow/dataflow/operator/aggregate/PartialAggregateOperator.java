@@ -14,7 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** Executes {@link PlanNode.PartialAggregate}. A row that bypasses the table is its own group. */
+/** Executes {@link PlanNode.PartialAggregate}. Each weighted row is a group of its own. */
 public final class PartialAggregateOperator extends PreReduction {
   private final OperatorContext context;
   private final PlanNode.PartialAggregate node;
@@ -109,6 +109,12 @@ public final class PartialAggregateOperator extends PreReduction {
     }
     reducedRowCount = 0;
     table.clear();
+  }
+
+  /** A change of a hot key's joined row would otherwise revisit each of its events. */
+  @Override
+  protected boolean mayBypass() {
+    return false;
   }
 
   @Override
