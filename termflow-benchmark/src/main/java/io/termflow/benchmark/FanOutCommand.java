@@ -31,6 +31,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -72,6 +73,15 @@ final class FanOutCommand implements Callable<Integer> {
       paramLabel = "N",
       description = "The number of worker hosts to assume.")
   int hostCount = 25;
+
+  /** How the two tasks of each view are assigned to hosts. */
+  private enum Placement {
+    RANDOM,
+    /** Each half of the hosts has one task index. */
+    BY_PARTITION,
+    /** Views with the same input share their hosts, whatever their load. */
+    BY_FILTER
+  }
 
   /** The scans of one task on one partition. */
   private record Reader(
@@ -130,14 +140,19 @@ final class FanOutCommand implements Callable<Integer> {
     double eventCount =
         ranges.stream().mapToLong(range -> range.endOffset() - range.startOffset()).sum();
     Map<String, List<Reader>> designs = new LinkedHashMap<>();
-    List<Reader> tasks = placeTasks(relations, tables, ranges, false);
+    List<Reader> tasks = placeTasks(relations, tables, ranges, Placement.RANDOM);
     designs.put("each task: its columns, filtered at the log", tasks);
     designs.put(
         "each task: its columns, unfiltered",
         tasks.stream().map(task -> mergeReaders(List.of(task), false)).toList());
     for (boolean isByPartition : List.of(false, true)) {
       Collection<List<Reader>> byHost =
-          placeTasks(relations, tables, ranges, isByPartition).stream()
+          placeTasks(
+                  relations,
+                  tables,
+                  ranges,
+                  isByPartition ? Placement.BY_PARTITION : Placement.RANDOM)
+              .stream()
               .collect(Collectors.groupingBy(reader -> List.of(reader.hostIndex(), reader.range())))
               .values();
       for (boolean isFiltered : List.of(false, true)) {
@@ -149,6 +164,10 @@ final class FanOutCommand implements Callable<Integer> {
             byHost.stream().map(readers -> mergeReaders(readers, isFiltered)).toList());
       }
     }
+    designs.put("each host and filter", mergeEqualFilters(tasks));
+    designs.put(
+        "each host and filter, tasks placed by filter",
+        mergeEqualFilters(placeTasks(relations, tables, ranges, Placement.BY_FILTER)));
     designs.forEach(
         (name, readers) ->
             System.out.printf(
@@ -158,43 +177,85 @@ final class FanOutCommand implements Callable<Integer> {
                 name));
   }
 
-  /**
-   * Gives each view two tasks on two hosts. By partition, each half of the hosts has one task
-   * index.
-   */
+  /** Gives each view two tasks on two hosts. */
   private List<Reader> placeTasks(
       List<Relation> relations,
       Map<Long, Relation.Table> tables,
       List<PartitionRange> ranges,
-      boolean isByPartition) {
+      Placement placement) {
     var random = new Random(0);
     List<Reader> readers = new ArrayList<>();
-    for (Relation relation : relations) {
-      if (relation instanceof Relation.View view) {
-        int half = hostCount / 2;
-        int first = random.nextInt(isByPartition ? half : hostCount);
-        int second =
-            isByPartition
-                ? random.nextInt(half, hostCount)
-                : (first + random.nextInt(1, hostCount)) % hostCount;
-        for (PartitionRange range : ranges) {
-          List<ScanSpec> scans =
-              view.plan().sources().stream()
-                  .filter(source -> source.relationId() == range.relationId())
-                  .map(DataflowPlan.Source::scan)
-                  .toList();
-          if (!scans.isEmpty()) {
-            readers.add(
-                new Reader(
-                    range.partition() % 2 == 0 ? first : second,
-                    requireNonNull(tables.get(range.relationId())),
-                    range,
-                    scans));
-          }
+    List<Relation.View> views =
+        relations.stream()
+            .filter(Relation.View.class::isInstance)
+            .map(Relation.View.class::cast)
+            .sorted(Comparator.comparing(view -> describeInput(view, tables.keySet())))
+            .toList();
+    int half = hostCount / 2;
+    for (int index = 0; index < views.size(); index++) {
+      Relation.View view = views.get(index);
+      int first =
+          switch (placement) {
+            case RANDOM -> random.nextInt(hostCount);
+            case BY_PARTITION -> random.nextInt(half);
+            case BY_FILTER -> index * half / views.size();
+          };
+      int second =
+          switch (placement) {
+            case RANDOM -> (first + random.nextInt(1, hostCount)) % hostCount;
+            case BY_PARTITION -> random.nextInt(half, hostCount);
+            case BY_FILTER -> first + half;
+          };
+      for (PartitionRange range : ranges) {
+        List<ScanSpec> scans =
+            view.plan().sources().stream()
+                .filter(source -> source.relationId() == range.relationId())
+                .map(DataflowPlan.Source::scan)
+                .toList();
+        if (!scans.isEmpty()) {
+          readers.add(
+              new Reader(
+                  range.partition() % 2 == 0 ? first : second,
+                  requireNonNull(tables.get(range.relationId())),
+                  range,
+                  scans));
         }
       }
     }
     return readers;
+  }
+
+  private static String describeInput(Relation.View view, Set<Long> tableIds) {
+    return view.plan().sources().stream()
+        .filter(source -> tableIds.contains(source.relationId()))
+        .map(source -> source.relationId() + " " + source.scan().filter())
+        .sorted()
+        .collect(Collectors.joining(", "));
+  }
+
+  /** Returns one reader per host, partition and filter, with the columns of all such scans. */
+  private static List<Reader> mergeEqualFilters(List<Reader> tasks) {
+    Map<Reader, Set<Integer>> columnsByFilter = new LinkedHashMap<>();
+    for (Reader task : tasks) {
+      for (ScanSpec scan : task.scans()) {
+        columnsByFilter
+            .computeIfAbsent(selectColumns(task, scan, Set.of()), _ -> new TreeSet<>())
+            .addAll(scan.columns());
+      }
+    }
+    return columnsByFilter.entrySet().stream()
+        .map(
+            entry ->
+                selectColumns(entry.getKey(), entry.getKey().scans().getFirst(), entry.getValue()))
+        .toList();
+  }
+
+  private static Reader selectColumns(Reader reader, ScanSpec scan, Set<Integer> columns) {
+    return new Reader(
+        reader.hostIndex(),
+        reader.table(),
+        reader.range(),
+        List.of(new ScanSpec(List.copyOf(columns), scan.filter(), List.of(), -1, scan.timeZone())));
   }
 
   /** Returns one scan with every column that the receiver needs to evaluate all of the scans. */

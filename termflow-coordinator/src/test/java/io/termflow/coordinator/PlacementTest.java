@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.core.SqlState;
+import io.termflow.protocol.message.CatalogMessage.ChangeParallelism;
 import io.termflow.protocol.message.CatalogMessage.GetMoveProgress;
 import io.termflow.protocol.message.CatalogMessage.Rebalance;
 import io.termflow.protocol.message.CatalogMessage.SetDraining;
@@ -126,6 +127,32 @@ class PlacementTest {
     cluster.script.busyMicros = 290_000;
     cluster.simulation.runFor(30_000);
     assertEquals(1, cluster.getStatus().resets().size());
+  }
+
+  @Test
+  void laggingViewsAreRaisedTogetherWithinSeconds() {
+    TestCluster cluster = new TestCluster(1, 1, 40, 4, 20);
+    cluster.simulation.runFor(60_000);
+    List<Long> laggingIds = cluster.viewIds.subList(0, 4);
+    cluster.script.acknowledgementDelayMillis = 100;
+    cluster.script.hasBacklog = task -> task.term() == 1 && laggingIds.contains(task.viewId());
+    laggingIds.forEach(viewId -> cluster.script.busyMicrosByView.put(viewId, 40_000L));
+    cluster.simulation.runFor(7000);
+    for (long viewId : cluster.viewIds) {
+      assertEquals(laggingIds.contains(viewId) ? 2 : 1, cluster.getView(viewId).term());
+    }
+  }
+
+  @Test
+  void rescaleOfAViewWithRareCommitsEndsWithTheNextOne() {
+    TestCluster cluster = new TestCluster(1, 1, 4, 4, 1, new SchedulingSettings(2, false, 1000, 4));
+    long viewId = cluster.viewIds.getFirst();
+    cluster.simulation.runFor(10_000);
+    long epoch = cluster.getView(viewId).committedEpoch();
+    cluster.waitUntil(() -> cluster.getView(viewId).committedEpoch() > epoch);
+    cluster.call(new ChangeParallelism(viewId, 4));
+    cluster.simulation.runFor(1200);
+    assertEquals(4, cluster.getView(viewId).taskNodeIds().size());
   }
 
   @Test

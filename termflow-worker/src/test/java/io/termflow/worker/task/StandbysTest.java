@@ -9,8 +9,11 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.protocol.message.TaskMessage.AdvanceStandby;
+import io.termflow.protocol.message.TaskMessage.PrepareRescale;
 import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.CommittedEpoch;
+import io.termflow.worker.runtime.Scheduler;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -75,6 +78,36 @@ class StandbysTest {
             .count();
     // Three quarters of a buffer pool of 624 MiB; each standby also has 512 KiB of work arrays.
     assertEquals(22, acceptedCount);
+  }
+
+  @Test
+  void rescaleDoesNotWaitBehindASaturatedTask() {
+    List<String> slices = new ArrayList<>();
+    worker
+        .services
+        .scheduler()
+        .wakeJob(
+            new Scheduler.Job() {
+              @Override
+              public boolean runStep() {
+                return slices.size() < 20;
+              }
+
+              @Override
+              public void finishSlice(long busyMicros) {
+                slices.add("task");
+              }
+            });
+    CommittedEpoch epoch =
+        new CommittedEpoch(
+            1, 1, 0, List.of(), List.of(new Checkpoint(List.of(), 0)), List.of("worker-0"));
+    new Standbys(worker.services, () -> slices.add("rescale"))
+        .prepareRescale(
+            new PrepareRescale(
+                worker.createDeployment(2, epoch, 2), Checkpoint.getPreparedSequence(1)),
+            Long.MAX_VALUE);
+    worker.cluster.runFor(100);
+    assertEquals(List.of("task", "rescale"), slices.subList(0, 2));
   }
 
   private boolean announceEpoch(CommittedEpoch epoch, long freeBytes) {
