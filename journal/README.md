@@ -29,6 +29,7 @@ attempts. Its figures are those of the code at that time. [docs/](../docs) descr
 - [Losing one machine of a rack](failover-on-a-rack.md)
 - [Narrow or wide placement](narrow-and-wide-placement.md)
 - [Automatic parallelism](automatic-parallelism.md)
+- [Raising parallelism and moving tasks under load](parallelism-under-load.md)
 
 ## Consensus and the coordinator
 

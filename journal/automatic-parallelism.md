@@ -45,3 +45,7 @@ Starting with two and merging the light views was rejected: it would change the 
 without a fault. 400 workers have 1.5 tasks each, so their views keep two.
 
 Such a view has no channel, so `hold_channels` withholds its barriers instead.
+
+## Under load
+
+These rules failed on dense workers. [parallelism-under-load.md](parallelism-under-load.md) has their successors.

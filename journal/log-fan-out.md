@@ -92,3 +92,24 @@ The views themselves kept up: in seven samples the median `staleness_ms` was 286
 network carried 5.3 GB/s, or 84 MB/s per machine, of at least 230. The cause of the slow reads was not found. 64 reads hit
 the limit of 10,000 prepared statements per connection, so the readers' statement cache is a suspect. Four machines were
 emptied as degraded without an injected fault, which reset 317 views.
+
+## One fetch per worker and filter
+
+Distinct filters need 5.4 times fewer rows than the scans of 300 untuned views receive, which suggested saving up to 2 of
+21 cores. `fan-out --hosts 24` counted the bytes for `operations`, on about 100,000 events, with each worker as a host.
+
+| Design | Bytes per event |
+|---|---|
+| Each task fetches its columns, filtered at the log (kept) | 376 |
+| One fetch per worker and filter, with the union of the columns; tasks placed without regard to their input | 338 |
+| The same, with the views sorted by filter and 25 of them on each pair of workers | 177 |
+| One fetch per worker, with the union of the filters | 652 |
+
+Counting rows overstates the gain, because views with one filter read different columns. The third row is no usable
+placement: it puts the views that scan all telemetry, which are the busiest, on the same few workers. Placement by load
+needs the opposite ([parallelism-under-load.md](parallelism-under-load.md)). That leaves a tenth of the bytes, or about
+0.3 cores if the cost follows them.
+
+Requests would not become fewer either. Views have independent epochs, so each would still fetch the rows after the
+previous reader's, in smaller batches. In a profile of 44 views at 500,000 events/s, decoding was 5% of the workers' samples in Java
+code, and receiving all messages 4%. The shared fetch was therefore not built. The seven copies of each byte are the larger target.
