@@ -58,6 +58,13 @@ staleness is worse. That view was already falling behind before the move, unlike
 then compiled its code on the same four vCPUs; their first epoch took 2.2 s. These causes were not separated, so a gain in
 staleness from the earlier raise is not shown.
 
+## A burst after the move
+
+Once the sweep was paced by estimated bytes, `PlannedMoveTest` found a view 0.9 s stale in the second epoch after a drain.
+The restored task wrote 5.7 MB in that epoch, beside deltas of 50 bytes. Samples of row sizes decayed against the table's row
+count, which is not known during a load, so only the last small rows counted: 16 MB of state were estimated at 8 KB. They now
+decay only after the load. Limiting an epoch's sweep was tried first, and changed nothing, because the limit used the same estimate.
+
 ## Wrong guesses
 
 - Runs of `operations` on these vCPUs were meant to be the test. Compilation saturated them for the first 30 s, which is a

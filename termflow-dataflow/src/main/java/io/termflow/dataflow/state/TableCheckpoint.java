@@ -147,6 +147,7 @@ final class TableCheckpoint {
           ColumnCodec.writeColumn(output, table.gatherColumn(column, rows, count, words), count);
         }
       }
+      decaySamples(kind);
       sampleSection(kind, count, output.getLength() - startLength);
       return true;
     }
@@ -173,6 +174,10 @@ final class TableCheckpoint {
       getOverwriter().decodeRows(kind, version, input, rows, count, words);
     }
     updateRowSet(sweptRows, kind, rows, count);
+    // A table has no row count while it is loaded, so the samples then cover the whole chain.
+    if (isIndexed) {
+      decaySamples(kind);
+    }
     sampleSection(kind, count, input.getPosition() - startPosition);
   }
 
@@ -264,13 +269,17 @@ final class TableCheckpoint {
   }
 
   /** The sample covers about the live rows, so that a few small sections hardly change it. */
-  private void sampleSection(SectionKind kind, int rowCount, int byteCount) {
+  private void decaySamples(SectionKind kind) {
     int index = kind.ordinal();
     if (sampledRowCounts[index] > 2L * table.getRowCount() + 1) {
       long keptRowCount = sampledRowCounts[index] / 2;
       sampledByteCounts[index] = (long) (keptRowCount * estimateRowBytes(kind));
       sampledRowCounts[index] = keptRowCount;
     }
+  }
+
+  private void sampleSection(SectionKind kind, int rowCount, int byteCount) {
+    int index = kind.ordinal();
     sampledRowCounts[index] += rowCount;
     sampledByteCounts[index] += byteCount;
   }
