@@ -47,11 +47,11 @@ STATEMENTS = [
     """SELECT s.jsonb, s.int4 FROM (SELECT ('{"k": 5}'::jsonb)['k'], ('{1}'::int[])[1]) s""",
     "SELECT jsonb_agg(n::oid) FROM generate_series(1, 1) n",
     "SELECT 1.5::oid",
-]
     """SELECT x::int FROM (SELECT '4'::"char" AS x) s""",
     "SELECT to_jsonb(x) FROM (SELECT 12::oid AS x) s",
     "SELECT x = -1 FROM (SELECT (-1)::oid AS x) s",
-# Only a cast is known to have a catalog type, and PostgreSQL drops the fraction of the interval.
+]
+# No column has a catalog type, and PostgreSQL drops the fraction of the interval.
 REFUSED_STATEMENTS = {
     "CREATE TABLE t (x name)": "0A000",
     'CREATE TABLE t (x "char"[])': "0A000",
