@@ -97,7 +97,7 @@ final class PaneLog extends DerivedIndex {
   static PaneLog obtainLog(StateStore state, StateTable groups, PaneSums sums) {
     StateTable table =
         state.createTable(
-            new TableSpec(List.of(DataType.UNKNOWN, TableSpec.WORD))
+            new TableSpec(List.of(TableSpec.BLOB, TableSpec.WORD))
                 .setFirstVersion(ChunkedPanes.REPLACING_VERSION)
                 .setImmutableCount(2)
                 .setReferences(groups, sums::translateSegments)
