@@ -13,6 +13,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Evaluates a plan node's {@code expiry}. */
 public final class ExpiryFilter {
+  private static final long MICROS_PER_SECOND = 1_000_000;
+
+  /** 2 to this power of microseconds are about two years. */
+  private static final int NEARBY_BITS = 46;
+
   private final @Nullable CompiledExpression expiry;
   private final FailureSite failures;
 
@@ -31,6 +36,9 @@ public final class ExpiryFilter {
     }
     LongVector vector = (LongVector) expiry.evaluate(batch, timeMicros);
     long[] micros = vector.values();
+    if (vector.nulls() == null && convertNearbyTimes(micros, timeMicros, seconds)) {
+      return seconds;
+    }
     for (int row = 0; row < seconds.length; row++) {
       // The time of a one-off query, which has a single epoch, need not be a whole second.
       seconds[row] =
@@ -51,16 +59,41 @@ public final class ExpiryFilter {
         : failures.applyToValidRows(batch, rows -> dropExpiredRows(rows, columns, timeMicros));
   }
 
+  /**
+   * Does the work of {@link #computeSeconds} without a division or a branch. Returns false unless
+   * all {@code micros} are near enough to {@code timeMicros} for the precision of a double.
+   */
+  private static boolean convertNearbyTimes(long[] micros, long timeMicros, long[] seconds) {
+    long epochSecond = OperatorContext.getEpochSecond(timeMicros);
+    long baseMicros = epochSecond * MICROS_PER_SECOND;
+    long bits = 0;
+    for (int row = 0; row < seconds.length; row++) {
+      long distance = micros[row] - baseMicros;
+      long second = epochSecond + (long) (((double) distance + (MICROS_PER_SECOND - 0.5)) * 1e-6);
+      long liveMask = (timeMicros - micros[row]) >> 63;
+      seconds[row] = (second & liveMask) | (Long.MIN_VALUE & ~liveMask);
+      bits |= distance + (1L << NEARBY_BITS);
+    }
+    return bits >>> (NEARBY_BITS + 1) == 0;
+  }
+
   private Batch dropExpiredRows(Batch batch, List<Integer> columns, long timeMicros) {
     Batch selected = batch.selectColumns(columns);
     long[] seconds = computeSeconds(batch, timeMicros);
     Batch extended = Batches.appendColumn(selected, seconds);
-    int[] liveRows = new int[seconds.length];
     int liveCount = 0;
+    while (liveCount < seconds.length && seconds[liveCount] != Long.MIN_VALUE) {
+      liveCount++;
+    }
+    if (liveCount == seconds.length) {
+      return extended;
+    }
+    int[] liveRows = new int[seconds.length];
+    liveCount = 0;
     for (int row = 0; row < seconds.length; row++) {
       liveRows[liveCount] = row;
       liveCount += seconds[row] == Long.MIN_VALUE ? 0 : 1;
     }
-    return liveCount == seconds.length ? extended : extended.gather(liveRows, liveCount);
+    return extended.gather(liveRows, liveCount);
   }
 }

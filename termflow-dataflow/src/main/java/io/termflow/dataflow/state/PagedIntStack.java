@@ -4,6 +4,7 @@ import io.termflow.dataflow.paging.PageSet;
 import io.termflow.dataflow.paging.PageSpace;
 import io.termflow.dataflow.paging.WordPages;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 
 /** A stack of integers whose top is an array, and whose other values are in pages. */
 public final class PagedIntStack {
@@ -93,6 +94,20 @@ public final class PagedIntStack {
         if ((int) (pair >>> Integer.SIZE) == key) {
           values.add((int) pair);
         }
+      }
+    }
+  }
+
+  /** For a stack of pairs, visits each as a word with the first value in its high half. */
+  void visitPairs(LongConsumer visitor) {
+    for (int index = 0; index < topSize; index += 2) {
+      visitor.accept((long) top[index] << Integer.SIZE | Integer.toUnsignedLong(top[index + 1]));
+    }
+    for (int pageIndex = topPageIndex;
+        pageIndex >= 0;
+        pageIndex = (int) storage.pages.getWord(pageIndex, LINK_WORD)) {
+      for (int offset = 0; offset < LINK_WORD; offset++) {
+        visitor.accept(storage.pages.getWord(pageIndex, offset));
       }
     }
   }

@@ -441,10 +441,12 @@ public sealed class RowStore permits StateTable {
     }
   }
 
-  /** Copies a row of a store with the same columns to an unused row. */
+  /**
+   * Copies a row of a store with the same columns to an unused row, without changing reference
+   * counts.
+   */
   final void copyRow(int row, RowStore source, int sourceRow) {
     copyWords(row, source, sourceRow, source.stride);
-    retainValues(row);
   }
 
   /** Copies the columns, but no derived word, without changing reference counts. */

@@ -28,6 +28,9 @@ public final class StateTable extends RowStore {
   public static final int SAMPLE_ROW_COUNT = Thresholds.selectValue(2048, 4);
   private static final int UNMERGED_ROWS_PER_SAMPLE = 16;
 
+  /** A table does not grow while more than one in this many ids are unused. */
+  private static final int ROWS_PER_UNUSED_ID = 32;
+
   final TableSpec spec;
   final List<OverwriteListener> overwriteListeners = new ArrayList<>();
   final RowSet liveRows = new RowSet();
@@ -62,6 +65,10 @@ public final class StateTable extends RowStore {
   private int rowCount;
   private int rowLimit;
   private int freeRowSearchStart;
+
+  /** The lowest id that was freed since {@code freeRowSearchStart} last went back. */
+  private int lowestFreedRow = Integer.MAX_VALUE;
+
   private int unmergedRowCredit;
   private int sampledRowCount;
   private int sampledDuplicateCount;
@@ -393,14 +400,22 @@ public final class StateTable extends RowStore {
     for (int index = 0; index < count; index++) {
       deleteRow(rows[index]);
     }
+    restartFreeRowSearch();
   }
 
-  /** Deletes a live row that is in no hash index. */
+  /**
+   * Deletes a live row that is in no hash index. Its id is reused later than after {@link
+   * #deleteRows}, so that alternating deletions and insertions do not repeat the search for one.
+   */
   public void deleteRow(int row) {
     markUpdated(row);
-    releaseValues(row);
+    if (undoLog == null) {
+      releaseValues(row);
+    } else {
+      undoLog.releaseDeletedRow(row);
+    }
     liveRows.remove(row);
-    freeRowSearchStart = Math.min(freeRowSearchStart, row);
+    lowestFreedRow = Math.min(lowestFreedRow, row);
     rowCount--;
   }
 
@@ -551,6 +566,7 @@ public final class StateTable extends RowStore {
 
   void finishEpoch() {
     changedRows.clear();
+    restartFreeRowSearch();
     if (spec.isKeyPartial && keyIndex != null && expiryIndex != null) {
       keyIndex.hashIndex.clear();
     }
@@ -678,10 +694,19 @@ public final class StateTable extends RowStore {
   /** Takes the lowest unused id, which keeps the rows of one epoch adjacent. */
   private int allocateRow() {
     int row = liveRows.findAbsent(freeRowSearchStart);
+    if (row == rowLimit && rowLimit - rowCount > rowLimit / ROWS_PER_UNUSED_ID) {
+      restartFreeRowSearch();
+      row = liveRows.findAbsent(freeRowSearchStart);
+    }
     freeRowSearchStart = row + 1;
     claimRow(row);
     rowCount++;
     return row;
+  }
+
+  private void restartFreeRowSearch() {
+    freeRowSearchStart = Math.min(freeRowSearchStart, lowestFreedRow);
+    lowestFreedRow = Integer.MAX_VALUE;
   }
 
   private void initializeRows(int storedColumnCount, int[] rows, int count) {

@@ -3,11 +3,15 @@ package io.termflow.dataflow.state;
 import io.termflow.dataflow.paging.PagedLongArray;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 
 /**
  * The images that rows had before their first change in an epoch. They yield the retractions of an
  * operator, and the earlier versions of a result. A row id can hold different keys over time, so a
  * version of a row id is an image or the absence of a row.
+ *
+ * <p>A key never changes, so an image has no reference of its own to the BYTES values of its key.
+ * Instead, the references of a deleted row's key last as long as the images of that epoch.
  */
 public final class UndoLog {
   /** The result of {@link #findVersion} if the table's own row is the requested version. */
@@ -26,16 +30,22 @@ public final class UndoLog {
     /** For each deleted row and each of its indexes, the hash of its key and then its id. */
     final PagedIntStack deletedKeys;
 
+    /** The high and the low half of the id of each BYTES value in the key of a deleted row. */
+    final PagedIntStack deletedValueIds;
+
     int changeCount;
 
     Segment(long sequence, PagedIntStack.Storage keyStorage) {
       deletedKeys = new PagedIntStack(keyStorage);
+      deletedValueIds = new PagedIntStack(keyStorage);
       this.sequence = sequence;
     }
   }
 
   private final StateTable table;
   private final RowStore images;
+  private final int[] keyBytesColumns;
+  private final int[] otherBytesColumns;
 
   /**
    * The derived word with the sequence of the row's last change in its high half, and the image
@@ -71,6 +81,12 @@ public final class UndoLog {
     this.table = table;
     this.versionWord = versionWord;
     rowWord = table.stride;
+    // A table without history can insert and delete any number of keys within one epoch.
+    int keyCount = table.spec.history == TableSpec.History.NONE ? 0 : table.spec.keyCount;
+    keyBytesColumns =
+        Arrays.stream(table.bytesColumns).filter(column -> column < keyCount).toArray();
+    otherBytesColumns =
+        Arrays.stream(table.bytesColumns).filter(column -> column >= keyCount).toArray();
     keyStorage = new PagedIntStack.Storage(table.pool.space);
     current = new Segment(1, keyStorage);
     insertionSequences = new PagedLongArray(table.pool.space);
@@ -200,18 +216,11 @@ public final class UndoLog {
 
   /** Returns the sum of {@link BytesPool#adjustReferenceCount} for the retained images' values. */
   long adjustReferenceCounts(int change) {
-    long byteCount = 0;
+    long[] byteCount = {0};
     for (Segment segment : retainedSegments) {
-      for (int index = 0; images.bytesColumns.length > 0 && index < segment.changeCount; index++) {
-        int image = getImage(segment, index);
-        if (isLive(image)) {
-          for (int column : images.bytesColumns) {
-            byteCount += table.pool.adjustReferenceCount(images.getWord(image, column), change);
-          }
-        }
-      }
+      visitValueIds(segment, id -> byteCount[0] += table.pool.adjustReferenceCount(id, change));
     }
-    return byteCount;
+    return byteCount[0];
   }
 
   void saveRow(int row, boolean isLive) {
@@ -221,12 +230,27 @@ public final class UndoLog {
     int image = nextImage++;
     if (isLive) {
       images.copyRow(image, table, row);
+      for (int column : otherBytesColumns) {
+        table.pool.retainId(table.getWord(row, column));
+      }
     } else if (versionWord >= 0) {
       images.setWord(image, versionWord, table.getWord(row, versionWord));
     }
     images.setWord(image, rowWord, isLive ? row : ~row);
     if (versionWord >= 0) {
       table.setWord(row, versionWord, current.sequence << Integer.SIZE | image);
+    }
+  }
+
+  /** Releases the values of a row that is deleted; those of its key only with its images. */
+  void releaseDeletedRow(int row) {
+    for (int column : otherBytesColumns) {
+      table.pool.releaseId(table.getWord(row, column));
+    }
+    for (int column : keyBytesColumns) {
+      long id = table.getWord(row, column);
+      current.deletedValueIds.add((int) (id >>> Integer.SIZE));
+      current.deletedValueIds.add((int) id);
     }
   }
 
@@ -303,15 +327,24 @@ public final class UndoLog {
   }
 
   private void releaseSegment(Segment segment) {
+    visitValueIds(segment, table.pool::releaseId);
     segment.deletedKeys.clear();
-    for (int index = 0; images.bytesColumns.length > 0 && index < segment.changeCount; index++) {
-      int image = getImage(segment, index);
-      if (isLive(image)) {
-        images.releaseValues(image);
-      }
-    }
+    segment.deletedValueIds.clear();
     for (int index = 0; index < segment.pages.size(); index++) {
       usedPages.remove(segment.pages.get(index));
+    }
+  }
+
+  /** Visits each reference that {@code segment} has to a BYTES value. */
+  private void visitValueIds(Segment segment, LongConsumer visitor) {
+    segment.deletedValueIds.visitPairs(visitor);
+    for (int index = 0; otherBytesColumns.length > 0 && index < segment.changeCount; index++) {
+      int image = getImage(segment, index);
+      if (isLive(image)) {
+        for (int column : otherBytesColumns) {
+          visitor.accept(images.getWord(image, column));
+        }
+      }
     }
   }
 

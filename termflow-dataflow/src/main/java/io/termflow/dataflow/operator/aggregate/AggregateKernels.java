@@ -1,5 +1,7 @@
 package io.termflow.dataflow.operator.aggregate;
 
+import org.jspecify.annotations.Nullable;
+
 /** Loops that add rows of weight 1 to an array with one word per group. */
 final class AggregateKernels {
   private AggregateKernels() {}
@@ -43,6 +45,32 @@ final class AggregateKernels {
       long presence = nulls[index] ? 0 : 1;
       sums[group] = (sums[group] + (values[index] << 1 & -presence)) | presence;
     }
+  }
+
+  /**
+   * For a prefix of the rows, adds each value that is not NULL to {@code sums} and sets its mark to
+   * 1. Returns the length of that prefix, which ends before any overflow.
+   */
+  static int addToMarkedSums(
+      int[] groups,
+      int count,
+      long[] values,
+      boolean @Nullable [] nulls,
+      long[] marks,
+      long[] sums) {
+    for (int index = 0; index < count; index++) {
+      int group = groups[index];
+      long presence = nulls == null ? 1 : nulls[index] ? 0 : 1;
+      long value = values[index] & -presence;
+      long previous = sums[group];
+      long sum = previous + value;
+      if (((previous ^ sum) & (value ^ sum)) < 0) {
+        return index;
+      }
+      marks[group] |= presence;
+      sums[group] = sum;
+    }
+    return count;
   }
 
   /** Keeps the greatest {@code (value ^ mask) + bias} of each group. */

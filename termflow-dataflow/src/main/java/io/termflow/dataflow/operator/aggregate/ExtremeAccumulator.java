@@ -24,6 +24,8 @@ final class ExtremeAccumulator extends Accumulator {
   /** Makes every buffered value positive, so that 0 stands for none. */
   private static final long BUFFER_BIAS = (1L << MAX_BUFFERED_VALUE_BITS) + 1;
 
+  private static final long INFINITY_BITS = Double.doubleToLongBits(Double.POSITIVE_INFINITY);
+
   private final DataType type;
   private final ValueOrder order;
   private final int sign;
@@ -100,9 +102,26 @@ final class ExtremeAccumulator extends Accumulator {
 
   /** Of two LONG values, the one with the greater rank wins. */
   long computeRank(long value) {
+    if (order != ValueOrder.FLOAT) {
+      return value ^ getMask();
+    }
+    long magnitude = value & Long.MAX_VALUE;
+    if (magnitude > 0 && magnitude <= INFINITY_BITS) {
+      return value ^ (value >> 63 >>> 1) ^ getMask();
+    }
     // No float has the sort key -1, so it separates the two zeros in favor of -0.
-    boolean isLowerZero = order == ValueOrder.FLOAT && value == (sign > 0 ? 0 : Long.MIN_VALUE);
+    boolean isLowerZero = value == (sign > 0 ? 0 : Long.MIN_VALUE);
     return (isLowerZero ? -1 : order.toSortKey(value)) ^ getMask();
+  }
+
+  /** Returns the value that has {@code rank}; of the NaNs, the canonical one. */
+  long invertRank(long rank) {
+    long key = rank ^ getMask();
+    if (order != ValueOrder.FLOAT) {
+      return key;
+    }
+    long bits = key ^ (key >> 63 >>> 1);
+    return sign > 0 && (bits & Long.MAX_VALUE) == 0 ? bits ^ Long.MIN_VALUE : bits;
   }
 
   void addValues(StateTable table, int[] rows, int count, Vector vector) {

@@ -8,6 +8,7 @@ import io.termflow.dataflow.state.RowSchedule;
 import io.termflow.dataflow.state.StateStore;
 import io.termflow.dataflow.state.StateTable;
 import io.termflow.dataflow.state.TableSpec;
+import io.termflow.dataflow.state.Thresholds;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -30,6 +31,7 @@ final class ExtremeCandidates extends DerivedIndex {
   private static final int LINKS_WORD = 3;
 
   private static final int NONE = -1;
+  private static final int MIN_PREFETCHED_ROW_COUNT = Thresholds.selectValue(1024, 1);
 
   private final StateTable table;
   private final StateTable groups;
@@ -72,13 +74,10 @@ final class ExtremeCandidates extends DerivedIndex {
   void addPanes(Panes panes) {
     int[] groupRows = panes.groups();
     long[] presences = panes.fields()[call.field];
-    long[] values = panes.fields()[call.field + 1];
+    long[] values = call.readValues(panes).values();
     for (int start = 0; start < groupRows.length; start += rows.length) {
       int count = Math.min(rows.length, groupRows.length - start);
-      for (int index = 0; index < count; index++) {
-        rows[index] = getLast(groupRows[start + index]);
-      }
-      table.prefetchRows(rows, table.getRowCount() == 0 ? 0 : count);
+      prefetchLists(groupRows, values, start, count);
       for (int pane = start; pane < start + count; pane++) {
         if (presences[pane] != 0) {
           addValue(groupRows[pane], panes.seconds()[pane], values[pane]);
@@ -189,6 +188,26 @@ final class ExtremeCandidates extends DerivedIndex {
     List<Vector> columns = new ArrayList<>(candidates.columns());
     columns.set(GROUP_COLUMN, new LongVector(groupRows, nulls));
     return new Batch(groupRows.length, columns, null);
+  }
+
+  /** Loads the last row of each list, and its predecessor if the pane's value will replace it. */
+  private void prefetchLists(int[] groupRows, long[] values, int start, int count) {
+    if (table.getRowCount() < MIN_PREFETCHED_ROW_COUNT) {
+      return;
+    }
+    for (int index = 0; index < count; index++) {
+      rows[index] = getLast(groupRows[start + index]);
+    }
+    table.prefetchRows(rows, count);
+    int previousCount = 0;
+    for (int index = 0; index < count; index++) {
+      int last = rows[index];
+      if (last != NONE) {
+        rows[previousCount] = getPrevious(last);
+        previousCount += getRank(last) <= call.extreme.computeRank(values[start + index]) ? 1 : 0;
+      }
+    }
+    table.prefetchRows(rows, previousCount);
   }
 
   private void addValue(int group, long second, long value) {

@@ -3,7 +3,10 @@ package io.termflow.dataflow.operator.aggregate;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.LongVector;
 
-/** A minimum or maximum. Its fields are 1 if there is a value, and the best value. */
+/**
+ * A minimum or maximum. Its fields are 1 if there is a value, and the best rank minus the lowest
+ * possible one.
+ */
 final class PaneExtreme extends PaneCall {
   final ExtremeAccumulator extreme;
 
@@ -23,15 +26,13 @@ final class PaneExtreme extends PaneCall {
     long[] values = vector.values();
     boolean[] nulls = vector.nulls();
     long[] presences = panes.fields()[field];
-    long[] bestValues = panes.fields()[field + 1];
-    for (int position = 0; position < batch.rowCount(); position++) {
+    long[] bestRanks = panes.fields()[field + 1];
+    int count = batch.rowCount();
+    for (int position = 0; position < count; position++) {
       if (nulls == null || !nulls[position]) {
         int pane = paneIndexes[position];
-        long value = values[position];
-        long best = bestValues[pane];
-        // Which value wins is unpredictable, so the selection does not branch on it.
-        long worseFlag = extreme.computeRank(value) < extreme.computeRank(best) ? 1 : 0;
-        bestValues[pane] = value ^ ((value ^ best) & -(worseFlag & presences[pane]));
+        long rank = extreme.computeRank(values[position]);
+        bestRanks[pane] = Math.max(bestRanks[pane] ^ Long.MIN_VALUE, rank) ^ Long.MIN_VALUE;
         presences[pane] = 1;
       }
     }
@@ -39,10 +40,13 @@ final class PaneExtreme extends PaneCall {
 
   LongVector readValues(Panes panes) {
     long[] presences = panes.fields()[field];
+    long[] bestRanks = panes.fields()[field + 1];
+    long[] values = new long[presences.length];
     boolean[] nulls = new boolean[presences.length];
     for (int pane = 0; pane < nulls.length; pane++) {
+      values[pane] = extreme.invertRank(bestRanks[pane] ^ Long.MIN_VALUE);
       nulls[pane] = presences[pane] == 0;
     }
-    return new LongVector(panes.fields()[field + 1], nulls);
+    return new LongVector(values, nulls);
   }
 }

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.batch.Batch;
 import io.termflow.core.codec.ByteReader;
-import io.termflow.core.type.DataType;
 import io.termflow.dataflow.state.BytesPool;
 import io.termflow.dataflow.state.DerivedIndex;
 import io.termflow.dataflow.state.IntList;

@@ -37,7 +37,12 @@ final class PaneSum extends PaneCall.Additive {
     long[] values = vector.values();
     boolean[] nulls = vector.nulls();
     long[] weights = batch.weights();
-    for (int position = 0; position < batch.rowCount(); position++) {
+    int addedCount =
+        weights != null
+            ? 0
+            : AggregateKernels.addToMarkedSums(
+                paneIndexes, batch.rowCount(), values, nulls, counts, lows);
+    for (int position = addedCount; position < batch.rowCount(); position++) {
       if (nulls == null || !nulls[position]) {
         long low = values[position];
         long high = 0;

@@ -74,6 +74,17 @@ record Panes(int[] groups, long[] seconds, long[][] fields) {
     return groups.length;
   }
 
+  /**
+   * Returns those of these panes, which are ordered by second, that expire after {@code second}.
+   */
+  Panes dropExpired(long second) {
+    int start = 0;
+    while (start < getCount() && seconds[start] <= second) {
+      start++;
+    }
+    return start == 0 ? this : copyRange(start, getCount(), fields.length);
+  }
+
   /** Returns the panes {@code [start, end)} with their first {@code fieldCount} fields. */
   Panes copyRange(int start, int end, int fieldCount) {
     long[][] copies = new long[fieldCount][];

@@ -10,9 +10,12 @@ import io.termflow.dataflow.operator.TableOperator;
 import io.termflow.dataflow.plan.ColumnLists;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.PlanNode;
+import io.termflow.dataflow.state.IntList;
 import io.termflow.dataflow.state.RowStore;
 import io.termflow.dataflow.state.StateTable;
+import io.termflow.dataflow.state.Thresholds;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +26,11 @@ import org.jspecify.annotations.Nullable;
  * the task's result.
  */
 public final class SlidingAggregateOperator extends TableOperator {
+  private static final int ROWS_PER_TOLERATED_EXPIRED_ROW = Thresholds.selectValue(32, 2);
+
+  /** The expiry of a new group that so far has only expired rows. */
+  private static final long UNUSED = Long.MIN_VALUE;
+
   private final SlidingLayout calls;
   private final AggregateLayout layout;
   private final boolean isInputReduced;
@@ -68,6 +76,7 @@ public final class SlidingAggregateOperator extends TableOperator {
   @Override
   public void beginEpoch(long epoch, long epochTimeMicros) {
     super.beginEpoch(epoch, epochTimeMicros);
+    buffer.beginEpoch();
     if (layout.keyCount == 0
         && context.taskIndex() == 0
         && table.findOrInsertRows(new Batch(1, List.of(), null), rows) > 0) {
@@ -78,14 +87,20 @@ public final class SlidingAggregateOperator extends TableOperator {
   @Override
   public void addInput(int inputIndex, Batch input) {
     Batch batch = isInputReduced ? input : input.selectColumns(calls.input.inputColumns);
-    int columnCount = batch.columns().size();
-    Batch live = expiry.selectLiveRows(batch, ColumnLists.createRange(columnCount), timeMicros);
-    if (live.rowCount() == 0) {
+    boolean hasStates = batch.columns().size() > calls.input.types.size();
+    long[] seconds = expiry.computeSeconds(batch, timeMicros);
+    // Copying the live rows costs more than reducing a few expired ones to panes that are
+    // discarded.
+    if (clampSeconds(seconds) > batch.rowCount() / ROWS_PER_TOLERATED_EXPIRED_ROW) {
+      int columnCount = batch.columns().size();
+      batch = expiry.selectLiveRows(batch, ColumnLists.createRange(columnCount), timeMicros);
+      seconds = Accumulator.getWords(batch, columnCount);
+    }
+    if (batch.rowCount() == 0) {
       return;
     }
-    long[] seconds = Accumulator.getWords(live, columnCount);
-    layout.insertGroups(table, Batches.selectFirstColumns(live, layout.keyCount), seconds, rows);
-    buffer.addBatch(dropBytes(live), columnCount > calls.input.types.size(), rows, seconds);
+    findGroups(Batches.selectFirstColumns(batch, layout.keyCount), seconds);
+    buffer.addBatch(dropBytes(batch, seconds), hasStates, rows, seconds, table.getRowLimit());
     if (buffer.isFull()) {
       flushInput();
     }
@@ -115,10 +130,53 @@ public final class SlidingAggregateOperator extends TableOperator {
 
   @Override
   protected void flushInput() {
-    if (buffer.isEmpty()) {
+    buffer.takePanes().forEach(this::addPanes);
+  }
+
+  /** Gives the expired rows the epoch's second, and returns their number. */
+  private int clampSeconds(long[] seconds) {
+    long epochSecond = getEpochSecond();
+    int expiredCount = 0;
+    for (int position = 0; position < seconds.length; position++) {
+      if (seconds[position] <= epochSecond) {
+        seconds[position] = epochSecond;
+        expiredCount++;
+      }
+    }
+    return expiredCount;
+  }
+
+  /** Stores the group of each live row in {@code rows}, and any row id for an expired one. */
+  private void findGroups(Batch keys, long[] seconds) {
+    int insertedCount = table.findOrInsertRows(keys, rows);
+    IntList unusedGroups = new IntList();
+    for (int index = 0; index < insertedCount; index++) {
+      int position = table.getInsertedIndexes()[index];
+      if (seconds[position] > getEpochSecond()) {
+        table.setExpiry(rows[position], seconds[position]);
+      } else {
+        table.setWord(rows[position], layout.keyCount, UNUSED);
+        unusedGroups.add(rows[position]);
+      }
+    }
+    if (unusedGroups.isEmpty()) {
       return;
     }
-    Panes panes = buffer.takePanes();
+    for (int position = 0; position < keys.rowCount(); position++) {
+      if (seconds[position] > getEpochSecond()
+          && table.getWord(rows[position], layout.keyCount) == UNUSED) {
+        table.setExpiry(rows[position], seconds[position]);
+      }
+    }
+    int[] deletedGroups =
+        Arrays.stream(unusedGroups.getArray(), 0, unusedGroups.size())
+            .filter(group -> table.getWord(group, layout.keyCount) == UNUSED)
+            .toArray();
+    table.deleteRows(deletedGroups, deletedGroups.length);
+  }
+
+  private void addPanes(Panes allPanes) {
+    Panes panes = allPanes.dropExpired(getEpochSecond());
     layout.extendGroups(table, panes.groups(), panes.seconds(), panes.getCount());
     for (PaneExtreme call : calls.monotonicExtremes) {
       call.extreme.addValues(table, panes.groups(), panes.getCount(), call.readValues(panes));
@@ -145,14 +203,15 @@ public final class SlidingAggregateOperator extends TableOperator {
   }
 
   /** Keeps only the NULL flags of BYTES columns, which is all that a call reads of them. */
-  private static Batch dropBytes(Batch batch) {
-    long[] values = Accumulator.getWords(batch, batch.columns().size() - 1);
+  private static Batch dropBytes(Batch batch, long[] anyValues) {
     return new Batch(
         batch.rowCount(),
         batch.columns().stream()
             .map(
                 column ->
-                    column instanceof LongVector ? column : new LongVector(values, column.nulls()))
+                    column instanceof LongVector
+                        ? column
+                        : new LongVector(anyValues, column.nulls()))
             .toList(),
         batch.weights());
   }
