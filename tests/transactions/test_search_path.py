@@ -1,5 +1,7 @@
 """A search_path without public must not let an unqualified name reach a relation of public."""
 
+import contextlib
+
 import psycopg
 import pytest
 from psycopg.conninfo import make_conninfo
@@ -21,17 +23,27 @@ from psycopg.conninfo import make_conninfo
 def test_path_without_public_drops_nothing(connection, statement):
     connection.execute("CREATE TABLE t (n int); INSERT INTO t VALUES (1)")
     with pytest.raises(psycopg.Error):
+        connection.execute(f"{statement}; DROP TABLE t")
+    with contextlib.suppress(psycopg.errors.UndefinedFunction, psycopg.errors.FeatureNotSupported):
         connection.execute(f"{statement}; DROP TABLE IF EXISTS t")
-    assert connection.execute("TABLE t").fetchall() == [(1,)]
+    assert connection.execute("TABLE public.t").fetchall() == [(1,)]
 
 
-@pytest.mark.parametrize("path", ["other", "", '"other,public"', "public,", "other,,public"])
-def test_startup_refuses_path_without_public(connection, path):
+@pytest.mark.parametrize("path", ["other", "", '"other,public"'])
+def test_startup_path_without_public_hides_its_relations(connection, path):
+    connection.execute("CREATE TABLE t (n int)")
+    with psycopg.connect(make_conninfo(connection.info.dsn, options=f"-c search_path={path}")) as client:
+        with pytest.raises(psycopg.errors.UndefinedTable):
+            client.execute("DROP TABLE t")
+
+
+@pytest.mark.parametrize("path", ["public,", "other,,public"])
+def test_startup_refuses_malformed_path(connection, path):
     with pytest.raises(psycopg.OperationalError, match="search_path"):
         psycopg.connect(make_conninfo(connection.info.dsn, options=f"-c search_path={path}"))
 
 
-@pytest.mark.parametrize("path", ["public", '"$user", public', "other, 'public'", "PUBLIC, \"a,b\""])
+@pytest.mark.parametrize("path", ["public", '"$user", public', "other, 'public'", 'PUBLIC, "a,b"'])
 def test_path_with_public_equals_postgres(connection, postgres, path):
     results = []
     for client in (connection, postgres):

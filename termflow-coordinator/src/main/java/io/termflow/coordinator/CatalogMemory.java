@@ -8,7 +8,7 @@ import io.termflow.core.budget.ByteSizes;
 import io.termflow.core.budget.Reservation;
 import io.termflow.core.codec.RecordCodec;
 import io.termflow.protocol.catalog.RelationCatalog;
-import io.termflow.protocol.message.CatalogMessage.AddRole;
+import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.message.CatalogMessage.AlterSchema;
 import io.termflow.protocol.message.CatalogMessage.AttachKafkaSource;
 import io.termflow.protocol.message.CatalogMessage.CatalogChange;
@@ -16,6 +16,7 @@ import io.termflow.protocol.message.CatalogMessage.CreateRelation;
 import io.termflow.protocol.message.CatalogMessage.PublishDefinitions;
 import io.termflow.protocol.message.CatalogMessage.PublishTables;
 import io.termflow.protocol.message.CatalogMessage.ReplacePlainView;
+import io.termflow.protocol.model.AccessEntry;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.Role;
 import io.termflow.protocol.runtime.MemoryShares;
@@ -29,15 +30,12 @@ final class CatalogMemory implements AutoCloseable {
   /** A definition is held as objects, and is encoded again for each snapshot and frontend. */
   private static final int BYTES_PER_ENCODED_BYTE = 32;
 
-  /** Exceeds the encoding of a role with a verifier. */
-  private static final long ROLE_BYTES = 256L * BYTES_PER_ENCODED_BYTE;
-
   private final RelationCatalog catalog;
   private final NodeTable nodes;
   private final Reservation reservation;
 
-  /** A changed relation is another object. */
-  private IdentityHashMap<Relation, Long> bytesByRelation = new IdentityHashMap<>();
+  /** A changed relation or access entry is another object. */
+  private IdentityHashMap<Object, Long> bytesByDefinition = new IdentityHashMap<>();
 
   private long pendingBytes;
 
@@ -103,7 +101,16 @@ final class CatalogMemory implements AutoCloseable {
               - estimateDroppedBytes(publish.droppedIds());
       case AttachKafkaSource _ ->
           (long) BYTES_PER_ENCODED_BYTE * RecordCodec.encode(CatalogChange.class, change).length;
-      case AddRole _ -> ROLE_BYTES;
+      case CatalogMessage.AlterAccess alter ->
+          alter.newEntries().stream().mapToLong(CatalogMemory::estimateBytes).sum()
+              - alter.oldEntries().stream().mapToLong(CatalogMemory::estimateBytes).sum()
+              + alter.relations().stream()
+                  .mapToLong(
+                      update ->
+                          estimateGrowth(
+                              update.relationId(),
+                              relation -> relation.withAccess(update.newAccess())))
+                  .sum();
       default -> 0;
     };
   }
@@ -133,19 +140,24 @@ final class CatalogMemory implements AutoCloseable {
   }
 
   private void measureCatalog() {
-    IdentityHashMap<Relation, Long> measured = new IdentityHashMap<>();
-    long totalBytes = pendingBytes + ROLE_BYTES * catalog.listRoles().size();
+    IdentityHashMap<Object, Long> measured = new IdentityHashMap<>();
     for (Relation relation : catalog.listRelations()) {
-      Long knownBytes = bytesByRelation.get(relation);
-      long byteCount = knownBytes != null ? knownBytes : estimateBytes(relation);
-      measured.put(relation, byteCount);
-      totalBytes += byteCount;
+      measured.put(
+          relation, bytesByDefinition.computeIfAbsent(relation, _ -> estimateBytes(relation)));
     }
-    bytesByRelation = measured;
+    for (AccessEntry entry : catalog.getAccess().listEntries()) {
+      measured.put(entry, bytesByDefinition.computeIfAbsent(entry, _ -> estimateBytes(entry)));
+    }
+    bytesByDefinition = measured;
+    long totalBytes = pendingBytes + measured.values().stream().mapToLong(Long::longValue).sum();
     reservation.setReservedBytes(totalBytes);
   }
 
   private static long estimateBytes(Relation relation) {
     return (long) BYTES_PER_ENCODED_BYTE * RecordCodec.encode(Relation.class, relation).length;
+  }
+
+  private static long estimateBytes(AccessEntry entry) {
+    return (long) BYTES_PER_ENCODED_BYTE * RecordCodec.encode(AccessEntry.class, entry).length;
   }
 }

@@ -265,7 +265,9 @@ final class Leader {
           readState(
               () ->
                   new CatalogSnapshot(
-                      catalog.getVersion(), catalog.listRelations(), catalog.listRoles()));
+                      catalog.getVersion(),
+                      catalog.listRelations(),
+                      catalog.getAccess().listEntries()));
       case RecordLogPosition position -> storageCheck.recordLogPosition(position);
       case CheckPartitionCopy copy ->
           readState(() -> new PartitionCopyStatus(commands.isAbandoned(copy)));

@@ -3,9 +3,12 @@ package io.termflow.core;
 /** PostgreSQL's SQLSTATE codes. Constants are serialized by name, so add them anywhere. */
 public enum SqlState {
   WARNING("01000"),
+  PRIVILEGE_NOT_REVOKED("01006"),
+  PRIVILEGE_NOT_GRANTED("01007"),
   CONNECTION_FAILURE("08006"),
   PROTOCOL_VIOLATION("08P01"),
   FEATURE_NOT_SUPPORTED("0A000"),
+  INVALID_GRANT_OPERATION("0LP01"),
   CARDINALITY_VIOLATION("21000"),
   STRING_DATA_RIGHT_TRUNCATION("22001"),
   NUMERIC_VALUE_OUT_OF_RANGE("22003"),
@@ -68,11 +71,14 @@ public enum SqlState {
   WRONG_OBJECT_TYPE("42809"),
   CANNOT_COERCE("42846"),
   UNDEFINED_FUNCTION("42883"),
+  RESERVED_NAME("42939"),
   UNDEFINED_TABLE("42P01"),
   UNDEFINED_PARAMETER("42P02"),
   DUPLICATE_CURSOR("42P03"),
   DUPLICATE_PREPARED_STATEMENT("42P05"),
+  DUPLICATE_SCHEMA("42P06"),
   DUPLICATE_TABLE("42P07"),
+  AMBIGUOUS_ALIAS("42P09"),
   INVALID_COLUMN_REFERENCE("42P10"),
   INVALID_TABLE_DEFINITION("42P16"),
   INDETERMINATE_DATATYPE("42P18"),
@@ -93,6 +99,7 @@ public enum SqlState {
    * The time of a view that uses now() comes from clocks that were ahead, and are now corrected.
    */
   VIEW_TIME_AHEAD("55000"),
+  OBJECT_IN_USE("55006"),
   CANT_CHANGE_RUNTIME_PARAM("55P02"),
   QUERY_CANCELED("57014"),
   /** The node cannot serve now, for example because it is not the leader. Nothing was changed. */

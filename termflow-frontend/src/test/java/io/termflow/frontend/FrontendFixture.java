@@ -122,7 +122,8 @@ final class FrontendFixture implements AutoCloseable {
       case GetLeader _ -> new LeaderStatus(true, 1, List.of());
       case GetEpochs _ -> new Epochs(catalog.getVersion(), List.of(), List.of());
       case GetCatalog _ ->
-          new CatalogSnapshot(catalog.getVersion(), catalog.listRelations(), catalog.listRoles());
+          new CatalogSnapshot(
+              catalog.getVersion(), catalog.listRelations(), catalog.getAccess().listEntries());
       case ChangeCatalog change -> changeCatalog(change.change());
       default -> throw TermflowException.createUnsupported(request.toString());
     };

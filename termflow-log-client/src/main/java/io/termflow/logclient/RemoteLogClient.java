@@ -125,7 +125,8 @@ public final class RemoteLogClient implements LogClient {
         .thenCompose(_ -> router.findLayout(List.of(table)))
         .thenCompose(
             layout -> {
-              var write = new Write(layout, table, removeRows(mutation), payload);
+              // The log has no use for the grants, which can be long.
+              var write = new Write(layout, table.withAccess(null), removeRows(mutation), payload);
               return writeId == null
                   ? writeWithGeneratedId(write)
                   : producers

@@ -180,7 +180,7 @@ final class CachedReadTest {
 
   @Test
   void disabledRoleLosesAccessToCachedResults() throws SQLException {
-    writer.execute("CREATE ROLE analyst LOGIN");
+    writer.execute("CREATE ROLE analyst LOGIN; GRANT SELECT ON totals TO analyst");
     String sql = "SELECT total FROM totals WHERE item = 9";
     try (Connection analyst =
         DriverManager.getConnection(

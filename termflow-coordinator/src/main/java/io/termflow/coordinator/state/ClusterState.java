@@ -490,6 +490,7 @@ public final class ClusterState {
           ReplacePlainView _,
           AttachKafkaSource _,
           CatalogMessage.InputChange _,
+          CatalogMessage.AlterAccess _,
           CatalogMessage.RoleChange _ ->
           catalog.applyChange(change);
     }

@@ -2,6 +2,7 @@ package io.termflow.coordinator.state;
 
 import io.termflow.core.SqlState;
 import io.termflow.protocol.catalog.RelationCatalog;
+import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
 import io.termflow.protocol.model.EpochStep;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
@@ -66,7 +67,7 @@ public final class ViewInputs {
     return failure == null
         ? null
         : failure.row().message()
-            + ", in row "
+            + ViewEpoch.ROW_PREFIX
             + RowFailure.createDescriber(state.getCatalog(), view.viewId())
                 .describeRow(failure.row());
   }
@@ -203,7 +204,7 @@ public final class ViewInputs {
   }
 
   public static String describeInputError(ClusterState state, ViewRecord input) {
-    return "input view \""
+    return ViewEpoch.INPUT_PREFIX
         + state.getCatalog().getView(input.viewId()).name()
         + "\" is "
         + getReportedState(state, input).name().toLowerCase(Locale.ROOT)

@@ -245,6 +245,7 @@ public final class ViewRegistry implements Membership.Listener {
           CatalogMessage.InputChange _,
           ReplacePlainView _,
           Rebalance _,
+          CatalogMessage.AlterAccess _,
           CatalogMessage.RoleChange _ -> {}
     }
   }

@@ -115,9 +115,9 @@ class ClusterStateTest {
             new Change.AlterCatalog(
                 102, new CatalogMessage.RemoveRoles(List.of("termflow"), false))));
     List<SqlRole> roles =
-        ClusterState.decodeSnapshot(state.encodeSnapshot()).getCatalog().listRoles();
+        ClusterState.decodeSnapshot(state.encodeSnapshot()).getCatalog().getAccess().listRoles();
 
-    assertEquals(state.getCatalog().listRoles(), roles);
+    assertEquals(state.getCatalog().getAccess().listRoles(), roles);
     assertEquals(List.of("operator"), roles.stream().map(SqlRole::name).toList());
     assertFalse(roles.toString().contains("verifier"));
   }

@@ -21,6 +21,7 @@ import io.termflow.protocol.message.CatalogMessage.Epochs;
 import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
 import io.termflow.protocol.message.LogMessage.LogPositions;
 import io.termflow.protocol.message.LogMessage.ProducerPosition;
+import io.termflow.protocol.model.AccessCatalog;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.StateTable;
@@ -146,6 +147,11 @@ final class BackupExecutor {
         .filter(position -> !isSkipped(getTable(position.tableId())))
         .gather(Gatherers.windowFixed(PRODUCERS_PER_RECORD))
         .forEach(producers -> sendRecord(new BackupRecord.SavedProducers(producers)));
+    AccessCatalog access = snapshot.catalog().getAccess();
+    access.listRoles().forEach(role -> sendRecord(new BackupRecord.SavedRole(role)));
+    access
+        .listOtherEntries()
+        .forEach(entry -> sendRecord(new BackupRecord.SavedAccessEntry(entry)));
     views.forEach(this::sendView);
     for (ViewEpoch epoch : snapshot.views()) {
       if (epoch.state() == ViewState.SUSPENDED) {
@@ -155,12 +161,9 @@ final class BackupExecutor {
                 + " was suspended, and the backup does not contain its last result");
       }
     }
-    snapshot.catalog().getRoles().forEach(role -> sendRecord(new BackupRecord.SavedRole(role)));
+
     sendProgress(
-        "Materialized views: "
-            + snapshot.views().size()
-            + "; roles: "
-            + snapshot.catalog().getRoles().size());
+        "Materialized views: " + snapshot.views().size() + "; roles: " + access.listRoles().size());
     if (removedRows.hasAffectedViews()) {
       warnings.add(
           removedRows.describeAffectedViews() + "; a restore rebuilds them from the retained rows");
@@ -227,7 +230,8 @@ final class BackupExecutor {
             view.dependencyIds(),
             view.hasStrictInput(),
             relation instanceof Relation.View planned && ViewDefinition.hasUncertainZone(planned),
-            relation instanceof Relation.View scheduled ? scheduled.freshnessMillis() : 0));
+            relation instanceof Relation.View scheduled ? scheduled.freshnessMillis() : 0,
+            relation.access()));
   }
 
   private Snapshot takeSnapshot() {

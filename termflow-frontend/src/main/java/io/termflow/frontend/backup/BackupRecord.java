@@ -4,15 +4,17 @@ import io.termflow.core.batch.Batch;
 import io.termflow.core.schema.Added;
 import io.termflow.core.schema.StoredName;
 import io.termflow.protocol.message.LogMessage.ProducerPosition;
+import io.termflow.protocol.model.AccessEntry;
 import io.termflow.protocol.model.InputBinding;
 import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.RelationAccess;
 import io.termflow.protocol.model.SqlRole;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One record of a backup. A backup has all tables, then their rows, their producers, the views in
- * dependency order, the roles, the warnings and one {@link EndOfBackup}.
+ * One record of a backup. A backup has all tables, then their rows, their producers, the roles and
+ * other access entries, the views in dependency order, the warnings and one {@link EndOfBackup}.
  */
 public sealed interface BackupRecord {
   @StoredName("SavedTable")
@@ -56,11 +58,16 @@ public sealed interface BackupRecord {
       @Added List<Long> dependencyIds,
       @Added boolean hasStrictInput,
       @Added boolean hasUncertainZone,
-      @Added long freshnessMillis)
+      @Added long freshnessMillis,
+      @Added @Nullable RelationAccess access)
       implements BackupRecord {}
 
   @StoredName("SavedRole")
   record SavedRole(SqlRole role) implements BackupRecord {}
+
+  /** A schema, or privileges that belong to no relation. */
+  @StoredName("SavedAccessEntry")
+  record SavedAccessEntry(AccessEntry entry) implements BackupRecord {}
 
   /** A difference between the source cluster and a restored one, which the restore reports. */
   @StoredName("SavedWarning")

@@ -30,9 +30,12 @@ import io.termflow.protocol.message.LogMessage.ProducerPosition;
 import io.termflow.protocol.message.LogMessage.RecordWriteId;
 import io.termflow.protocol.message.LogMessage.StoreState;
 import io.termflow.protocol.message.LogMessage.WriteId;
+import io.termflow.protocol.model.AccessCatalog;
+import io.termflow.protocol.model.AccessEntry;
 import io.termflow.protocol.model.InputBinding;
 import io.termflow.protocol.model.Predecessor;
 import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.RelationAccess;
 import io.termflow.protocol.model.SqlRole;
 import io.termflow.protocol.model.StateTable;
 import io.termflow.protocol.model.ViewState;
@@ -40,7 +43,6 @@ import io.termflow.sql.analysis.PlanDefect;
 import io.termflow.sql.binder.ViewDefinition;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -71,7 +73,7 @@ final class RestoreExecutor {
   /** By id in the source cluster. */
   private final Map<Long, Long> newViewIds = new HashMap<>();
 
-  private final List<SqlRole> roles = new ArrayList<>();
+  private final RestoredAccess access = new RestoredAccess();
   private final long statementBytes;
   private final RowLoader loader;
   private long rowCount;
@@ -114,7 +116,7 @@ final class RestoreExecutor {
     try {
       applyRecords(new CopyStream(session.client.beginCopyIn(true, 0)));
       awaitViews();
-      roles.forEach(this::createRole);
+      restoreAccess();
       Map<Long, String> viewNames = new LinkedHashMap<>();
       views.forEach((viewId, saved) -> viewNames.put(viewId, saved.name()));
       cluster.changeCatalog(
@@ -155,7 +157,8 @@ final class RestoreExecutor {
         case BackupRecord.SavedProducers(List<ProducerPosition> producers) ->
             writeProducers(producers);
         case BackupRecord.SavedView view -> createView(view);
-        case BackupRecord.SavedRole(SqlRole role) -> roles.add(role);
+        case BackupRecord.SavedRole(SqlRole role) -> access.addEntry(role);
+        case BackupRecord.SavedAccessEntry(AccessEntry entry) -> access.addEntry(entry);
         case BackupRecord.SavedWarning(String message)
             when message.startsWith(BackupRecord.SavedWarning.OMITTED_VIEW_PREFIX) ->
             reportOmittedView(message);
@@ -296,7 +299,8 @@ final class RestoreExecutor {
                 saved.isMaterialized(),
                 bindings,
                 listDependencyIds(saved),
-                saved.hasStrictInput())
+                saved.hasStrictInput(),
+                Objects.requireNonNullElse(saved.access(), RelationAccess.INITIAL))
             .createRelation(names)
             .withComments(saved.comment(), saved.columns());
     if (view instanceof Relation.View materialized) {
@@ -372,22 +376,11 @@ final class RestoreExecutor {
     }
   }
 
-  /** An existing role is kept, so that a restore cannot lock out the cluster's administrator. */
-  private void createRole(SqlRole role) {
-    SqlRole existing = getCatalog().findRole(role.name());
-    if (existing == null) {
-      cluster.changeCatalog(
-          new CatalogMessage.AddRole(
-              role.name(),
-              new CatalogMessage.RoleAttributes(role.level(), role.canLogin(), role.password())));
-    } else if (existing.level() != role.level()
-        || existing.canLogin() != role.canLogin()
-        || !existing.password().equals(role.password())) {
-      sendWarning(
-          "role "
-              + role.name()
-              + " already exists, and keeps its access level, login and password");
-    }
+  private void restoreAccess() {
+    AccessCatalog target = getCatalog().getAccess();
+    cluster.changeCatalog(
+        CatalogMessage.AlterAccess.fromDifference(
+            target, access.mergeInto(target, this::sendWarning), List.of()));
   }
 
   private void dropCreatedRelations(Throwable cause) {
@@ -426,7 +419,8 @@ final class RestoreExecutor {
                     .map(
                         view ->
                             catalog.getRelation(view.getKey()).withName(view.getValue().name())))
-            .toList());
+            .toList(),
+        access.createSourceCatalog());
   }
 
   private void reportOmittedView(String message) {

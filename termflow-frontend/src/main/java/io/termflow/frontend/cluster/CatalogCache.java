@@ -6,6 +6,7 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.protocol.message.CatalogMessage.CatalogSnapshot;
 import io.termflow.protocol.message.CatalogMessage.GetCatalog;
+import io.termflow.protocol.model.AccessCatalog;
 import io.termflow.protocol.model.Relation;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
@@ -19,7 +20,7 @@ public final class CatalogCache {
 
   private final ClusterGateway cluster;
   private final AtomicReference<CatalogVersion> cached =
-      new AtomicReference<>(new CatalogVersion(-1, List.of(), List.of()));
+      new AtomicReference<>(new CatalogVersion(-1, List.of(), AccessCatalog.create(List.of())));
   private final Lock downloadLock = new ReentrantLock();
 
   public CatalogCache(ClusterGateway cluster) {
@@ -80,7 +81,7 @@ public final class CatalogCache {
           new CatalogVersion(
               version,
               Stream.concat(current.getRelations().stream(), Stream.of(relation)).toList(),
-              current.getRoles()));
+              current.getAccess()));
     }
   }
 }

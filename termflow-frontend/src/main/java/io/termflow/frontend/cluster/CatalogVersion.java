@@ -2,20 +2,28 @@ package io.termflow.frontend.cluster;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.frontend.privilege.Authority;
 import io.termflow.protocol.message.CatalogMessage.CatalogSnapshot;
+import io.termflow.protocol.model.AccessCatalog;
+import io.termflow.protocol.model.Acl;
 import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.Schema;
 import io.termflow.protocol.model.SqlRole;
+import io.termflow.sql.ast.QualifiedName;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The tables, views and roles at one version of the catalog. It is immutable. */
+/** The tables, views, roles and schemas at one version of the catalog. It is immutable. */
 public final class CatalogVersion {
   private final long version;
 
@@ -26,19 +34,21 @@ public final class CatalogVersion {
   private final Map<String, Relation> relationsByName = new HashMap<>();
   private final Map<Long, Relation> relationsById = new HashMap<>();
 
-  private final Map<String, SqlRole> rolesByName = new LinkedHashMap<>();
+  private final AccessCatalog access;
+  private final Map<String, Authority> authorities = new ConcurrentHashMap<>();
+  private final Set<Long> authorizedViewIds = ConcurrentHashMap.newKeySet();
 
-  public CatalogVersion(long version, List<Relation> relations, List<SqlRole> roles) {
-    this(version, relations, roles, null);
+  public CatalogVersion(long version, List<Relation> relations, AccessCatalog access) {
+    this(version, relations, access, null);
   }
 
   private CatalogVersion(
       long version,
       List<Relation> relations,
-      List<SqlRole> roles,
+      AccessCatalog access,
       @Nullable CatalogVersion committed) {
     this.committed = committed;
-    roles.forEach(role -> rolesByName.put(role.name(), role));
+    this.access = access;
     this.version = version;
     this.relations = relations;
     for (Relation relation : relations) {
@@ -60,17 +70,18 @@ public final class CatalogVersion {
               ? view.withPlan(previous.plan())
               : relation);
     }
-    return new CatalogVersion(snapshot.version(), List.copyOf(shared), snapshot.roles());
+    return new CatalogVersion(
+        snapshot.version(), List.copyOf(shared), AccessCatalog.create(snapshot.accessEntries()));
   }
 
   /** Returns this version as one transaction block sees it. */
   public CatalogVersion createProvisional(List<Relation> visibleRelations) {
-    return createProvisional(visibleRelations, getRoles());
+    return createProvisional(visibleRelations, access);
   }
 
   public CatalogVersion createProvisional(
-      List<Relation> visibleRelations, List<SqlRole> visibleRoles) {
-    return new CatalogVersion(version, visibleRelations, visibleRoles, getCommitted());
+      List<Relation> visibleRelations, AccessCatalog visibleAccess) {
+    return new CatalogVersion(version, visibleRelations, visibleAccess, getCommitted());
   }
 
   /** Returns this version without the changes of a transaction block. */
@@ -92,12 +103,36 @@ public final class CatalogVersion {
     return relations;
   }
 
-  public List<SqlRole> getRoles() {
-    return List.copyOf(rolesByName.values());
+  public AccessCatalog getAccess() {
+    return access;
   }
 
-  public @Nullable SqlRole findRole(String name) {
-    return rolesByName.get(name);
+  /** A role that does not exist has the privileges of PUBLIC. */
+  public Authority getAuthority(String roleName) {
+    Authority authority = authorities.get(roleName);
+    return authority != null
+        ? authority
+        : authorities.computeIfAbsent(
+            roleName,
+            _ ->
+                new Authority(
+                    access,
+                    Objects.requireNonNullElseGet(
+                        access.findRole(roleName), () -> SqlRole.create(0, roleName))));
+  }
+
+  public Authority getOwnerAuthority(Acl acl) {
+    return getAuthority(access.getOwner(acl));
+  }
+
+  /** Returns the mutable set of the views whose owners are known to have SELECT on their inputs. */
+  public Set<Long> getAuthorizedViewIds() {
+    return authorizedViewIds;
+  }
+
+  public @Nullable Relation findRelation(String schema, String localName) {
+    Relation relation = relationsByName.get(Schema.qualifyName(schema, localName));
+    return relation != null && relation.getSchemaName().equals(schema) ? relation : null;
   }
 
   public @Nullable Relation findRelation(String name) {
@@ -169,18 +204,24 @@ public final class CatalogVersion {
     return relation;
   }
 
-  /** Resolves a function argument: the exact name of a view, or its name as written in SQL. */
-  public Relation.View getView(String name) {
-    Relation relation = relationsByName.get(name);
-    if (relation == null) {
-      String identifier = name.replaceFirst("^public\\.", "");
-      boolean isQuoted = identifier.matches("\".+\"");
-      relation =
-          relationsByName.get(
-              isQuoted
-                  ? identifier.substring(1, identifier.length() - 1).replace("\"\"", "\"")
-                  : identifier.toLowerCase(Locale.ROOT));
-    }
+  /**
+   * Resolves a function argument: the exact name of a view, or its name as written in SQL. {@code
+   * searchPath} has the schemas of an unqualified name.
+   */
+  public Relation.View getView(String name, List<String> searchPath) {
+    QualifiedName parsed = QualifiedName.parseName(name);
+    Relation relation =
+        Stream.of(
+                searchPath.stream().map(schema -> findRelation(schema, name)),
+                Stream.ofNullable(parsed.getQualifier() == null ? null : relationsByName.get(name)),
+                (parsed.getQualifier() == null
+                        ? searchPath.stream()
+                        : Stream.of(parsed.getQualifier()))
+                    .map(schema -> findRelation(schema, parsed.getName())))
+            .flatMap(Function.identity())
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null);
     if (relation instanceof Relation.View view) {
       return view;
     }

@@ -27,20 +27,18 @@ public final class ClientQueries {
           // psql: \di.
           createRule(
               "SELECT n.nspname as \"Schema\", .* c2.relname as \"Table\" FROM .* WHERE c.relkind IN \\('i','I',(?:'s',)?''\\)(.*)",
-              "SELECT n.nspname AS \"Schema\", c.relname AS \"Name\", 'index' AS \"Type\", 'termflow' AS \"Owner\", relation_name AS \"Table\" FROM (SELECT oid, relation_name, indexname AS relname FROM termflow.relations JOIN pg_indexes ON (schemaname, tablename) = (schema_name, relation_name) UNION ALL SELECT oid, relation_name, relation_name || '_pkey' FROM termflow.relations WHERE primary_key IS NOT NULL) c, pg_namespace n WHERE n.nspname = 'public'$1"),
+              "SELECT n.nspname AS \"Schema\", c.relname AS \"Name\", 'index' AS \"Type\", pg_get_userbyid(t.relowner) AS \"Owner\", relation_name AS \"Table\" FROM (SELECT oid, relation_name, indexname AS relname FROM termflow.relations JOIN pg_indexes ON (schemaname, tablename) = (schema_name, relation_name) UNION ALL SELECT oid, relation_name, relation_name || '_pkey' FROM termflow.relations WHERE primary_key IS NOT NULL) c JOIN pg_class t ON t.oid = c.oid JOIN pg_namespace n ON n.oid = t.relnamespace WHERE true$1"),
           // psql: \d and its variants without a name.
           createRule(
               "(SELECT n.nspname as \"Schema\", c.relname as \"Name\", .*)pg_catalog.pg_size_pretty\\(pg_catalog.pg_table_size\\(c.oid\\)\\)(.*)",
               "$1NULL::text$2"),
           createRule(
               "SELECT (d.datname as \"Name\"), .* FROM pg_catalog.pg_database d.*",
-              "SELECT $1, 'termflow' AS \"Owner\", 'UTF8' AS \"Encoding\", datcollate AS \"Collate\", datctype AS \"Ctype\" FROM pg_database d"),
+              "SELECT $1, pg_get_userbyid(datdba) AS \"Owner\", 'UTF8' AS \"Encoding\", datcollate AS \"Collate\", datctype AS \"Ctype\", array_to_string(datacl, chr(10)) AS \"Access privileges\" FROM pg_database d"),
+          // psql: \dp.
           createRule(
-              "SELECT r.rolname, r.rolsuper, r.rolinherit, .* FROM pg_catalog.pg_roles r .*",
-              match ->
-                  "SELECT role_name, access_level = 'administrator', true, false, false, can_login, -1, NULL::text, '{}', "
-                      + (match.group().contains("shobj_description") ? "NULL::text, " : "")
-                      + "false, false FROM termflow.roles ORDER BY 1"),
+              "(SELECT n.nspname as \"Schema\", .* AS \"Access privileges\"), .* AS \"Policies\" (FROM .*)",
+              "$1, '' AS \"Column privileges\", '' AS \"Policies\" $2"),
           // psql: \d NAME.
           createRule(
               "SELECT c.relchecks, c.relkind, .* WHERE c.oid = " + OID + ";?",
@@ -57,7 +55,7 @@ public final class ClientQueries {
               "SELECT pg_catalog.pg_get_viewdef\\(" + OID + "::pg_catalog.oid, true\\);?",
               "SELECT definition FROM termflow.relations WHERE oid = $1"),
           createRule(
-              "SELECT (pol.polname,|oid, stxrelid::|pubname ,|r.rulename,|c.oid::pg_catalog.regclass).* FROM pg_catalog.(pg_policy|pg_statistic_ext|pg_publication|pg_rewrite|pg_class c, pg_catalog.pg_inherits) .*",
+              "SELECT (pol.polname,|oid, stxrelid::|pubname|r.rulename,|c.oid::pg_catalog.regclass).* FROM pg_catalog.(pg_policy|pg_statistic_ext|pg_publication|pg_rewrite|pg_class c, pg_catalog.pg_inherits) .*",
               NO_ROWS),
           // pgJDBC: DatabaseMetaData.
           createRule(
@@ -109,12 +107,12 @@ public final class ClientQueries {
           // Grafana: the query builder's lists of tables and columns.
           createRule(
               "(?i)SELECT (?:CASE WHEN )?quote_ident\\(table_.* AS \"table\" FROM information_schema.tables WHERE quote_ident\\(table_schema\\) NOT IN .*string_to_array.*",
-              "SELECT CASE WHEN table_schema = 'public' THEN '' ELSE table_schema || '.' END || quote_ident(table_name) AS \"table\" FROM information_schema.tables WHERE table_schema IN ('public', 'termflow') ORDER BY table_schema, 1"),
+              "SELECT CASE WHEN table_schema = current_schema THEN '' ELSE quote_ident(table_schema) || '.' END || quote_ident(table_name) AS \"table\" FROM information_schema.tables WHERE table_schema NOT IN ('pg_catalog', 'information_schema') ORDER BY table_schema, 1"),
           createRule(
               "(?i)SELECT quote_ident\\(column_name\\) AS \"column\", data_type AS \"type\" FROM information_schema.columns WHERE CASE WHEN array_length\\(parse_ident\\("
                   + STRING
                   + ".*",
-              "SELECT quote_ident(column_name) AS \"column\", data_type AS \"type\" FROM information_schema.columns WHERE table_schema || '.' || quote_ident(table_name) IN ($1, 'public.' || $1) ORDER BY ordinal_position"));
+              "SELECT quote_ident(column_name) AS \"column\", data_type AS \"type\" FROM information_schema.columns WHERE quote_ident(table_schema) || '.' || quote_ident(table_name) IN ($1, quote_ident(current_schema) || '.' || $1) ORDER BY ordinal_position"));
 
   private ClientQueries() {}
 

@@ -6,9 +6,10 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.protocol.message.CatalogMessage;
+import io.termflow.protocol.model.AccessEntry;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.Relation.ColumnDefinition;
-import io.termflow.sql.ast.StatementNode;
+import io.termflow.protocol.model.Schema;
 import io.termflow.sql.parser.SqlLimits;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
@@ -29,25 +30,18 @@ import java.util.stream.Collectors;
 public final class DeferredDrops {
   private final StagedDefinitions definitions;
 
-  /** The statement whose privileges the drops need. */
-  private final StatementNode statement;
-
   private final List<Long> relationIds = new ArrayList<>();
 
   /** The final definitions of the tables that were published with more columns or retention. */
   private final List<Relation.Table> tables = new ArrayList<>();
 
+  /** The dropped roles and schemas, which a retained relation can need. */
+  private List<AccessEntry> entries = List.of();
+
   private final List<String> descriptions = new ArrayList<>();
 
-  /** Requires {@link StagedDefinitions#hasDestructiveChange}. */
   public DeferredDrops(StagedDefinitions definitions) {
     this.definitions = definitions;
-    statement =
-        definitions.getChanges().stream()
-            .filter(StagedChange::isDestructive)
-            .findFirst()
-            .orElseThrow()
-            .statement();
   }
 
   /** Names the relations and columns that remain if the batch fails. */
@@ -82,11 +76,20 @@ public final class DeferredDrops {
         }
       }
     }
-    return catalog.createProvisional(List.copyOf(published.values()));
+    entries =
+        committed.getAccess().listEntries().stream()
+            .filter(entry -> catalog.getAccess().findEntry(entry.getKey()) == null)
+            .toList();
+    entries.forEach(entry -> descriptions.add(entry.getKey()));
+    return catalog.createProvisional(
+        List.copyOf(published.values()), catalog.getAccess().replaceEntries(List.of(), entries));
   }
 
   private Relation retainRelation(Relation old, CatalogVersion committed, Set<String> names) {
-    Relation retained = old.withName(createName(old.name(), names::add));
+    String localName =
+        createName(
+            old.getLocalName(), name -> names.add(Schema.qualifyName(old.getSchemaName(), name)));
+    Relation retained = old.withName(Schema.qualifyName(old.getSchemaName(), localName));
     for (long inputId : old.listDependencyIds()) {
       var bindings = retained.listBindingsWith(committed.getRelation(inputId));
       retained =
@@ -146,16 +149,18 @@ public final class DeferredDrops {
   public void stageDrops(CatalogVersion committed) {
     if (!relationIds.isEmpty()) {
       definitions.addChange(
-          statement, new CatalogMessage.DropRelations(List.copyOf(relationIds), false), List.of());
+          new CatalogMessage.DropRelations(List.copyOf(relationIds), false), List.of());
+    }
+    if (!entries.isEmpty()) {
+      definitions.addChange(
+          new CatalogMessage.AlterAccess(entries, List.of(), List.of()), List.of());
     }
     for (Relation.Table table : tables) {
       CatalogVersion catalog = definitions.getCatalog(committed);
       Relation.Table current = (Relation.Table) catalog.getRelation(table.id());
       if (current.retentionMillis() != table.retentionMillis()) {
         definitions.addChange(
-            statement,
-            new CatalogMessage.SetRetention(table.id(), table.retentionMillis()),
-            List.of(current));
+            new CatalogMessage.SetRetention(table.id(), table.retentionMillis()), List.of(current));
       }
       List<ColumnDefinition> columns = new ArrayList<>(current.columns());
       for (int position = 0; position < table.columns().size(); position++) {
@@ -165,7 +170,6 @@ public final class DeferredDrops {
       }
       if (!columns.equals(current.columns())) {
         definitions.addChange(
-            statement,
             new CatalogMessage.AlterSchema(
                 catalog.getVersion(),
                 table.id(),

@@ -194,14 +194,16 @@ public final class Publication {
   /** An action on a view applies to its successor, and is omitted if the view is dropped. */
   private List<CatalogChange> listActions(CatalogVersion catalog) {
     List<CatalogChange> actions = new ArrayList<>();
+    var accessChange =
+        CatalogMessage.AlterAccess.fromDifference(
+            catalog.getCommitted().getAccess(), catalog.getAccess(), List.of());
+    if (!accessChange.isEmpty()) {
+      actions.add(accessChange);
+    }
     for (StagedChange staged : definitions.getChanges()) {
-      if (!staged.isAction()) {
-        continue;
-      }
-      if (staged.boundRelations().isEmpty()) {
-        actions.add(staged.change());
-      } else if (catalog.findViewOrSuccessor((Relation.View) staged.boundRelations().getFirst())
-          instanceof Relation.View view) {
+      if (staged.isAction()
+          && catalog.findViewOrSuccessor((Relation.View) staged.boundRelations().getFirst())
+              instanceof Relation.View view) {
         long viewId = hidden.getStoredId(view.id());
         actions.add(
             staged.change() instanceof CatalogMessage.SetParallelism(_, int parallelism)

@@ -9,7 +9,6 @@ import io.termflow.protocol.message.CatalogMessage.AlterSchema;
 import io.termflow.protocol.message.CatalogMessage.CatalogChange;
 import io.termflow.protocol.model.InputBinding;
 import io.termflow.protocol.model.Relation;
-import io.termflow.sql.ast.StatementNode;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -23,7 +22,6 @@ import java.util.Set;
  * @param affectedIds the relations that it has dropped, and the dependents of a dropped column
  */
 record StagedChange(
-    StatementNode statement,
     CatalogChange change,
     List<Relation> boundRelations,
     long lastRelationId,
@@ -32,14 +30,11 @@ record StagedChange(
   /** Applies {@code change} for the first time. */
   static StagedChange applyFirst(
       RelationCatalog catalog,
-      StatementNode statement,
       CatalogChange change,
       List<Relation> boundRelations,
       long lastRelationId) {
-    StagedChange staged =
-        new StagedChange(statement, change, boundRelations, lastRelationId, Set.of());
-    return new StagedChange(
-        statement, change, boundRelations, lastRelationId, staged.applyTo(catalog));
+    StagedChange staged = new StagedChange(change, boundRelations, lastRelationId, Set.of());
+    return new StagedChange(change, boundRelations, lastRelationId, staged.applyTo(catalog));
   }
 
   /**
@@ -69,6 +64,7 @@ record StagedChange(
   private Set<Long> applyTo(RelationCatalog catalog) {
     for (Relation bound : boundRelations) {
       InputBinding.fromRelation(bound).checkUnchanged(catalog.findRelationById(bound.id()));
+      catalog.checkOwner(bound.id(), bound);
     }
     catalog.setLastRelationId(lastRelationId);
     if (!(change instanceof AlterSchema alter)) {
@@ -117,7 +113,10 @@ record StagedChange(
             .anyMatch(position -> alter.columns().get(position).isDropped());
   }
 
-  /** Returns whether it removes a committed relation, column, index or role, or can expire rows. */
+  /**
+   * Returns whether it removes a committed relation, column, index, role or schema, or can expire
+   * rows.
+   */
   boolean isDestructive() {
     return !affectedIds.stream().allMatch(ProvisionalIds::isProvisional)
         || switch (change) {
@@ -129,7 +128,7 @@ record StagedChange(
           case CatalogMessage.SetRetention retention ->
               !ProvisionalIds.isProvisional(retention.tableId())
                   && retention.retentionMillis() >= 0;
-          case CatalogMessage.RemoveRoles _ -> true;
+          case CatalogMessage.AlterAccess alter -> alter.removesEntry();
           default -> false;
         };
   }
@@ -150,6 +149,10 @@ record StagedChange(
         && !ProvisionalIds.isProvisional(boundRelations.getFirst());
   }
 
+  boolean movesRelation() {
+    return change instanceof CatalogMessage.AlterAccess alter && alter.movesRelation();
+  }
+
   boolean renamesCommittedTable() {
     return change instanceof AlterSchema alter
         && boundRelations.getFirst() instanceof Relation.Table table
@@ -167,7 +170,6 @@ record StagedChange(
   /** Returns a change without effect, which keeps the positions of the later ones. */
   StagedChange markPublished() {
     return new StagedChange(
-        statement,
         new CatalogMessage.PublishTables(List.of(), List.of(), List.of(), List.of()),
         List.of(),
         lastRelationId,
@@ -178,8 +180,7 @@ record StagedChange(
    * Returns whether its effect is not part of a relation's definition, so that it is sent itself.
    */
   boolean isAction() {
-    return change instanceof CatalogMessage.RoleChange
-        || change instanceof CatalogMessage.SetParallelism
+    return change instanceof CatalogMessage.SetParallelism
         || change instanceof CatalogMessage.ResetView;
   }
 }

@@ -12,7 +12,6 @@ import io.termflow.protocol.catalog.RelationCatalog;
 import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.message.CatalogMessage.CatalogChange;
 import io.termflow.protocol.model.Relation;
-import io.termflow.sql.ast.StatementNode;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -46,6 +45,9 @@ public final class StagedDefinitions implements TableResolver {
   private final Services services;
   private final HiddenRelations hidden;
   private final List<StagedChange> changes = new ArrayList<>();
+
+  /** They undo the {@link Revocations} that were published, to give the changes their old base. */
+  private final List<CatalogMessage.AlterAccess> undoChanges = new ArrayList<>();
 
   private final Map<Long, ViewCheck> viewChecks = new HashMap<>();
 
@@ -84,6 +86,35 @@ public final class StagedDefinitions implements TableResolver {
             staged ->
                 staged.change() instanceof CatalogMessage.CreateRelation create
                     && create.relation() instanceof Relation.View);
+  }
+
+  /**
+   * Publishes the {@link Revocations}, if there are any, after {@code check} has succeeded. The
+   * changes remain staged, so a rollback of only some of them must not follow.
+   */
+  public boolean publishRevocations(Runnable check) {
+    while (changes.stream()
+        .anyMatch(change -> change.change() instanceof CatalogMessage.AlterAccess)) {
+      CatalogVersion catalog =
+          rebaseChanges(services.catalogCache().getCurrent(new Cancellation()));
+      CatalogMessage.AlterAccess revocations = Revocations.createChange(catalog);
+      if (revocations.isEmpty()) {
+        break;
+      }
+      check.run();
+      try {
+        long version = services.cluster().changeCatalog(revocations).version();
+        undoChanges.add(Revocations.invertChange(revocations));
+        services.catalogCache().getAtLeast(version, new Cancellation());
+        visible = null;
+        return true;
+      } catch (TermflowException failure) {
+        if (failure.getSqlState() != SqlState.STALE_CATALOG) {
+          throw UnknownOutcomes.createError("a revocation may have been applied", failure);
+        }
+      }
+    }
+    return false;
   }
 
   /** Publishes the runtime changes ahead of the others; see {@link #publishSeparately}. */
@@ -162,10 +193,6 @@ public final class StagedDefinitions implements TableResolver {
     }
   }
 
-  public List<StatementNode> listStatements() {
-    return changes.stream().map(StagedChange::statement).toList();
-  }
-
   /**
    * Returns {@code committed}, or a newer catalog, with the staged changes. Fails with 40001 if one
    * of them conflicts with a concurrent change.
@@ -177,7 +204,7 @@ public final class StagedDefinitions implements TableResolver {
   private CatalogVersion rebaseChanges(CatalogVersion committed) {
     if (visible == null || visible.getVersion() < committed.getVersion()) {
       staged = applyChanges(changes, committed);
-      visible = committed.createProvisional(staged.listRelations(), staged.listRoles());
+      visible = committed.createProvisional(staged.listRelations(), staged.getAccess());
     }
     return visible;
   }
@@ -185,7 +212,8 @@ public final class StagedDefinitions implements TableResolver {
   private RelationCatalog applyChanges(List<StagedChange> sequence, CatalogVersion committed) {
     RelationCatalog rebased =
         RelationCatalog.create(
-            committed.getVersion(), hidden.listOtherRelations(committed), committed.getRoles());
+            committed.getVersion(), hidden.listOtherRelations(committed), committed.getAccess());
+    undoChanges.reversed().forEach(rebased::applyChange);
     sequence.forEach(change -> change.applyAgain(rebased));
     return rebased;
   }
@@ -247,12 +275,11 @@ public final class StagedDefinitions implements TableResolver {
    * Stages {@code change}, or throws the error that the coordinator would report. Returns the
    * provisional id of the latest created relation.
    */
-  public long addChange(
-      StatementNode statement, CatalogChange change, List<Relation> boundRelations) {
+  public long addChange(CatalogChange change, List<Relation> boundRelations) {
     CatalogVersion catalog = rebaseChanges(services.catalogCache().getCached());
-    changes.add(StagedChange.applyFirst(staged, statement, change, boundRelations, lastRelationId));
+    changes.add(StagedChange.applyFirst(staged, change, boundRelations, lastRelationId));
     lastRelationId = staged.getLastRelationId();
-    visible = catalog.createProvisional(staged.listRelations(), staged.listRoles());
+    visible = catalog.createProvisional(staged.listRelations(), staged.getAccess());
     return lastRelationId;
   }
 
@@ -289,6 +316,7 @@ public final class StagedDefinitions implements TableResolver {
     if (visible != null || !changes.isEmpty() || !hidden.isEmpty()) {
       restorePosition(START);
       hidden.clearReservations();
+      undoChanges.clear();
       viewChecks.clear();
       truncatedViewIds.clear();
       lastRelationId = ProvisionalIds.FIRST_ID - 1;
@@ -327,7 +355,8 @@ public final class StagedDefinitions implements TableResolver {
 
   /** Returns the relations that a materialized view reads, if a table's rename is staged. */
   public List<Relation> listViewInputs() {
-    if (changes.stream().noneMatch(StagedChange::renamesCommittedTable)) {
+    if (changes.stream()
+        .noneMatch(change -> change.renamesCommittedTable() || change.movesRelation())) {
       return List.of();
     }
     CatalogVersion catalog = rebaseChanges(services.catalogCache().getCached());
@@ -419,7 +448,7 @@ public final class StagedDefinitions implements TableResolver {
     CatalogVersion committed = services.catalogCache().getCached();
     // Applying all changes again after each creation would take cubic time.
     if (committed.getVersion() == before.getVersion() + 1) {
-      visible = committed.createProvisional(before.getRelations(), before.getRoles());
+      visible = committed.createProvisional(before.getRelations(), before.getAccess());
     }
   }
 

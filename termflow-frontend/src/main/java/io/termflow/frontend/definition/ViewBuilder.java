@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,9 @@ public final class ViewBuilder {
   private final HiddenRelations hidden;
   private final Cancellation cancellation;
   private final Consumer<String> warningSink;
+
+  /** Removes an error that the session may not see. */
+  private final UnaryOperator<ViewEpoch> errorFilter;
 
   /** The cluster's ids of the staged materialized views. */
   private final List<Long> newViewIds = new ArrayList<>();
@@ -68,7 +72,9 @@ public final class ViewBuilder {
       Services services,
       StagedDefinitions definitions,
       Cancellation cancellation,
-      Consumer<String> warningSink) {
+      Consumer<String> warningSink,
+      UnaryOperator<ViewEpoch> errorFilter) {
+    this.errorFilter = errorFilter;
     this.services = services;
     this.definitions = definitions;
     this.cancellation = cancellation;
@@ -92,6 +98,8 @@ public final class ViewBuilder {
               warningSink,
               /* allowsRemovedRows= */ false);
       replacement.allowRemovedRows(truncatedViewIds);
+
+      replacement.setErrorFilter(errorFilter);
       replacement.adoptReplacements(replacements);
       if (!hasPendingReplacementInput) {
         runReplacementStep(replacement::awaitReplacements);
@@ -196,7 +204,7 @@ public final class ViewBuilder {
       if (error == null
           || time != ViewCheck.EVALUATED
           || !(error.isDataError() || error == SqlState.INPUT_SUSPENDED)) {
-        check.checkEpoch(view.name(), epoch);
+        check.checkEpoch(view.name(), errorFilter.apply(epoch));
       }
       hidden.markChecked(view);
     }

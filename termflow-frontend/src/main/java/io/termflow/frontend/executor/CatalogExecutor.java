@@ -80,7 +80,7 @@ final class CatalogExecutor {
     return execution.isStaged()
         ? new CatalogChanged(
             execution.plan.catalog().getVersion(),
-            transaction.stageChange(command, execution.statement, change, boundRelations))
+            transaction.stageChange(command, change, boundRelations))
         : cluster.changeCatalog(change, boundRelations);
   }
 
@@ -224,6 +224,7 @@ final class CatalogExecutor {
             execution.cancellation,
             session.client::sendNotice,
             create.allowsRemovedRows());
+    replacement.setErrorFilter(session::filterError);
     if (execution.isStaged()) {
       replacement.stageChanges(
           (change, bound) -> {
@@ -471,7 +472,7 @@ final class CatalogExecutor {
         throw new TermflowException(
             SqlState.UNDEFINED_TABLE, "materialized view \"" + name + "\" was dropped");
       }
-      createViewCheck().checkEpoch(name, view);
+      createViewCheck().checkEpoch(name, session.filterError(view));
     } catch (TermflowException failure) {
       if (failure.getSqlState().isRetryable()
           || execution.cancellation.isClientDisconnected()

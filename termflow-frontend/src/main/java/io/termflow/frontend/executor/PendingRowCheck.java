@@ -1,5 +1,7 @@
 package io.termflow.frontend.executor;
 
+import static java.util.Objects.requireNonNull;
+
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.dataflow.function.Identifiers;
@@ -25,7 +27,7 @@ final class PendingRowCheck {
     Transaction transaction = session.getTransaction();
     StagedDefinitions definitions = transaction.getDefinitions();
     CatalogVersion catalog = definitions.getCatalog(session.services.catalogCache().getCached());
-    Relation.View view = catalog.getView(name);
+    Relation.View view = (Relation.View) requireNonNull(catalog.findRelation(name));
     List<Relation> upstream = catalog.listUpstream(view);
     if (session.hasSkippedFlush()
         || view.skipsFailingRows()
@@ -44,18 +46,21 @@ final class PendingRowCheck {
                             : transaction.hasWritesTo(catalog.listUpstream(input))));
     definitions.setViewCheck(
         view.id(),
-        isEvaluable && tryEvaluate(session, name)
+        isEvaluable && tryEvaluate(session, view)
             ? StagedDefinitions.ViewCheck.EVALUATED
             : StagedDefinitions.ViewCheck.AFTER_WRITES);
     transaction.storeViewInput(upstream);
   }
 
   /** Returns false if the frontend cannot run the query, for example within its memory limit. */
-  private static boolean tryEvaluate(Session session, String name) {
+  private static boolean tryEvaluate(Session session, Relation view) {
+    String name =
+        Identifiers.quoteIfNeeded(view.getSchemaName())
+            + "."
+            + Identifiers.quoteIfNeeded(view.getLocalName());
     try (MemoryPool.Reservation memory = session.createReservation()) {
       BatchSource rows =
-          new QueryExecutor(session.bindQuery("TABLE " + Identifiers.quoteIfNeeded(name), memory))
-              .computeRows();
+          new QueryExecutor(session.bindQuery("TABLE " + name, memory)).computeRows();
       while (rows.readBatch() != null) {
         session.getCancellation().throwIfCanceled();
       }

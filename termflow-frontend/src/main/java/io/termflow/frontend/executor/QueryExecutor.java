@@ -20,6 +20,7 @@ import io.termflow.frontend.read.CachedEpoch;
 import io.termflow.frontend.read.ResultKey;
 import io.termflow.frontend.read.ResultRows;
 import io.termflow.frontend.read.TaskSelector;
+import io.termflow.frontend.security.Privileges;
 import io.termflow.frontend.session.Execution;
 import io.termflow.frontend.session.PinnedViews;
 import io.termflow.frontend.session.Session;
@@ -501,6 +502,7 @@ final class QueryExecutor {
               execution.cancellation,
               execution.memory,
               execution.plan.catalog(),
+              Privileges.getAuthority(session.getSettings(), execution.plan.catalog()),
               session.getSettings().getAllValues(),
               execution::findPlanWarning,
               definitions.createNameMapping(execution.plan.catalog()));

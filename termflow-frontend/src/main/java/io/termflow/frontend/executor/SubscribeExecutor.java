@@ -14,6 +14,8 @@ import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.dataflow.result.NetChanges;
 import io.termflow.dataflow.state.Partitioner;
 import io.termflow.formats.CopyEncoder;
+import io.termflow.frontend.cluster.CatalogVersion;
+import io.termflow.frontend.privilege.Authority;
 import io.termflow.frontend.replacement.ViewRepair;
 import io.termflow.frontend.security.Privileges;
 import io.termflow.frontend.service.DefectiveViews;
@@ -140,7 +142,7 @@ final class SubscribeExecutor {
             + "\" was replaced, or has taken the name of another view; subscribe without FROM EPOCH to receive a new snapshot");
   }
 
-  /** A subscription has no end, so its role is checked again before each step is sent. */
+  /** A subscription has no end, so its privileges are checked again before each step is sent. */
   private EpochSteps awaitStep(long fromEpoch, boolean hasSentHeader) {
     EpochSteps steps;
     try {
@@ -164,9 +166,14 @@ final class SubscribeExecutor {
           ? createReplacedError()
           : failure;
     }
-    Privileges.getCurrentRole(
-        execution.session.getSettings().getLoginRole(),
-        execution.session.services.catalogCache().getCurrent(execution.cancellation));
+    CatalogVersion catalog =
+        execution.session.services.catalogCache().getCurrent(execution.cancellation);
+    Authority authority = Privileges.getAuthority(execution.session.getSettings(), catalog);
+    Privileges.checkViewRead(
+        authority,
+        catalog,
+        Objects.requireNonNullElse(
+            catalog.findViewOrSuccessor(subscribe.view()), subscribe.view()));
     return steps;
   }
 

@@ -1,9 +1,12 @@
 package io.termflow.frontend.executor;
 
 import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Value;
+import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.cluster.ClusterGateway;
 import io.termflow.frontend.cluster.ViewWaiter;
+import io.termflow.frontend.security.Privileges;
 import io.termflow.frontend.session.Session;
 import io.termflow.frontend.settings.Settings;
 import io.termflow.frontend.statement.Result;
@@ -14,7 +17,7 @@ import io.termflow.sql.ast.UtilityStatement;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Runs the statements that name no relation: settings, transaction control and FLUSH. */
+/** Runs the statements without expressions: settings, transaction control and FLUSH. */
 final class UtilityExecutor {
 
   private final Session session;
@@ -58,8 +61,8 @@ final class UtilityExecutor {
       }
       case UtilityStatement.ReleaseResources(String tag) -> Result.fromTag(tag);
       case UtilityStatement.Flush _ -> flushViews();
-      case UtilityStatement.RoleStatement role ->
-          new RoleExecutor(session, role).executeStatement();
+      case UtilityStatement.ChangeAccess change ->
+          new AccessExecutor(session, change).executeStatement();
     };
   }
 
@@ -73,10 +76,26 @@ final class UtilityExecutor {
           SqlState.NO_ACTIVE_SQL_TRANSACTION, "SET LOCAL can only be used in transaction blocks");
     } else if (name.equals(PendingWriteId.SETTING_NAME)) {
       session.getPendingWriteId().setValue(value, isLocal, session.isInBlock());
+    } else if (name.equals("role") || name.equals("session_authorization")) {
+      setRole(name, value, isLocal);
     } else {
       settings.setValue(name, value, isLocal);
     }
     return Result.fromTag(tag);
+  }
+
+  /** The failure of the statement restores the settings. */
+  private void setRole(String name, @Nullable String value, boolean isLocal) {
+    CatalogVersion catalog = session.getVisibleCatalog();
+    if (value != null && !value.equals("none") && catalog.getAccess().findRole(value) == null) {
+      throw new TermflowException(
+          SqlState.INVALID_PARAMETER_VALUE, "role \"" + value + "\" does not exist");
+    }
+    settings.setValue(name, value, isLocal);
+    if (name.equals("session_authorization")) {
+      settings.setValue("role", value == null ? null : "none", isLocal);
+    }
+    settings.setSuperuser(Privileges.getAuthority(settings, catalog).isAdministrator(), isLocal);
   }
 
   private Result resetAll(String tag) {
@@ -158,6 +177,7 @@ final class UtilityExecutor {
     }
     session.checkOutsideTransaction("DISCARD ALL");
     session.getPreparedStatements().removeAll();
+    setRole("session_authorization", null, false);
     return resetAll("DISCARD ALL");
   }
 

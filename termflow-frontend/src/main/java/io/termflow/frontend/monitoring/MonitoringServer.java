@@ -11,6 +11,7 @@ import com.sun.net.httpserver.HttpsServer;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.frontend.metrics.MetricSet;
+import io.termflow.frontend.privilege.Authority;
 import io.termflow.frontend.security.ClientSecurity;
 import io.termflow.frontend.service.Services;
 import io.termflow.protocol.message.StatusMessage.ClusterProgress;
@@ -27,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executors;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
@@ -71,23 +73,29 @@ public final class MonitoringServer implements AutoCloseable {
   private final HttpServer server;
   private final ClusterProbe probe;
   private final @Nullable PasswordCheck passwordCheck;
+  private final BiPredicate<String, String> pathCheck;
   private final BooleanSupplier isServingSql;
   private final CachedValue<ClusterProgress> progress;
   private final CachedValue<Response> overview;
   private final CachedValue<Response> metrics;
   private final CachedValue<Response> readiness;
 
-  /** Without {@code passwordCheck}, only requests for a loopback host are served. */
+  /**
+   * Without {@code passwordCheck}, only requests for a loopback host are served. With it, {@code
+   * pathCheck} decides whether a role may read a path.
+   */
   MonitoringServer(
       HttpServer server,
       ClusterProbe probe,
       @Nullable PasswordCheck passwordCheck,
+      BiPredicate<String, String> pathCheck,
       BooleanSupplier isServingSql,
       Consumer<MetricSet> localMetrics) {
     this.server = server;
     this.probe = probe;
     this.isServingSql = isServingSql;
     this.passwordCheck = passwordCheck;
+    this.pathCheck = pathCheck;
     progress = new CachedValue<>(STATUS_LIFETIME, probe::getProgress);
     overview =
         new CachedValue<>(
@@ -158,8 +166,14 @@ public final class MonitoringServer implements AutoCloseable {
         new GatewayProbe(
             services.cluster(), services.catalogCache(), services.defectiveViews(), sqlAddress),
         security == null ? null : services.accessControl()::checkPassword,
+        (role, path) -> canReadPath(services.accessControl().getAuthority(role), path),
         isServingSql,
         localMetrics);
+  }
+
+  /** The dashboard shows the errors of all views, which can quote rows. The metrics do not. */
+  private static boolean canReadPath(Authority authority, String path) {
+    return path.equals("/metrics") ? authority.canMonitor() : authority.readsAllData();
   }
 
   @Override
@@ -244,8 +258,13 @@ public final class MonitoringServer implements AutoCloseable {
           }
         };
     try {
-      if (authenticator.authenticate(exchange) instanceof Authenticator.Success) {
-        return null;
+      if (authenticator.authenticate(exchange) instanceof Authenticator.Success success) {
+        return pathCheck.test(
+                success.getPrincipal().getUsername(), exchange.getRequestURI().getPath())
+            ? null
+            : Response.ofText(
+                403,
+                "the dashboard needs a member of pg_read_all_data, and the metrics also accept one of pg_monitor");
       }
     } catch (IllegalArgumentException | IndexOutOfBoundsException _) {
       return Response.ofText(400, "the Authorization header is malformed");

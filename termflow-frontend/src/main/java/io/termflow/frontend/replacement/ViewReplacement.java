@@ -35,6 +35,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -79,6 +80,7 @@ public final class ViewReplacement {
 
   private CatalogWriter catalogWriter;
 
+  private UnaryOperator<ViewEpoch> errorFilter = UnaryOperator.identity();
   private boolean isStaged;
 
   /** Whether the replacements have passed their check, so that a later row only suspends them. */
@@ -122,6 +124,11 @@ public final class ViewReplacement {
   public void stageChanges(CatalogWriter stager) {
     catalogWriter = stager;
     isStaged = true;
+  }
+
+  /** {@code filter} removes an error that the session may not see. */
+  public void setErrorFilter(UnaryOperator<ViewEpoch> filter) {
+    errorFilter = filter;
   }
 
   /** {@code created} has the running replacements, by the id of the view that each replaces. */
@@ -616,7 +623,7 @@ public final class ViewReplacement {
                     + (epoch.errorState() == SqlState.INPUT_SUSPENDED
                         ? "\" cannot catch up, so nothing was changed: "
                         : "\" failed on its input: ")
-                    + epoch.lastError());
+                    + errorFilter.apply(epoch).lastError());
           } else if (epoch != null) {
             List<PartitionRange> ranges = requireNonNull(epoch.committed()).offsets();
             checkRemovedRows(replaced, ranges);

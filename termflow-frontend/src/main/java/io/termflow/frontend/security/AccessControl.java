@@ -6,9 +6,13 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.cluster.CatalogCache;
+import io.termflow.frontend.privilege.Authority;
 import io.termflow.protocol.model.Password;
+import io.termflow.protocol.model.Privilege;
 import io.termflow.protocol.model.SqlRole;
 import java.net.InetAddress;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,6 +43,7 @@ public final class AccessControl {
 
   private final CatalogCache catalogCache;
   private final @Nullable ClientSecurity security;
+  private final Map<Long, Integer> sessionCountsByRoleId = new HashMap<>();
   private final LoginThrottle throttle = new LoginThrottle(() -> System.nanoTime() / 1_000_000);
 
   public AccessControl(CatalogCache catalogCache, @Nullable ClientSecurity security) {
@@ -56,10 +61,11 @@ public final class AccessControl {
    * initial one.
    */
   public Login startLogin(String roleName, Cancellation cancellation) {
-    if (security == null && SqlRole.INITIAL.equals(catalogCache.getCached().findRole(roleName))) {
+    if (security == null
+        && SqlRole.INITIAL.equals(catalogCache.getCached().getAccess().findRole(roleName))) {
       return new Login(roleName, SqlRole.INITIAL, null);
     }
-    SqlRole role = catalogCache.getCurrent(cancellation).findRole(roleName);
+    SqlRole role = catalogCache.getCurrent(cancellation).getAccess().findRole(roleName);
     return new Login(
         roleName,
         role,
@@ -78,8 +84,8 @@ public final class AccessControl {
   }
 
   /**
-   * Returns whether {@code password} admits a role, all of which may read. It blocks on the
-   * coordinator, and fails as {@link #recordAttempt} does.
+   * Returns whether {@code password} admits the role. It blocks on the coordinator, and fails as
+   * {@link #recordAttempt} does.
    */
   public boolean checkPassword(InetAddress client, String roleName, String password) {
     throttle.checkAllowed(client, roleName);
@@ -87,6 +93,44 @@ public final class AccessControl {
     boolean isMatch = login.verifier() == null || login.verifier().matchesPassword(password);
     recordAttempt(client, roleName, isMatch);
     return isMatch && login.role() != null && login.role().canLogin();
+  }
+
+  /** The name of a role that does not exist is not logged, because it can be a password. */
+  public void recordRefusal(InetAddress client, String roleName, SqlState error) {
+    // A client such as psql disconnects to ask for the password.
+    if (error != SqlState.CONNECTION_FAILURE) {
+      AuditLog.recordLogin(
+          catalogCache.getCached().getAccess().findRole(roleName) == null ? "" : roleName,
+          client,
+          error);
+    }
+  }
+
+  /** Returns what the role may do, as of its latest password check. */
+  public Authority getAuthority(String roleName) {
+    return catalogCache.getCached().getAuthority(roleName);
+  }
+
+  /** Fails unless {@code role} may open a session now. {@link #closeSession} must follow it. */
+  public synchronized void openSession(SqlRole role) {
+    getAuthority(role.name()).checkDatabasePrivilege(Privilege.CONNECT);
+    int sessionCount = sessionCountsByRoleId.getOrDefault(role.id(), 0);
+    if (!role.isAdministrator()
+        && role.connectionLimit() >= 0
+        && sessionCount >= role.connectionLimit()) {
+      throw new TermflowException(
+          SqlState.TOO_MANY_CONNECTIONS,
+          "too many connections for "
+              + role.getKey()
+              + ": the limit is "
+              + role.connectionLimit()
+              + " per frontend");
+    }
+    sessionCountsByRoleId.put(role.id(), sessionCount + 1);
+  }
+
+  public synchronized void closeSession(SqlRole role) {
+    sessionCountsByRoleId.computeIfPresent(role.id(), (_, count) -> count == 1 ? null : count - 1);
   }
 
   private @Nullable ScramVerifier findVerifier(String roleName, Password password) {

@@ -148,13 +148,14 @@ public final class Execution {
     TransactionBlock block = session.getTransaction().findBlock();
     PinnedViews.Pin pin = findPin(view);
     if (pin != null) {
-      return pin.epoch();
+      return session.filterError(pin.epoch());
     }
     ViewEpoch epoch = EpochClient.findView(requireNonNull(epochs), view.id());
     if (epoch == null) {
       throw new TermflowException(
           SqlState.UNDEFINED_TABLE, "materialized view \"" + view.name() + "\" was dropped");
     }
+    epoch = session.filterError(epoch);
     if (block != null) {
       block
           .getPinnedViews()
@@ -231,7 +232,7 @@ public final class Execution {
               "materialized view \""
                   + view.name()
                   + "\" failed before it caught up with the definition that it replaced: "
-                  + epoch.lastError());
+                  + session.filterError(epoch).lastError());
         }
         cluster.callCoordinator(
             new AwaitOffsets(List.of(view.id()), predecessor.offsets()), cancellation);
@@ -255,7 +256,7 @@ public final class Execution {
                 "materialized view \""
                     + view.name()
                     + "\" was suspended before its first commit: "
-                    + epoch.lastError());
+                    + session.filterError(epoch).lastError());
           }
           waitingIds.add(view.id());
         }
@@ -301,6 +302,6 @@ public final class Execution {
       throw new TermflowException(
           SqlState.INVALID_PARAMETER_VALUE, "the view name must be a text value that is not null");
     }
-    return plan.catalog().getView(name.getString());
+    return plan.catalog().getView(name.getString(), plan.scope().searchPath());
   }
 }

@@ -63,7 +63,10 @@ public final class PinnedViews {
         Relation.View pinned = pin.definition();
         pinnedByCurrentId.put(relation.id(), pin);
         pinnedCatalogs.put(relation.id(), pin.catalog());
-        relations.add(pinned.withSchema(relation.name(), pinned.columns(), pinned.indexes()));
+        relations.add(
+            pinned
+                .withSchema(relation.name(), pinned.columns(), pinned.indexes())
+                .inheritAccess(relation));
       } else if (relation instanceof Relation.PlainView view) {
         List<Relation.ColumnDefinition> columns = view.columns();
         for (long inputId : view.inputIds()) {

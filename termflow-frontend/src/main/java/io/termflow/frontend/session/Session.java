@@ -6,9 +6,13 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.type.DataType;
 import io.termflow.frontend.cluster.Cancellation;
+import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.compatibility.ClientQueries;
 import io.termflow.frontend.definition.StagedDefinitions;
 import io.termflow.frontend.memory.MemoryPool;
+import io.termflow.frontend.privilege.Authority;
+import io.termflow.frontend.security.AuditLog;
+import io.termflow.frontend.security.ErrorFilter;
 import io.termflow.frontend.security.Privileges;
 import io.termflow.frontend.service.Services;
 import io.termflow.frontend.settings.Settings;
@@ -25,6 +29,7 @@ import io.termflow.frontend.write.CreatedTables;
 import io.termflow.frontend.write.PendingWriteId;
 import io.termflow.frontend.write.PendingWrites;
 import io.termflow.frontend.write.UnknownOutcomes;
+import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
 import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.model.Relation;
 import io.termflow.sql.ast.StatementNode;
@@ -296,8 +301,40 @@ public final class Session implements AutoCloseable {
     }
   }
 
+  /** Returns the cached catalog with the transaction's definitions. */
+  public CatalogVersion getVisibleCatalog() {
+    return transaction.getDefinitions().getCatalog(services.catalogCache().getCached());
+  }
+
+  /** Returns {@code epoch} without the text of an error that the current role may not see. */
+  public ViewEpoch filterError(ViewEpoch epoch) {
+    return epoch.lastError() == null ? epoch : getErrorFilter().filterEpoch(epoch);
+  }
+
+  private ErrorFilter getErrorFilter() {
+    CatalogVersion catalog = services.catalogCache().getCached();
+    return new ErrorFilter(catalog.getAuthority(settings.getCurrentRoleName()), catalog);
+  }
+
   /** {@code isDescribed} tells whether the client receives the columns of this result. */
   public Result executeStatement(
+      PreparedStatement statement, List<RawParameter> parameters, boolean isDescribed) {
+    String auditText = statement.parsed.auditText;
+    if (auditText.isEmpty()) {
+      return runStatement(statement, parameters, isDescribed);
+    }
+    try {
+      Result result = runStatement(statement, parameters, isDescribed);
+      AuditLog.recordStatement(
+          settings, auditText, transaction.getDefinitions().isEmpty() ? "ok" : "staged");
+      return result;
+    } catch (TermflowException failure) {
+      AuditLog.recordStatement(settings, auditText, failure.getSqlState().getCode());
+      throw failure;
+    }
+  }
+
+  private Result runStatement(
       PreparedStatement statement, List<RawParameter> parameters, boolean isDescribed) {
     if (hasUncheckedBegin() ? !requiresCatalog(statement) : isInBlock() && !statement.isWrite()) {
       batch.releaseResponses();
@@ -325,6 +362,9 @@ public final class Session implements AutoCloseable {
         return skipped;
       }
       commitPoints.prepareUtility(utility);
+      if (utility instanceof UtilityStatement.ChangeAccess) {
+        transaction.recordDefinition(statement.parsed.definitionDigest);
+      }
       return executor.executeUtility(this, utility);
     }
     MemoryPool.Reservation memory = createReservation();
@@ -382,7 +422,7 @@ public final class Session implements AutoCloseable {
       if (hasUncheckedBegin()) {
         batch.releaseResponses();
       }
-      authorizeStatement(node);
+      authorizeStatement(bound);
       if (statement.hasReturning()) {
         checkResultType(
             statement,
@@ -408,6 +448,12 @@ public final class Session implements AutoCloseable {
         }
         return result;
       } catch (TermflowException failure) {
+        if (execution.plan.binding().statement() instanceof BoundStatement.Subscribe subscribe
+            && failure.getSqlState() == SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE) {
+          // The privileges can have changed since the subscription began.
+          services.catalogCache().getCurrent(cancellation);
+          throw getErrorFilter().filterRefusal(subscribe.view(), failure);
+        }
         if (execution.hasOnlyStaged()) {
           transaction.getDefinitions().truncateChanges(start);
         }
@@ -453,13 +499,26 @@ public final class Session implements AutoCloseable {
     }
   }
 
-  /** Uses the cached catalog, which a statement that reads or changes data has just validated. */
-  private void authorizeStatement(StatementNode node) {
-    Privileges.checkStatement(
-        settings.getLoginRole(),
-        services.catalogCache().getCached(),
-        node,
-        /* hasPendingWrite= */ false);
+  /** The binding has just validated the plan's catalog. */
+  private void authorizeStatement(Execution execution) {
+    CatalogVersion catalog = execution.plan.catalog();
+    Authority authority = Privileges.getAuthority(settings, catalog);
+    Privileges.checkStatement(authority, catalog, execution.plan.binding());
+    if (!execution.plan.epochArguments().isEmpty()) {
+      execution
+          .plan
+          .epochArguments()
+          .values()
+          .forEach(
+              name -> Privileges.checkViewRead(authority, catalog, execution.getNamedView(name)));
+    }
+    if (Privileges.findWrite(execution.plan.binding().statement())
+        instanceof Privileges.TableWrite write) {
+      transaction.getCommitPrivileges().addWrite(authority, write, catalog.getCommitted());
+      if (!authority.canRead(write.table())) {
+        transaction.hideKeys();
+      }
+    }
   }
 
   /**
@@ -497,14 +556,14 @@ public final class Session implements AutoCloseable {
             && transaction.hasChanges();
     try {
       if (commitsChanges
-          || utility instanceof UtilityStatement.RoleStatement
+          || utility instanceof UtilityStatement.ChangeAccess
           || utility instanceof UtilityStatement.Flush) {
         binder.invalidateRoleCheck();
         services.catalogCache().getCurrent(cancellation);
       } else {
         binder.refreshRoles();
       }
-      authorizeStatement(utility);
+      Privileges.checkLogin(settings.getLoginRole(), services.catalogCache().getCached());
     } catch (TermflowException refusal) {
       if (isInBlock()
           && (utility instanceof UtilityStatement.Commit

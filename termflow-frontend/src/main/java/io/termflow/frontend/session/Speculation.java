@@ -114,7 +114,7 @@ final class Speculation {
     StatementNode node = statement.parsed.node;
     if (node == null || node instanceof UtilityStatement || statement.readsClientData()) {
       return node instanceof UtilityStatement.Flush
-          || node instanceof UtilityStatement.RoleStatement
+          || node instanceof UtilityStatement.ChangeAccess
           || (!hasSkippedFlush && node instanceof UtilityStatement.SetVariable);
     }
     if (!hasSkippedFlush && !hasIncompleteFlush) {

@@ -7,7 +7,9 @@ import io.termflow.core.TermflowException;
 import io.termflow.frontend.cluster.CatalogCache;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.memory.MemoryPool;
+import io.termflow.frontend.privilege.Authority;
 import io.termflow.frontend.security.Privileges;
+import io.termflow.frontend.settings.Settings;
 import io.termflow.frontend.statement.PreparedStatement;
 import io.termflow.frontend.statement.RawParameter;
 import io.termflow.frontend.statement.StatementPlan;
@@ -168,12 +170,13 @@ final class StatementBinder {
 
   private StatementPlan bindWithCatalog(PreparedStatement statement, CatalogVersion committed) {
     CatalogVersion catalog = getVisibleCatalog(statement, committed);
-    Privileges.getCurrentRole(session.getSettings().getLoginRole(), committed);
+    Settings settings = session.getSettings();
+    Authority authority = Privileges.getAuthority(settings, catalog);
     StatementPlan plan = statement.findPlan();
-    if (plan == null || !plan.isValidFor(statement.declaredTypes, catalog, session.getZone())) {
+    if (plan == null || !plan.isValidFor(statement.declaredTypes, catalog, settings, authority)) {
       plan = statement.parsed.latestPlan;
     }
-    if (plan == null || !plan.isValidFor(statement.declaredTypes, catalog, session.getZone())) {
+    if (plan == null || !plan.isValidFor(statement.declaredTypes, catalog, settings, authority)) {
       // Planning evaluates constant expressions.
       try (MemoryPool.Reservation memory = session.createReservation()) {
         plan =

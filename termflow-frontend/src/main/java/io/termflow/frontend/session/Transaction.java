@@ -8,6 +8,8 @@ import io.termflow.frontend.cluster.ProvisionalIds;
 import io.termflow.frontend.definition.DeferredDrops;
 import io.termflow.frontend.definition.StagedDefinitions;
 import io.termflow.frontend.definition.ViewBuilder;
+import io.termflow.frontend.security.CommitPrivileges;
+import io.termflow.frontend.security.ErrorFilter;
 import io.termflow.frontend.settings.Settings;
 import io.termflow.frontend.statement.RequestDigest;
 import io.termflow.frontend.write.PendingWrites;
@@ -17,7 +19,6 @@ import io.termflow.frontend.write.WriteIdScope;
 import io.termflow.protocol.message.CatalogMessage.CatalogChange;
 import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.model.Relation;
-import io.termflow.sql.ast.StatementNode;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -55,6 +56,7 @@ public final class Transaction {
   /** Those of {@link #readTables} whose rows can have gone into a repeated write. */
   private final Set<Relation.Table> uncopiedTables = new LinkedHashSet<>();
 
+  private final CommitPrivileges commitPrivileges = new CommitPrivileges();
   private @Nullable TransactionBlock block;
   private @Nullable Start start;
   private @Nullable WriteIdScope scope;
@@ -65,6 +67,9 @@ public final class Transaction {
    * block skips. It is 0 without any.
    */
   private long otherDigest;
+
+  /** Whether the batch or block has updated a table whose keys its role may not read. */
+  private boolean hidesKeys;
 
   private boolean hasCommittedEarly;
   private boolean hasDeferredDrops;
@@ -83,6 +88,10 @@ public final class Transaction {
 
   public StagedDefinitions getDefinitions() {
     return definitions;
+  }
+
+  CommitPrivileges getCommitPrivileges() {
+    return commitPrivileges;
   }
 
   /** Returns the value of now(), which the first call fixes. */
@@ -120,7 +129,8 @@ public final class Transaction {
         session.services,
         definitions,
         session.getCancellation(),
-        message -> session.client.sendWarning(SqlState.WARNING, message));
+        message -> session.client.sendWarning(SqlState.WARNING, message),
+        session::filterError);
   }
 
   /** Starts the staged materialized views, and throws the error of one that fails on its input. */
@@ -163,16 +173,17 @@ public final class Transaction {
   }
 
   /** Returns the provisional id of a relation that {@code change} creates. */
-  public long stageChange(
-      String command,
-      StatementNode statement,
-      CatalogChange change,
-      List<Relation> boundRelations) {
+  public long stageChange(String command, CatalogChange change, List<Relation> boundRelations) {
+
     if (block != null) {
       block.beginDefinition(command, change, boundRelations);
     }
     recordStart(session.getPendingWriteId().peekId());
-    long relationId = definitions.addChange(statement, change, boundRelations);
+    commitPrivileges.addDefinition(
+        session.getSettings().getCurrentRoleName(),
+        boundRelations,
+        session.services.catalogCache().getCached());
+    long relationId = definitions.addChange(change, boundRelations);
     for (Relation.Table table : uncopiedTables) {
       if (definitions.isDropped(table)) {
         throw new TermflowException(
@@ -483,6 +494,7 @@ public final class Transaction {
     } finally {
       block = null;
       startMicros = null;
+      commitPrivileges.clear();
       discardChanges();
     }
     if (isCommit) {
@@ -517,7 +529,8 @@ public final class Transaction {
   }
 
   /** Returns the error for the client. Any error but 40003 would mean that nothing has changed. */
-  public TermflowException describeFailure(TermflowException failure) {
+  public TermflowException describeFailure(TermflowException cause) {
+    TermflowException failure = hidesKeys ? ErrorFilter.removeKey(cause) : cause;
     return hasCommittedEarly
         ? UnknownOutcomes.createError(
             "a part of the query or pipeline was applied before it failed with "
@@ -528,6 +541,10 @@ public final class Transaction {
                         + String.join(", ", retainedNames)),
             failure)
         : failure;
+  }
+
+  void hideKeys() {
+    hidesKeys = true;
   }
 
   void recordEarlyCommit() {
@@ -547,6 +564,8 @@ public final class Transaction {
     if (block == null) {
       startMicros = null;
       otherDigest = 0;
+      commitPrivileges.clear();
+      hidesKeys = false;
     }
   }
 

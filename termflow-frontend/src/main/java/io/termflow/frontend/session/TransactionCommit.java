@@ -10,14 +10,13 @@ import io.termflow.frontend.definition.DeferredDrops;
 import io.termflow.frontend.definition.Publication;
 import io.termflow.frontend.definition.StagedDefinitions;
 import io.termflow.frontend.definition.ViewBuilder;
+import io.termflow.frontend.security.AuditLog;
 import io.termflow.frontend.security.Privileges;
 import io.termflow.frontend.write.PendingWrites;
 import io.termflow.frontend.write.UnknownOutcomes;
 import io.termflow.protocol.message.LogMessage.RecordWriteId;
 import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.model.Relation;
-import io.termflow.protocol.model.SqlRole;
-import io.termflow.sql.ast.UtilityStatement;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -70,7 +69,7 @@ final class TransactionCommit {
       // A view that starts later would miss the rows that retention removes meanwhile.
       session.getTransaction().buildViews();
       writes.commitTables(stagedWrites);
-      writes.commitTables(visibleWrites);
+      commitVisibleWrites(visibleWrites, publishesDefinitions);
       hasVisibleEffect = !visibleWrites.isEmpty();
       return;
     }
@@ -92,28 +91,40 @@ final class TransactionCommit {
     }
     if (!visibleWrites.isEmpty()) {
       definitions.getCatalog(session.services.catalogCache().getCurrent(cancellation));
-      writes.commitTables(visibleWrites);
+      commitVisibleWrites(visibleWrites, /* publishesDefinitions= */ true);
     }
     try {
       new Publication(session.services, definitions, views, deferredDrops, cancellation)
           .publishDefinitions(/* followsWrites= */ !visibleWrites.isEmpty());
     } catch (TermflowException failure) {
+      AuditLog.recordCommit(session.getSettings(), failure.getSqlState().getCode());
       throw visibleWrites.isEmpty()
               || failure.getSqlState() == SqlState.STATEMENT_COMPLETION_UNKNOWN
           ? failure
           : UnknownOutcomes.createError(
               "the writes were applied, and then the definitions failed", failure);
     }
+    AuditLog.recordCommit(session.getSettings(), "ok");
     hasVisibleEffect = true;
   }
 
+  /** A block's own revocations wait for its commit, because a rollback must undo them. */
+  private void commitVisibleWrites(
+      List<PendingWrites> visibleWrites, boolean publishesDefinitions) {
+    Transaction transaction = session.getTransaction();
+    TransactionBlock block = transaction.findBlock();
+    if (!visibleWrites.isEmpty()
+        && (publishesDefinitions || block == null || !block.hasOwnChanges())
+        && definitions.publishRevocations(visibleWrites.getFirst()::checkCommit)) {
+      transaction.recordEarlyCommit();
+    }
+    writes.commitTables(visibleWrites);
+    transaction.getCommitPrivileges().clearWrites();
+  }
+
   private void checkPrivileges(CatalogVersion catalog) {
-    SqlRole role = session.getSettings().getLoginRole();
-    Privileges.checkStatement(
-        role, catalog, new UtilityStatement.Commit(), !writes.listWrites().isEmpty());
-    definitions
-        .listStatements()
-        .forEach(statement -> Privileges.checkStatement(role, catalog, statement, false));
+    Privileges.checkLogin(session.getSettings().getLoginRole(), catalog);
+    session.getTransaction().getCommitPrivileges().checkPrivileges(catalog);
   }
 
   /**

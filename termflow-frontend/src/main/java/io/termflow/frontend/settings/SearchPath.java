@@ -1,40 +1,56 @@
 package io.termflow.frontend.settings;
 
-import io.termflow.sql.binder.Catalog;
+import io.termflow.frontend.privilege.Authority;
+import io.termflow.protocol.model.Schema;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
-/** Validates a value of search_path: identifiers, which can be quoted, separated by commas. */
+/** The value of search_path: identifiers, which can be quoted, separated by commas. */
 final class SearchPath {
   private static final Pattern ELEMENT =
       Pattern.compile("\\G\\s*+(?:\"((?:[^\"]|\"\")*+)\"|([^\",\\s]++))\\s*+(?:,(?!\\s*+$)|$)");
 
   private SearchPath() {}
 
-  /**
-   * Returns {@code value} if it lists the only user schema. Under any other path, PostgreSQL would
-   * not resolve an unqualified name to a relation of that schema.
-   */
   static String validatePath(String value) {
-    boolean hasUserSchema = false;
+    parseNames(value);
+    return value;
+  }
+
+  /**
+   * Returns the schemas of {@code value} that exist and that {@code authority} may use. Unless it
+   * is listed, pg_catalog comes last.
+   */
+  static List<String> resolvePath(String value, Authority authority) {
+    String roleName = authority.getRole().name();
+    return Stream.concat(parseNames(value).stream(), Stream.of("pg_catalog"))
+        // The first administrator has the name of a system schema.
+        .map(
+            name ->
+                name.equals("$user") && !Schema.SYSTEM_NAMES.contains(roleName) ? roleName : name)
+        .filter(authority::canUseSchema)
+        .distinct()
+        .toList();
+  }
+
+  private static List<String> parseNames(String value) {
+    List<String> names = new ArrayList<>();
     int parsedLength = 0;
     Matcher element = ELEMENT.matcher(value);
     while (element.find()) {
-      String name =
-          element.group(1) != null ? element.group(1) : element.group(2).toLowerCase(Locale.ROOT);
-      hasUserSchema |= name.equals(Catalog.USER_SCHEMA);
+      names.add(
+          element.group(1) != null
+              ? element.group(1).replace("\"\"", "\"")
+              : element.group(2).toLowerCase(Locale.ROOT));
       parsedLength = element.end();
     }
     if (!value.substring(parsedLength).isBlank()) {
       throw new IllegalArgumentException("expected schema names that are separated by commas");
     }
-    if (!hasUserSchema) {
-      throw new IllegalArgumentException(
-          "the path must include the schema \""
-              + Catalog.USER_SCHEMA
-              + "\", which has all tables and views");
-    }
-    return value;
+    return names;
   }
 }

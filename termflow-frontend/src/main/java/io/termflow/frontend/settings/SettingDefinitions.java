@@ -76,11 +76,12 @@ final class SettingDefinitions {
                   "max_connections", String.valueOf(Limits.MAX_CONNECTIONS), false, null),
               new Definition("max_identifier_length", "63", false, null),
               new Definition("max_index_keys", "32", false, null),
-              new Definition("search_path", "public", false, SearchPath::validatePath),
+              new Definition("role", "none", false, ANY),
+              new Definition("search_path", "\"$user\", public", false, SearchPath::validatePath),
               new Definition("server_encoding", "UTF8", true, null),
               new Definition("server_version", "15.0", true, null),
               new Definition("server_version_num", "150000", false, null),
-              new Definition("session_authorization", "", true, null),
+              new Definition("session_authorization", "", true, ANY),
               new Definition(
                   "standard_conforming_strings", "on", true, requireMatch("on|true", "on")),
               new Definition(

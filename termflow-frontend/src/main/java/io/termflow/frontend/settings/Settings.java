@@ -6,9 +6,9 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.dataflow.value.TimeZones;
 import io.termflow.frontend.limits.Limits;
+import io.termflow.frontend.privilege.Authority;
 import io.termflow.frontend.settings.SettingDefinitions.Definition;
 import io.termflow.protocol.message.LogMessage.WriteResult;
-import io.termflow.protocol.model.AccessLevel;
 import io.termflow.protocol.model.SqlRole;
 import io.termflow.sql.binder.Catalog;
 import java.time.ZoneId;
@@ -30,6 +30,10 @@ public final class Settings {
   private static final List<String> TRANSACTION_MODES =
       List.of("transaction_isolation", "transaction_read_only");
 
+  /** RESET ALL keeps these. */
+  private static final List<String> IDENTITY_KEYS =
+      List.of("session_authorization", "role", "is_superuser");
+
   /** The values that differ from the defaults. These maps are immutable, so a copy is free. */
   private Map<String, String> values = Map.of();
 
@@ -47,6 +51,11 @@ public final class Settings {
 
   private final SqlRole role;
 
+  /** The search path of the latest statement, and what it was computed from. */
+  private record ResolvedPath(String value, Authority authority, List<String> schemas) {}
+
+  private @Nullable ResolvedPath resolvedPath;
+
   private Settings(SqlRole role) {
     this.role = role;
     values =
@@ -54,7 +63,7 @@ public final class Settings {
             "session_authorization",
             role.name(),
             "is_superuser",
-            role.level() == AccessLevel.ADMINISTRATOR ? "on" : "off");
+            role.isAdministrator() ? "on" : "off");
   }
 
   /** Returns the role as it was at login. */
@@ -62,7 +71,41 @@ public final class Settings {
     return role;
   }
 
-  /** Checks the database of a startup message, and applies its other parameters. */
+  /** Returns session_user. The session may no longer be allowed to act as that role. */
+  public String getSessionRoleName() {
+    return values.getOrDefault("session_authorization", role.name());
+  }
+
+  /** Returns current_user. The session may no longer be allowed to act as that role. */
+  public String getCurrentRoleName() {
+    String name = values.get("role");
+    return name == null || name.equals("none") ? getSessionRoleName() : name;
+  }
+
+  /** Follows a change of the current role. */
+  public void setSuperuser(boolean isSuperuser, boolean isLocal) {
+    storeValue("is_superuser", isSuperuser ? "on" : "off", isLocal);
+  }
+
+  /** Returns the schemas in which a statement of {@code authority} looks up unqualified names. */
+  public List<String> getSearchPath(Authority authority) {
+    String value = getValue("search_path");
+    ResolvedPath path = resolvedPath;
+    if (path == null || !path.authority().equals(authority) || !path.value().equals(value)) {
+      path = new ResolvedPath(value, authority, SearchPath.resolvePath(value, authority));
+      resolvedPath = path;
+    }
+    return path.schemas();
+  }
+
+  /** Returns the settings of {@code role} before those of any client. */
+  public static Settings fromRole(SqlRole role) {
+    return fromStartup(role, Map.of("database", Catalog.DATABASE_NAME));
+  }
+
+  /**
+   * Checks the database of a startup message, and applies its other parameters after the role's.
+   */
   public static Settings fromStartup(SqlRole role, Map<String, String> parameters) {
 
     String database = parameters.getOrDefault("database", role.name());
@@ -76,6 +119,7 @@ public final class Settings {
               + "\"");
     }
     Settings settings = new Settings(role);
+    role.settings().forEach((name, value) -> settings.setValue(name, value, false));
     parameters.forEach(
         (name, value) -> {
           switch (name) {
@@ -204,8 +248,7 @@ public final class Settings {
               + invalid.getMessage(),
           invalid);
     }
-    Map<String, String> newValues = copyWithValue(values, key, normalized);
-    if (newValues.toString().length() > Limits.MAX_SETTINGS_LENGTH) {
+    if (copyWithValue(values, key, normalized).toString().length() > Limits.MAX_SETTINGS_LENGTH) {
       throw new TermflowException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "parameter \""
@@ -214,19 +257,28 @@ public final class Settings {
               + Limits.MAX_SETTINGS_LENGTH
               + " characters for all parameters");
     }
-    installValues(newValues);
+    storeValue(key, normalized, isLocal);
+  }
+
+  private void storeValue(String key, @Nullable String value, boolean isLocal) {
+    installValues(copyWithValue(values, key, value));
     if (!isLocal) {
-      sessionValues = copyWithValue(sessionValues, key, normalized);
+      sessionValues = copyWithValue(sessionValues, key, value);
     }
   }
 
-  /** Keeps the modes of the current transaction, as in PostgreSQL. */
+  /** Keeps the roles, and the modes of the current transaction, as in PostgreSQL. */
   public void resetAll() {
-    sessionValues = startupValues;
-    Map<String, String> kept = new HashMap<>(startupValues);
-    TRANSACTION_MODES.stream()
-        .filter(values::containsKey)
-        .forEach(mode -> kept.put(mode, values.get(mode)));
+    Map<String, String> keptInSession = startupValues;
+    Map<String, String> kept = startupValues;
+    for (String key : IDENTITY_KEYS) {
+      keptInSession = copyWithValue(keptInSession, key, sessionValues.get(key));
+      kept = copyWithValue(kept, key, values.get(key));
+    }
+    for (String mode : TRANSACTION_MODES) {
+      kept = values.containsKey(mode) ? copyWithValue(kept, mode, values.get(mode)) : kept;
+    }
+    sessionValues = keptInSession;
     installValues(kept);
   }
 

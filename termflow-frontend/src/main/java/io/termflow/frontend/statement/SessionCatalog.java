@@ -8,19 +8,34 @@ import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.function.CastContext;
 import io.termflow.dataflow.function.FunctionResolver;
 import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.value.ArrayValue;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.cluster.ProvisionalIds;
+import io.termflow.frontend.privilege.AclEditor;
+import io.termflow.frontend.privilege.Authority;
+import io.termflow.frontend.security.Privileges;
 import io.termflow.frontend.settings.Settings;
+import io.termflow.frontend.system.AccessTables;
 import io.termflow.frontend.system.Descriptions;
 import io.termflow.frontend.system.EpochTable;
+import io.termflow.frontend.system.Lookups;
+import io.termflow.frontend.system.PrivilegeFunctions;
 import io.termflow.frontend.system.SystemTables;
+import io.termflow.protocol.model.Acl;
+import io.termflow.protocol.model.ObjectKind;
+import io.termflow.protocol.model.Privilege;
 import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.Schema;
 import io.termflow.protocol.model.SqlRole;
 import io.termflow.sql.ast.QualifiedName;
 import io.termflow.sql.binder.Catalog;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The names that one statement can use: relations, system tables and session functions. */
@@ -38,7 +53,14 @@ public final class SessionCatalog implements Catalog {
 
   private boolean expandsStagedViews;
 
-  SessionCatalog(CatalogVersion catalog, Settings settings) {
+  private final Authority authority;
+  private final List<String> searchPath;
+  private final Set<String> usedSchemas = new HashSet<>();
+  private final Map<Long, PlanScope.Barrier> barriers = new HashMap<>();
+  private boolean dependsOnRole;
+  private boolean isVolatile;
+
+  public SessionCatalog(CatalogVersion catalog, Settings settings) {
     this(catalog, settings, /* isRestoring= */ false);
   }
 
@@ -46,6 +68,8 @@ public final class SessionCatalog implements Catalog {
     this.catalog = catalog;
     this.settings = settings;
     this.isRestoring = isRestoring;
+    authority = catalog.getAuthority(settings.getCurrentRoleName());
+    searchPath = settings.getSearchPath(authority);
   }
 
   /**
@@ -58,8 +82,7 @@ public final class SessionCatalog implements Catalog {
 
   /** Returns a catalog for binding stored views outside a session. */
   public static SessionCatalog createForStoredViews(CatalogVersion catalog) {
-    return createForRestore(
-        catalog, Settings.fromStartup(SqlRole.INITIAL, Map.of("database", DATABASE_NAME)));
+    return createForRestore(catalog, Settings.fromRole(SqlRole.INITIAL));
   }
 
   void enableStatementTime() {
@@ -84,7 +107,8 @@ public final class SessionCatalog implements Catalog {
             view.listDependencyIds(),
             view.inputBindings(),
             view.comment(),
-            view.hasStrictInput())
+            view.hasStrictInput(),
+            view.access())
         : relation;
   }
 
@@ -97,6 +121,46 @@ public final class SessionCatalog implements Catalog {
     return List.copyOf(namedRelations.values());
   }
 
+  PlanScope createScope() {
+    return new PlanScope(
+        searchPath,
+        dependsOnRole ? PlanScope.listRoleNames(settings) : List.of(),
+        List.copyOf(usedSchemas),
+        List.copyOf(barriers.values()),
+        isVolatile);
+  }
+
+  @Override
+  public boolean hasSchema(String schema) {
+    return Schema.SYSTEM_NAMES.contains(schema) || catalog.getAccess().findSchema(schema) != null;
+  }
+
+  @Override
+  public List<String> getSearchPath() {
+    return searchPath;
+  }
+
+  @Override
+  public Acl createAcl(String schema) {
+    dependsOnRole = true;
+    return AclEditor.createAcl(
+        catalog.getAccess(), authority.getRole().name(), schema, ObjectKind.TABLE);
+  }
+
+  @Override
+  public boolean needsBarrier(
+      @Nullable Acl reader, Relation.PlainView view, boolean isMaterialized) {
+    Authority role = reader == null ? authority : catalog.getOwnerAuthority(reader);
+    if (isMaterialized) {
+      return !Privileges.ownsInputs(role, catalog, view);
+    }
+    boolean isPresent = !Privileges.canSelectInputs(role, catalog, view);
+    if (reader == null) {
+      barriers.put(view.id(), new PlanScope.Barrier(view, isPresent));
+    }
+    return isPresent;
+  }
+
   @Override
   public List<Relation> listRelations() {
     return expandsStagedViews
@@ -106,14 +170,30 @@ public final class SessionCatalog implements Catalog {
 
   @Override
   public @Nullable Relation findRelation(@Nullable String schema, String name) {
-    if (schema != null && !schema.equals(USER_SCHEMA)) {
+    if (schema != null
+        && catalog.getAccess().findSchema(schema) != null
+        && usedSchemas.add(schema)
+        && !isRestoring) {
+      authority.checkSchemaPrivilege(schema, Privilege.USAGE);
+    }
+    for (String candidate : schema == null ? searchPath : List.of(schema)) {
+      if (findStoredRelation(candidate, name) instanceof Relation relation) {
+        return relation;
+      }
+    }
+    return null;
+  }
+
+  @Override
+  public @Nullable Relation findStoredRelation(String schema, String name) {
+    if (Schema.SYSTEM_NAMES.contains(schema)) {
       return SystemTables.findRelation(schema, name);
     }
-    Relation relation = catalog.findRelation(name);
+    Relation relation = catalog.findRelation(schema, name);
     if (relation == null) {
-      return schema == null ? SystemTables.findRelation("pg_catalog", name) : null;
+      return null;
     }
-    namedRelations.put(name, relation);
+    namedRelations.put(relation.name(), relation);
     return expandIfStaged(relation);
   }
 
@@ -131,7 +211,72 @@ public final class SessionCatalog implements Catalog {
   }
 
   @Override
+  public boolean inlinesArguments(String functionName) {
+    return PrivilegeFunctions.isPrivilegeFunction(functionName);
+  }
+
+  @Override
   public @Nullable Expression findFunction(String name, List<Expression> arguments) {
+    Expression value = findRoleFunction(name, arguments);
+    if (value != null) {
+      dependsOnRole = true;
+      return value;
+    }
+    value = findOtherFunction(name, arguments);
+    isVolatile |= value != null;
+    return value;
+  }
+
+  /** These depend only on the catalog, the roles and the search path, so a plan can keep them. */
+  private @Nullable Expression findRoleFunction(String name, List<Expression> arguments) {
+    if (PrivilegeFunctions.isPrivilegeFunction(name)) {
+      return isRestoring
+          ? Expressions.createNull(DataType.BOOLEAN)
+          : new PrivilegeFunctions(catalog, authority, this).bindCall(name, arguments);
+    }
+    return switch (name + "/" + arguments.size()) {
+      case "current_user/0", "current_role/0", "user/0" ->
+          Expressions.createText(settings.getCurrentRoleName());
+      case "session_user/0" -> Expressions.createText(settings.getSessionRoleName());
+      default -> null;
+    };
+  }
+
+  /** Omits a pg_catalog that comes last, where the path has it without listing it. */
+  private List<String> listExplicitSchemas() {
+    return searchPath.getLast().equals("pg_catalog")
+        ? searchPath.subList(0, searchPath.size() - 1)
+        : searchPath;
+  }
+
+  private Expression listCurrentSchemas(Expression includesImplicit) {
+    FunctionResolver resolver = new FunctionResolver(settings.getZone());
+    Function<List<String>, Expression> createArray =
+        names ->
+            new Expression.Literal(
+                ArrayValue.toValue(
+                    names.stream().map(Value::of).toList(), DataType.TEXT.getArrayType()),
+                DataType.TEXT.getArrayType());
+    return Expressions.createIf(
+        resolver.coerceTo(includesImplicit, DataType.BOOLEAN, CastContext.IMPLICIT),
+        createArray.apply(searchPath),
+        createArray.apply(listExplicitSchemas()));
+  }
+
+  /** Returns the OIDs of the user's relations that their unqualified names mean. */
+  private List<Long> listVisibleOids() {
+    return catalog.getRelations().stream()
+        .filter(
+            relation ->
+                searchPath.stream()
+                    .filter(schema -> catalog.findRelation(schema, relation.getLocalName()) != null)
+                    .findFirst()
+                    .equals(Optional.of(relation.getSchemaName())))
+        .map(relation -> SystemTables.getOid(relation.id()))
+        .toList();
+  }
+
+  private @Nullable Expression findOtherFunction(String name, List<Expression> arguments) {
     if (isRestoring && (name.equals("current_setting") || name.equals("regclass"))) {
       return Expressions.createNull(name.equals("regclass") ? DataType.BIGINT : DataType.TEXT);
     }
@@ -146,10 +291,13 @@ public final class SessionCatalog implements Catalog {
               ? new Expression.Literal(
                   Value.of(settings.getStatementStartMicros()), DataType.TIMESTAMPTZ)
               : null;
-      case "current_schema/0" -> Expressions.createText(USER_SCHEMA);
-      case "current_user/0", "current_role/0", "session_user/0", "user/0" ->
-          Expressions.createText(settings.getLoginRole().name());
-      case "pg_get_userbyid/1" -> Expressions.createText(SqlRole.INITIAL.name());
+      case "current_schema/0" ->
+          listExplicitSchemas().isEmpty()
+              ? Expressions.createNull(DataType.TEXT)
+              : Expressions.createText(searchPath.getFirst());
+      case "current_schemas/1" -> listCurrentSchemas(arguments.getFirst());
+      case "pg_get_userbyid/1" ->
+          AccessTables.createRoleNameLookup(catalog.getAccess(), arguments.getFirst());
       case "pg_type_is_visible/1" -> Expressions.TRUE;
       case "pg_advisory_unlock_all/0" -> Expressions.createText("");
       case "pg_is_in_recovery/0", "pg_is_other_temp_schema/1" -> Expressions.FALSE;
@@ -163,11 +311,7 @@ public final class SessionCatalog implements Catalog {
           Descriptions.createLookup(listRelations(), arguments.getFirst(), arguments.getLast());
       case "shobj_description/2" -> Expressions.createNull(DataType.TEXT);
       case "pg_table_is_visible/1" ->
-          new FunctionResolver(settings.getZone())
-              .resolveCall(
-                  Expressions.GREATER,
-                  arguments.getFirst(),
-                  Expressions.createBigint(SystemTables.getOid(0)));
+          Lookups.createMembership(arguments.getFirst(), listVisibleOids());
       case "current_setting/1" ->
           Expressions.createText(
               settings.getValue(getConstant(name, arguments.getFirst()).getString()));

@@ -4,6 +4,7 @@ import io.termflow.core.budget.HeapSizes;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.compatibility.ClientQueries;
 import io.termflow.protocol.model.Relation;
+import io.termflow.sql.ast.AccessStatement;
 import io.termflow.sql.ast.StatementNode;
 import io.termflow.sql.ast.UtilityStatement;
 import io.termflow.sql.parser.SqlParser;
@@ -17,9 +18,6 @@ public final class StatementCache {
   private static final int MAX_SQL_LENGTH = 2048;
   private static final int ENTRY_BYTES = 256;
 
-  /** The log stores digests, so none may derive from a password. */
-  private static final long ROLE_DIGEST = 1;
-
   /** One statement of a query string. */
   public static final class ParsedStatement {
     /** Null for an empty query string. */
@@ -31,12 +29,17 @@ public final class StatementCache {
     /** The {@link RequestDigest} of a definition's text; 0 for any other statement. */
     public final long definitionDigest;
 
+    /** See {@link SqlParser.SourceStatement}. */
+    public final String auditText;
+
     public final boolean isCacheable;
 
     public volatile @Nullable StatementPlan latestPlan;
 
-    private ParsedStatement(@Nullable StatementNode node, String text, String sql) {
+    private ParsedStatement(
+        @Nullable StatementNode node, String text, String auditText, String sql) {
       this.node = node;
+      this.auditText = auditText;
       writeText =
           node instanceof StatementNode.Insert
                   || node instanceof StatementNode.Update
@@ -47,7 +50,15 @@ public final class StatementCache {
       definitionDigest =
           switch (node) {
             case null -> 0;
-            case UtilityStatement.RoleStatement _ -> ROLE_DIGEST;
+            // The digest is stored, so it must not depend on a password.
+            case UtilityStatement.ChangeAccess(AccessStatement change) ->
+                RequestDigest.fromStatement(
+                        change instanceof AccessStatement.CreateRole
+                                || change instanceof AccessStatement.AlterRole
+                            ? auditText
+                            : text,
+                        List.of())
+                    .getValue();
             case StatementNode.Query _,
                 StatementNode.CopyTo _,
                 StatementNode.Explain _,
@@ -128,14 +139,16 @@ public final class StatementCache {
     List<StatementNode> nodes = script.stream().map(SqlParser.SourceStatement::node).toList();
     statements =
         nodes.isEmpty()
-            ? List.of(new ParsedStatement(null, "", sql))
+            ? List.of(new ParsedStatement(null, "", "", sql))
             : script.stream()
-                .map(source -> new ParsedStatement(source.node(), source.text(), sql))
+                .map(
+                    source ->
+                        new ParsedStatement(source.node(), source.text(), source.auditText(), sql))
                 .toList();
     // SET termflow.write_id is never repeated, and would evict the statements that are.
     // A statement about a role can contain a password.
     if (sql.length() <= MAX_SQL_LENGTH
-        && nodes.stream().noneMatch(UtilityStatement.RoleStatement.class::isInstance)
+        && nodes.stream().noneMatch(UtilityStatement.ChangeAccess.class::isInstance)
         && !(statements.getFirst().node instanceof UtilityStatement.SetVariable)) {
       storeStatements(
           sql, statements, ENTRY_BYTES + 4L * sql.length() + HeapSizes.estimateBytes(nodes));

@@ -12,6 +12,7 @@ import io.termflow.dataflow.value.ValueFormat;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.cluster.ProvisionalIds;
 import io.termflow.frontend.limits.Limits;
+import io.termflow.frontend.privilege.Authority;
 import io.termflow.frontend.settings.Settings;
 import io.termflow.protocol.model.Relation;
 import io.termflow.sql.ast.StatementNode;
@@ -30,8 +31,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A statement that is bound, and whose query is planned, for one catalog version and time zone. It
- * is immutable, so sessions share it.
+ * A statement that is bound, and whose query is planned, for one catalog version, time zone and
+ * scope. It is immutable, so sessions share it.
  *
  * @param query the query whose rows the statement returns, copies or inserts
  * @param epochArguments the argument of each termflow.get_epoch call, by its virtual relation's id
@@ -43,7 +44,8 @@ public record StatementPlan(
     Binding binding,
     @Nullable PlannedQuery query,
     Map<Long, Expression> epochArguments,
-    List<Relation> namedRelations) {
+    List<Relation> namedRelations,
+    PlanScope scope) {
   /** {@code constantViews} is set by the first execution, unless they depend on its parameters. */
   public record PlannedQuery(
       PreparedQuery prepared,
@@ -88,15 +90,16 @@ public record StatementPlan(
         binding,
         query == null ? null : planQuery(query, zone),
         names.getEpochArguments(),
-        names.listNamedRelations());
+        names.listNamedRelations(),
+        names.createScope());
   }
 
   public boolean isValidFor(
-      List<DataType> types, CatalogVersion currentCatalog, ZoneId currentZone) {
+      List<DataType> types, CatalogVersion currentCatalog, Settings settings, Authority authority) {
     return catalog.isEquivalentTo(currentCatalog)
         && declaredTypes.equals(types)
-        && zone.equals(currentZone)
-        && !binding.usesSessionFunctions();
+        && zone.equals(settings.getZone())
+        && scope.isValidFor(currentCatalog, settings, authority);
   }
 
   /** Returns whether it names a materialized view that its transaction has not committed. */

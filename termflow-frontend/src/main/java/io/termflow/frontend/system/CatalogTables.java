@@ -10,6 +10,9 @@ import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.function.Identifiers;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.value.ArrayValue;
+import io.termflow.protocol.model.AccessCatalog;
+import io.termflow.protocol.model.Acl;
+import io.termflow.protocol.model.ObjectKind;
 import io.termflow.protocol.model.Relation;
 import io.termflow.sql.binder.Catalog;
 import java.util.Arrays;
@@ -25,11 +28,6 @@ import org.jspecify.annotations.Nullable;
 final class CatalogTables {
   private static final String PG_CATALOG = "pg_catalog";
   private static final String INFORMATION_SCHEMA = "information_schema";
-  private static final String PUBLIC = "public";
-  private static final List<String> SCHEMAS =
-      List.of(PG_CATALOG, INFORMATION_SCHEMA, ClusterTables.SCHEMA, PUBLIC);
-  private static final long FIRST_SCHEMA_OID = 11;
-  private static final long OWNER_OID = 10;
 
   static final List<SystemTable> TABLES =
       List.of(
@@ -45,33 +43,32 @@ final class CatalogTables {
               snapshot -> listColumns(snapshot).map(CatalogTables::describeColumn)),
           define(
               PG_CATALOG,
-              "pg_namespace",
-              "oid bigint, nspname, nspowner bigint",
-              _ ->
-                  SCHEMAS.stream()
-                      .map(schema -> createRow(getSchemaOid(schema), schema, OWNER_OID))),
-          define(
-              PG_CATALOG,
               "pg_class",
-              "oid bigint, relname, relnamespace bigint, relkind, relowner bigint, relam bigint, relpersistence, relhasindex boolean, relispartition boolean",
+              "oid bigint, relname, relnamespace bigint, relkind, relowner bigint, relam bigint, relpersistence, relhasindex boolean, relispartition boolean, relacl text_array",
               snapshot ->
                   listRelations(snapshot)
                       .map(
                           relation ->
                               createRow(
                                   getOid(relation),
-                                  relation.name(),
-                                  getSchemaOid(getSchema(relation)),
+                                  relation.getLocalName(),
+                                  AccessTables.findSchemaOid(
+                                      SystemTables.getSchemaName(relation), snapshot.getAccess()),
                                   switch (relation) {
                                     case Relation.Table _ -> "r";
                                     case Relation.View _ -> "m";
                                     case Relation.PlainView _ -> "v";
                                   },
-                                  OWNER_OID,
+                                  AccessTables.findOwnerOid(
+                                      relation.getAccess().acl(), snapshot.getAccess()),
                                   0,
                                   "p",
                                   !getPrimaryKey(relation).isEmpty(),
-                                  false))),
+                                  false,
+                                  AccessTables.formatAcl(
+                                      AccessTables.getAcl(relation, snapshot.getAccess()),
+                                      ObjectKind.TABLE,
+                                      snapshot.getAccess())))),
           define(
               PG_CATALOG,
               "pg_attribute",
@@ -81,15 +78,14 @@ final class CatalogTables {
               PG_CATALOG,
               "pg_type",
               "oid bigint, typname, typnamespace bigint, typlen smallint, typtype, typrelid bigint, typbasetype bigint, typelem bigint, typarray bigint, typdelim, typreceive",
-              _ -> Arrays.stream(TypeKind.values()).map(CatalogTables::describeType)),
+              snapshot ->
+                  Arrays.stream(TypeKind.values())
+                      .map(kind -> describeType(kind, snapshot.getAccess()))),
           define(
               PG_CATALOG,
               "pg_database",
-              "oid bigint, datname, datdba bigint, datcollate, datctype, datallowconn boolean, datistemplate boolean",
-              _ ->
-                  Stream.of(
-                      createRow(
-                          1, Catalog.DATABASE_NAME, OWNER_OID, "C.UTF-8", "C.UTF-8", true, false))),
+              "oid bigint, datname, datdba bigint, datcollate, datctype, datallowconn boolean, datistemplate boolean, datacl text_array",
+              snapshot -> Stream.of(describeDatabase(snapshot.getAccess()))),
           define(
               PG_CATALOG,
               "pg_settings",
@@ -106,7 +102,10 @@ final class CatalogTables {
                       .filter(Relation.Table.class::isInstance)
                       .map(
                           table ->
-                              createRow(getSchema(table), table.name(), Catalog.DATABASE_NAME))),
+                              createRow(
+                                  SystemTables.getSchemaName(table),
+                                  table.getLocalName(),
+                                  getOwner(table, snapshot)))),
           define(
               PG_CATALOG,
               "pg_matviews",
@@ -117,9 +116,9 @@ final class CatalogTables {
                       .map(
                           view ->
                               createRow(
-                                  PUBLIC,
-                                  view.name(),
-                                  Catalog.DATABASE_NAME,
+                                  view.getSchemaName(),
+                                  view.getLocalName(),
+                                  getOwner(view, snapshot),
                                   ((Relation.View) view).query()))),
           define(
               PG_CATALOG,
@@ -131,9 +130,9 @@ final class CatalogTables {
                       .map(
                           view ->
                               createRow(
-                                  PUBLIC,
-                                  view.name(),
-                                  Catalog.DATABASE_NAME,
+                                  view.getSchemaName(),
+                                  view.getLocalName(),
+                                  getOwner(view, snapshot),
                                   ((Relation.PlainView) view).query()))),
           define(
               PG_CATALOG,
@@ -149,7 +148,7 @@ final class CatalogTables {
               snapshot ->
                   snapshot.getRelations().stream()
                       .filter(relation -> !getPrimaryKey(relation).isEmpty())
-                      .map(CatalogTables::describeConstraint)),
+                      .map(table -> describeConstraint(table, snapshot.getAccess()))),
           define(
               PG_CATALOG,
               "pg_range",
@@ -158,31 +157,26 @@ final class CatalogTables {
           define(PG_CATALOG, "pg_extension", "oid bigint, extname, extversion", _ -> Stream.of()),
           define(
               INFORMATION_SCHEMA,
-              "schemata",
-              "catalog_name, schema_name, schema_owner",
-              _ ->
-                  SCHEMAS.stream()
-                      .map(
-                          schema ->
-                              createRow(Catalog.DATABASE_NAME, schema, Catalog.DATABASE_NAME))),
-          define(
-              INFORMATION_SCHEMA,
               "tables",
               "table_catalog, table_schema, table_name, table_type",
               snapshot ->
                   listRelations(snapshot)
+                      .filter(relation -> isAccessible(relation, snapshot))
                       .map(
                           relation ->
                               createRow(
                                   Catalog.DATABASE_NAME,
-                                  getSchema(relation),
-                                  relation.name(),
+                                  SystemTables.getSchemaName(relation),
+                                  relation.getLocalName(),
                                   relation instanceof Relation.Table ? "BASE TABLE" : "VIEW"))),
           define(
               INFORMATION_SCHEMA,
               "columns",
               "table_catalog, table_schema, table_name, column_name, ordinal_position integer, column_default, is_nullable, data_type, udt_name, character_maximum_length integer, numeric_precision integer, numeric_scale integer",
-              snapshot -> listColumns(snapshot).map(CatalogTables::describeStandardColumn)));
+              snapshot ->
+                  listColumns(snapshot)
+                      .filter(column -> isAccessible(column.relation(), snapshot))
+                      .map(CatalogTables::describeStandardColumn)));
 
   private record RelationColumn(
       Relation relation, int index, Relation.ColumnDefinition definition) {}
@@ -212,20 +206,28 @@ final class CatalogTables {
       case Relation.View view ->
           createRow(
               getOid(view),
-              PUBLIC,
-              view.name(),
+              view.getSchemaName(),
+              view.getLocalName(),
               "materialized view",
               null,
               null,
               null,
               view.query());
       case Relation.PlainView view ->
-          createRow(getOid(view), PUBLIC, view.name(), "view", null, null, null, view.query());
+          createRow(
+              getOid(view),
+              view.getSchemaName(),
+              view.getLocalName(),
+              "view",
+              null,
+              null,
+              null,
+              view.query());
       case Relation.Table table ->
           createRow(
               getOid(table),
-              getSchema(table),
-              table.name(),
+              SystemTables.getSchemaName(table),
+              table.getLocalName(),
               "table",
               table.getWritablePartitionCount(),
               table.retentionMillis() < 0 ? null : table.retentionMillis(),
@@ -241,13 +243,15 @@ final class CatalogTables {
         .map(
             index ->
                 createRow(
-                    PUBLIC,
-                    relation.name(),
+                    relation.getSchemaName(),
+                    relation.getLocalName(),
                     index.name(),
                     "CREATE INDEX "
                         + Identifiers.quoteIfNeeded(index.name())
-                        + " ON public."
-                        + Identifiers.quoteIfNeeded(relation.name())
+                        + " ON "
+                        + Identifiers.quoteIfNeeded(relation.getSchemaName())
+                        + "."
+                        + Identifiers.quoteIfNeeded(relation.getLocalName())
                         + index.positions().stream()
                             .map(
                                 position ->
@@ -256,13 +260,13 @@ final class CatalogTables {
                             .collect(Collectors.joining(", ", " USING hash (", ")"))));
   }
 
-  private static List<?> describeConstraint(Relation table) {
+  private static List<?> describeConstraint(Relation table, AccessCatalog access) {
     List<Value> columnNumbers =
         getPrimaryKey(table).stream().map(index -> Value.of(index + 1L)).toList();
     return createRow(
         getOid(table),
-        table.name() + "_pkey",
-        getSchemaOid(PUBLIC),
+        table.getLocalName() + "_pkey",
+        AccessTables.findSchemaOid(table.getSchemaName(), access),
         "p",
         getOid(table),
         ArrayValue.toValue(columnNumbers, DataType.SMALLINT.getArrayType()));
@@ -274,8 +278,8 @@ final class CatalogTables {
     int keyIndex = getPrimaryKey(relation).indexOf(column.index());
     return createRow(
         getOid(relation),
-        getSchema(relation),
-        relation.name(),
+        SystemTables.getSchemaName(relation),
+        relation.getLocalName(),
         column.definition().name(),
         column.index() + 1,
         type.getModifier() < 0 ? type.kind().getSqlName() : type,
@@ -310,8 +314,8 @@ final class CatalogTables {
     boolean isNumeric = hasModifier && type.kind() == TypeKind.NUMERIC;
     return createRow(
         Catalog.DATABASE_NAME,
-        getSchema(column.relation()),
-        column.relation().name(),
+        SystemTables.getSchemaName(column.relation()),
+        column.relation().getLocalName(),
         column.definition().name(),
         column.index() + 1,
         formatDefault(column),
@@ -325,11 +329,11 @@ final class CatalogTables {
         isNumeric ? type.scale() : null);
   }
 
-  private static List<?> describeType(TypeKind kind) {
+  private static List<?> describeType(TypeKind kind, AccessCatalog access) {
     return createRow(
         kind.getOid(),
         PostgresTypes.getInternalName(kind),
-        getSchemaOid(PG_CATALOG),
+        AccessTables.findSchemaOid(PG_CATALOG, access),
         PostgresTypes.getLength(DataType.of(kind)),
         "b",
         0,
@@ -353,13 +357,25 @@ final class CatalogTables {
     return SystemTables.getOid(relation.id());
   }
 
-  private static String getSchema(Relation relation) {
-    return SystemTables.isSystemTable(relation.id())
-        ? SystemTables.getTable(relation.id()).schema()
-        : PUBLIC;
+  private static String getOwner(Relation relation, SystemSnapshot snapshot) {
+    return snapshot.getAccess().getOwner(relation.getAccess().acl());
   }
 
-  private static long getSchemaOid(String schema) {
-    return FIRST_SCHEMA_OID + SCHEMAS.indexOf(schema);
+  private static boolean isAccessible(Relation relation, SystemSnapshot snapshot) {
+    return snapshot.getAuthority().getPrivileges(relation) != 0
+        || snapshot.getAuthority().isOwner(relation.getAccess().acl());
+  }
+
+  private static List<?> describeDatabase(AccessCatalog access) {
+    Acl acl = access.getDatabase().acl();
+    return createRow(
+        1,
+        Catalog.DATABASE_NAME,
+        AccessTables.findOwnerOid(acl, access),
+        "C.UTF-8",
+        "C.UTF-8",
+        true,
+        false,
+        AccessTables.formatAcl(acl, ObjectKind.DATABASE, access));
   }
 }

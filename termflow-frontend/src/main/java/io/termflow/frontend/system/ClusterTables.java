@@ -3,6 +3,8 @@ package io.termflow.frontend.system;
 import static io.termflow.frontend.system.SystemTable.createRow;
 import static io.termflow.frontend.system.SystemTable.define;
 
+import io.termflow.frontend.privilege.Authority;
+import io.termflow.frontend.security.ErrorFilter;
 import io.termflow.protocol.message.MembershipMessage.NodeInfo;
 import io.termflow.protocol.message.MembershipMessage.NodeState;
 import io.termflow.protocol.message.MembershipMessage.NodeStatus;
@@ -10,8 +12,13 @@ import io.termflow.protocol.message.MembershipMessage.ViewStatus;
 import io.termflow.protocol.message.ReadMessage.RefusalCount;
 import io.termflow.protocol.message.StatusMessage.ClusterProgress;
 import io.termflow.protocol.message.StatusMessage.ProcessUsage;
+import io.termflow.protocol.model.AccessLevel;
 import io.termflow.protocol.model.ClusterVersion;
+import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.Role;
+import io.termflow.protocol.model.SqlRole;
+import io.termflow.protocol.model.ViewState;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -31,7 +38,7 @@ final class ClusterTables {
               SCHEMA,
               "nodes",
               "node_id, role, host_id, pid bigint, state, is_leader boolean, data_directory, address, log_group integer, min_feature_version integer, max_feature_version integer",
-              snapshot -> snapshot.getStatus().nodes().stream().map(ClusterTables::describeNode)),
+              snapshot -> snapshot.getNodes().stream().map(ClusterTables::describeNode)),
           define(
               SCHEMA,
               "cluster",
@@ -70,7 +77,12 @@ final class ClusterTables {
                               createRow(
                                   reset.viewName(),
                                   reset.term(),
-                                  reset.cause(),
+                                  snapshot
+                                      .getErrorFilter()
+                                      .filterError(
+                                          snapshot.findRelation(reset.viewName()),
+                                          ViewState.RESETTING,
+                                          reset.cause()),
                                   reset.startedMicros(),
                                   reset.finishedMicros(),
                                   reset.outcome()))),
@@ -105,16 +117,25 @@ final class ClusterTables {
               "roles",
               "role_name, access_level, can_login boolean, has_password boolean",
               snapshot ->
-                  snapshot.getRoles().stream()
+                  snapshot.getAccess().listRoles().stream()
                       .map(
                           role ->
                               createRow(
                                   role.name(),
-                                  role.level().getDisplayName(),
+                                  getLevel(snapshot.getAuthority(role.name())).getDisplayName(),
                                   role.canLogin(),
                                   role.hasPassword()))));
 
   private ClusterTables() {}
+
+  private static AccessLevel getLevel(Authority role) {
+    if (role.isAdministrator() || !role.readsAllData()) {
+      return role.getRole().level();
+    }
+    return role.hasPrivilegesOf(SqlRole.WRITE_ALL_DATA)
+        ? AccessLevel.WRITER
+        : AccessLevel.READ_ONLY;
+  }
 
   private static List<?> describeNode(NodeStatus status) {
     NodeInfo node = status.node();
@@ -146,7 +167,7 @@ final class ClusterTables {
   private static Stream<List<?>> listUsage(
       SystemSnapshot snapshot, BiFunction<NodeInfo, ProcessUsage, Stream<List<?>>> rowFactory) {
     List<NodeInfo> nodes =
-        snapshot.getStatus().nodes().stream()
+        snapshot.getNodes().stream()
             .filter(status -> status.state() != NodeState.DEAD)
             .map(NodeStatus::node)
             .toList();
@@ -188,7 +209,7 @@ final class ClusterTables {
         snapshot.getStatus().views().stream()
             .collect(Collectors.toMap(ViewStatus::viewId, ViewStatus::name));
     List<NodeInfo> workers =
-        snapshot.getStatus().nodes().stream()
+        snapshot.getNodes().stream()
             .filter(
                 status -> status.node().role() == Role.WORKER && status.state() != NodeState.DEAD)
             .map(NodeStatus::node)
@@ -222,19 +243,25 @@ final class ClusterTables {
 
   private static Stream<List<?>> listFailedRows(SystemSnapshot snapshot) {
     ClusterProgress progress = snapshot.getProgress();
-    return IntStream.range(0, progress.views().size())
-        .boxed()
-        .flatMap(
-            index ->
-                progress.views().get(index).failedRows().stream()
-                    .map(
-                        row ->
-                            createRow(
-                                progress.status().views().get(index).name(),
-                                row.sqlState().getCode(),
-                                row.message(),
-                                row.text(),
-                                row.rowCount(),
-                                row.totalRowCount())));
+    ErrorFilter filter = snapshot.getErrorFilter();
+    List<List<?>> rows = new ArrayList<>();
+    for (int index = 0; index < progress.views().size(); index++) {
+      String name = progress.status().views().get(index).name();
+      Relation view = snapshot.findRelation(name);
+      if (view == null ? snapshot.getAuthority().readsAllData() : filter.canReadMessages(view)) {
+        boolean showsRows = view == null || filter.canReadRows(view);
+        for (var row : progress.views().get(index).failedRows()) {
+          rows.add(
+              createRow(
+                  name,
+                  row.sqlState().getCode(),
+                  row.message(),
+                  showsRows ? row.text() : null,
+                  row.rowCount(),
+                  row.totalRowCount()));
+        }
+      }
+    }
+    return rows.stream();
   }
 }

@@ -2,17 +2,17 @@ package io.termflow.frontend.system;
 
 import static java.util.Objects.requireNonNull;
 
-import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.function.CastContext;
 import io.termflow.dataflow.function.FunctionResolver;
 import io.termflow.dataflow.plan.Expression;
-import io.termflow.dataflow.value.Json;
 import io.termflow.protocol.model.Relation;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** The comments of relations and columns, as pg_description and its functions show them. */
 public final class Descriptions {
@@ -40,24 +40,17 @@ public final class Descriptions {
   /** Returns an expression that looks up the comment in a jsonb object of all comments. */
   public static Expression createLookup(
       List<Relation> relations, Expression oid, Expression columnNumber) {
-    Json.JsonObject comments = new Json.JsonObject();
+    Map<String, String> comments = new HashMap<>();
     listDescriptions(relations)
-        .forEach(
-            entry ->
-                comments
-                    .members()
-                    .put(
-                        entry.oid() + "." + entry.columnNumber(),
-                        new Json.JsonString(entry.text())));
+        .forEach(entry -> comments.put(entry.oid() + "." + entry.columnNumber(), entry.text()));
     FunctionResolver resolver = new FunctionResolver(ZoneOffset.UTC);
-    return resolver.resolveCall(
-        "->>",
-        new Expression.Literal(Value.of(Json.format(comments)), DataType.JSONB),
+    return Lookups.createTextLookup(
         resolver.resolveCall(
             "concat",
             resolver.coerceTo(oid, DataType.BIGINT, CastContext.IMPLICIT),
             Expressions.createText("."),
-            resolver.coerceTo(columnNumber, DataType.INTEGER, CastContext.IMPLICIT)));
+            resolver.coerceTo(columnNumber, DataType.INTEGER, CastContext.IMPLICIT)),
+        comments);
   }
 
   private static List<Description> listDescriptions(List<Relation> relations) {

@@ -49,7 +49,9 @@ final class KafkaSystemTables {
                       snapshot.getRelations().stream()
                           .flatMap(
                               relation ->
-                                  relation instanceof Relation.Table table && table.kafka() != null
+                                  relation instanceof Relation.Table table
+                                          && table.kafka() != null
+                                          && snapshot.getAuthority().canRead(table)
                                       ? Stream.of(
                                           prependTableName(table, snapshot.openKafkaErrors(table)))
                                       : Stream.of())

@@ -6,16 +6,22 @@ import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.cluster.ClusterGateway;
 import io.termflow.frontend.cluster.GatewayContext;
 import io.termflow.frontend.memory.MemoryPool;
+import io.termflow.frontend.privilege.Authority;
 import io.termflow.frontend.query.BatchSource;
+import io.termflow.frontend.security.ErrorFilter;
 import io.termflow.protocol.message.MembershipMessage.ClusterStatus;
 import io.termflow.protocol.message.MembershipMessage.GetClusterStatus;
 import io.termflow.protocol.message.MembershipMessage.NodeInfo;
+import io.termflow.protocol.message.MembershipMessage.NodeStatus;
 import io.termflow.protocol.message.MembershipMessage.ViewStatus;
 import io.termflow.protocol.message.ReadMessage.RefusalCount;
 import io.termflow.protocol.message.StatusMessage.ClusterProgress;
 import io.termflow.protocol.message.StatusMessage.GetClusterProgress;
 import io.termflow.protocol.message.StatusMessage.GetProcessUsage;
 import io.termflow.protocol.message.StatusMessage.ProcessUsage;
+import io.termflow.protocol.model.AccessCatalog;
+import io.termflow.protocol.model.Acl;
+import io.termflow.protocol.model.ObjectKind;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.SqlRole;
 import java.util.List;
@@ -31,6 +37,7 @@ public final class SystemSnapshot {
   private final Cancellation cancellation;
   private final MemoryPool.Reservation memory;
   private final CatalogVersion catalog;
+  private final Authority authority;
   private final Map<String, String> settings;
   private final LongFunction<@Nullable String> planWarnings;
   private final ViewNameMapping viewNames;
@@ -41,10 +48,17 @@ public final class SystemSnapshot {
       Cancellation cancellation,
       MemoryPool.Reservation memory,
       CatalogVersion catalog,
+      Authority authority,
       Map<String, String> settings,
       LongFunction<@Nullable String> planWarnings,
       Function<String, @Nullable String> visibleViewNames) {
-    viewNames = new ViewNameMapping(visibleViewNames);
+    this.authority = authority;
+    viewNames =
+        new ViewNameMapping(
+            storedName ->
+                visibleViewNames.apply(storedName) instanceof String name && isMonitored(name)
+                    ? name
+                    : null);
     this.planWarnings = planWarnings;
     this.cluster = cluster;
     this.cancellation = cancellation;
@@ -61,8 +75,45 @@ public final class SystemSnapshot {
     return catalog.getRelations();
   }
 
-  List<SqlRole> getRoles() {
-    return catalog.getRoles();
+  AccessCatalog getAccess() {
+    return catalog.getAccess();
+  }
+
+  /** Returns that of the statement's role. */
+  Authority getAuthority() {
+    return authority;
+  }
+
+  Authority getAuthority(String roleName) {
+    return catalog.getAuthority(roleName);
+  }
+
+  boolean hasAnyPrivilege(Acl acl, ObjectKind kind) {
+    return authority.isOwner(acl) || authority.getPrivileges(acl, kind) != 0;
+  }
+
+  /** Returns whether the role may see the state of the view {@code name}. */
+  private boolean isMonitored(String name) {
+    return authority.canMonitor()
+        || (catalog.findRelation(name) instanceof Relation view
+            && hasAnyPrivilege(view.getAccess().acl(), ObjectKind.TABLE));
+  }
+
+  /** Fails with 42501 unless the role may see the nodes. */
+  List<NodeStatus> getNodes() {
+    if (!authority.canMonitor()) {
+      throw authority.createDenial(
+          "for the nodes of the cluster", "is not a member of " + SqlRole.MONITOR);
+    }
+    return getStatus().nodes();
+  }
+
+  ErrorFilter getErrorFilter() {
+    return new ErrorFilter(authority, catalog);
+  }
+
+  @Nullable Relation findRelation(String name) {
+    return catalog.findRelation(name);
   }
 
   Map<String, String> getSettings() {
@@ -78,7 +129,9 @@ public final class SystemSnapshot {
 
   /** Returns the error of the view, or else the warning of a defect in its plan. */
   @Nullable String findLastError(ViewStatus view) {
-    return view.lastError() != null ? view.lastError() : planWarnings.apply(view.viewId());
+    return view.lastError() != null
+        ? getErrorFilter().filterError(findRelation(view.name()), view.state(), view.lastError())
+        : planWarnings.apply(view.viewId());
   }
 
   ClusterProgress getProgress() {
@@ -95,7 +148,13 @@ public final class SystemSnapshot {
   }
 
   List<KafkaService.PlacedReader> getKafkaReaders() {
-    return KafkaService.listReaders(new GatewayContext(cluster, cancellation));
+    return KafkaService.listReaders(new GatewayContext(cluster, cancellation)).stream()
+        .filter(
+            reader ->
+                authority.readsAllData()
+                    || (catalog.findRelation(reader.table().id()) instanceof Relation table
+                        && authority.canRead(table)))
+        .toList();
   }
 
   BatchSource openKafkaErrors(Relation.Table table) {

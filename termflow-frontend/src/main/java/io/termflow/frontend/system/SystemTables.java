@@ -11,7 +11,11 @@ import org.jspecify.annotations.Nullable;
 public final class SystemTables {
   private static final long RELATION_OID_OFFSET = 16_384;
   private static final List<SystemTable> TABLES =
-      Stream.of(ClusterTables.TABLES, KafkaSystemTables.TABLES, CatalogTables.TABLES)
+      Stream.of(
+              ClusterTables.TABLES,
+              KafkaSystemTables.TABLES,
+              CatalogTables.TABLES,
+              AccessTables.TABLES)
           .flatMap(List::stream)
           .toList();
   private static final List<Relation> RELATIONS =
@@ -56,6 +60,12 @@ public final class SystemTables {
 
   public static BatchSource openRows(long relationId, SystemSnapshot snapshot) {
     return getTable(relationId).sourceFactory().apply(snapshot);
+  }
+
+  static String getSchemaName(Relation relation) {
+    return isSystemTable(relation.id())
+        ? getTable(relation.id()).schema()
+        : relation.getSchemaName();
   }
 
   static List<Relation> getRelations() {

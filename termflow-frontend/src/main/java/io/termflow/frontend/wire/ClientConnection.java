@@ -6,6 +6,7 @@ import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.executor.StatementDispatcher;
 import io.termflow.frontend.limits.Limits;
 import io.termflow.frontend.security.AccessControl;
+import io.termflow.frontend.security.AuditLog;
 import io.termflow.frontend.security.ClientSecurity;
 import io.termflow.frontend.security.ScramExchange;
 import io.termflow.frontend.security.ScramVerifier;
@@ -63,7 +64,7 @@ final class ClientConnection implements Runnable {
     try {
       Map<String, String> parameters = readStartup();
       if (parameters != null) {
-        serveSession(authenticateClient(parameters.getOrDefault("user", "")), parameters);
+        serveClient(parameters);
       }
     } catch (RuntimeException failure) {
       reportFatal(TermflowException.from(failure));
@@ -143,6 +144,25 @@ final class ClientConnection implements Runnable {
     } catch (IOException failure) {
       throw new FatalException(
           SqlState.CONNECTION_FAILURE, "TLS handshake failed: " + failure.getMessage());
+    }
+  }
+
+  private void serveClient(Map<String, String> parameters) {
+    AccessControl accessControl = server.getServices().accessControl();
+    String roleName = parameters.getOrDefault("user", "");
+    SqlRole role;
+    try {
+      role = authenticateClient(roleName);
+      accessControl.openSession(role);
+    } catch (TermflowException refusal) {
+      accessControl.recordRefusal(socket.getInetAddress(), roleName, refusal.getSqlState());
+      throw refusal;
+    }
+    try {
+      AuditLog.recordLogin(roleName, socket.getInetAddress(), null);
+      serveSession(role, parameters);
+    } finally {
+      accessControl.closeSession(role);
     }
   }
 

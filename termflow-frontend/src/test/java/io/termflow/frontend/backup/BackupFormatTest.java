@@ -62,7 +62,7 @@ final class BackupFormatTest {
         List.of(
             new BackupRecord.SavedTable(
                 new Relation.Table(
-                    1, "events", columns, List.of(0), 1, -1, kafka, null, 0, 0, 0, false)),
+                    1, "events", columns, List.of(0), 1, -1, kafka, null, 0, 0, 0, false, null)),
             new BackupRecord.SavedRows(
                 1,
                 Batch.fromRows(
@@ -89,7 +89,8 @@ final class BackupFormatTest {
                 List.of(),
                 false,
                 false,
-                0),
+                0,
+                null),
             new BackupRecord.SavedRole(
                 new SqlRole(
                     1,

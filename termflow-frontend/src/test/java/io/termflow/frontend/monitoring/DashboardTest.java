@@ -43,7 +43,7 @@ final class DashboardTest {
     HttpServer http =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     address = "127.0.0.1:" + http.getAddress().getPort();
-    server = new MonitoringServer(http, probe, null, () -> true, _ -> {});
+    server = new MonitoringServer(http, probe, null, (_, _) -> true, () -> true, _ -> {});
     browser.setWidth(1500);
   }
 

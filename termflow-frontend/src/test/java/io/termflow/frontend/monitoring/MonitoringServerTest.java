@@ -147,7 +147,7 @@ final class MonitoringServerTest {
     HttpServer http =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     port = http.getAddress().getPort();
-    server = new MonitoringServer(http, probe, passwordCheck, () -> true, _ -> {});
+    server = new MonitoringServer(http, probe, passwordCheck, (_, _) -> true, () -> true, _ -> {});
   }
 
   private static String encodeCredentials(String credentials) {

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.frontend.cluster.CatalogVersion;
+import io.termflow.protocol.model.AccessCatalog;
 import io.termflow.sql.binder.Binding;
 import io.termflow.sql.binder.BoundStatement;
 import java.time.ZoneOffset;
@@ -25,7 +26,7 @@ class StatementCacheTest {
     cache.storePlan(
         statement,
         new StatementPlan(
-            new CatalogVersion(catalogVersion, List.of(), List.of()),
+            new CatalogVersion(catalogVersion, List.of(), AccessCatalog.INITIAL),
             List.of(),
             ZoneOffset.UTC,
             new Binding(
@@ -34,10 +35,12 @@ class StatementCacheTest {
                 List.of(),
                 false,
                 0,
-                Set.of()),
+                Set.of(),
+                List.of()),
             null,
             Map.of(),
-            List.of()));
+            List.of(),
+            new PlanScope(List.of(), List.of(), List.of(), List.of(), false)));
     return statement;
   }
 

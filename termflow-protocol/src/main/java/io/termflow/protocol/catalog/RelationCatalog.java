@@ -7,12 +7,15 @@ import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.message.CatalogMessage.ReplaceViews;
 import io.termflow.protocol.message.CatalogMessage.ViewProperty;
+import io.termflow.protocol.model.AccessCatalog;
+import io.termflow.protocol.model.AccessEntry;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.InputBinding;
 import io.termflow.protocol.model.KafkaSource;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Predecessor;
 import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.Schema;
 import io.termflow.protocol.model.SqlRole;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -30,9 +33,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The tables, views and roles, with the rules for changing them. The coordinators replicate one
- * instance, and a transaction stages its definitions in one of its own. A method that throws has
- * changed nothing.
+ * The tables, views, roles and schemas, with the rules for changing them. The coordinators
+ * replicate one instance, and a transaction stages its definitions in one of its own. A method that
+ * throws has changed nothing.
  */
 public final class RelationCatalog {
   public record Image(
@@ -41,14 +44,15 @@ public final class RelationCatalog {
       List<Relation> relations,
       List<SqlRole> roles,
       @Added Map<Long, ReplacedPlan> replacedPlans,
-      @Added Map<Long, Long> changeVersions) {}
+      @Added Map<Long, Long> changeVersions,
+      @Added List<AccessEntry> otherAccessEntries) {}
 
   /** Workers need it to load a pinned epoch of a replaced view from its checkpoint. */
   public record ReplacedPlan(DataflowPlan plan, long expiryMicros) {}
 
   private final Map<Long, Relation> relations = new TreeMap<>();
   private final Map<Long, ReplacedPlan> replacedPlans = new TreeMap<>();
-  private final RoleTable roles = new RoleTable();
+  private AccessCatalog access = AccessCatalog.INITIAL;
   private long version = 1;
 
   /** The version of which {@link #hasStoppedTable} was computed. */
@@ -62,9 +66,11 @@ public final class RelationCatalog {
 
   /** Returns a catalog with the given content, on which a transaction stages its definitions. */
   public static RelationCatalog create(
-      long version, List<Relation> relations, List<SqlRole> roles) {
+      long version, List<Relation> relations, AccessCatalog access) {
     RelationCatalog catalog = new RelationCatalog();
-    catalog.loadImage(new Image(version, 0, relations, roles, Map.of(), Map.of()));
+    relations.forEach(relation -> catalog.relations.put(relation.id(), relation));
+    catalog.version = version;
+    catalog.access = access;
     return catalog;
   }
 
@@ -89,8 +95,8 @@ public final class RelationCatalog {
     return relations.get(relationId);
   }
 
-  public List<SqlRole> listRoles() {
-    return roles.listRoles();
+  public AccessCatalog getAccess() {
+    return access;
   }
 
   public List<Relation.Table> listTables() {
@@ -178,6 +184,19 @@ public final class RelationCatalog {
         .orElse(null);
   }
 
+  /**
+   * Throws unless a relation still has the owner of {@code seen}. A statement has then lost its
+   * authorization, and a new query would get the privileges of another role.
+   */
+  public void checkOwner(long relationId, Relation seen) {
+    Relation current = getRelation(relationId);
+    if (!access
+        .getOwner(current.getAccess().acl())
+        .equals(access.getOwner(seen.getAccess().acl()))) {
+      throw createConflict(current);
+    }
+  }
+
   public void checkSchemas(List<InputBinding> expectedSchemas) {
     expectedSchemas.forEach(schema -> schema.checkUnchanged(relations.get(schema.relationId())));
   }
@@ -223,6 +242,7 @@ public final class RelationCatalog {
           setErrorPolicy(viewId, skipsFailingRows);
       case CatalogMessage.PublishRestore restore -> publishRestore(restore);
       case CatalogMessage.RoleChange roleChange -> changeRoles(roleChange);
+      case CatalogMessage.AlterAccess alteration -> alterAccess(alteration);
       case CatalogMessage.SetParallelism(long viewId, _) -> getView(viewId);
       case CatalogMessage.ResetView(long viewId) -> getView(viewId);
       case CatalogMessage.SetDraining _, CatalogMessage.Rebalance _ -> {}
@@ -240,6 +260,13 @@ public final class RelationCatalog {
       checkNameIsFree(change.name());
     }
     Set<Long> droppedIds = dropRelations(change.droppedViewIds(), true);
+    bindDependents(relation);
+    putRelation(applySchema(relation, change.name(), change));
+    return droppedIds;
+  }
+
+  /** Lets the dependents of {@code relation} keep its current name and columns. */
+  private void bindDependents(Relation relation) {
     for (Relation dependent : listRelations()) {
       if (dependent.listDependencyIds().contains(relation.id())) {
         List<InputBinding> bindings = dependent.listBindingsWith(relation);
@@ -249,8 +276,36 @@ public final class RelationCatalog {
                 : ((Relation.PlainView) dependent).withInputBindings(bindings));
       }
     }
-    putRelation(applySchema(relation, change.name(), change));
-    return droppedIds;
+  }
+
+  private void alterAccess(CatalogMessage.AlterAccess change) {
+    AccessCatalog changed = AccessRules.applyChange(access, change);
+    Map<Long, Relation> altered = new TreeMap<>();
+    for (CatalogMessage.RelationAccessChange update : change.relations()) {
+      Relation relation = relations.get(update.relationId());
+      if (relation == null || !relation.getAccess().equals(update.oldAccess())) {
+        throw AccessRules.createConflict("the privileges of a relation");
+      }
+      String name = Schema.qualifyName(update.newAccess().schema(), relation.getLocalName());
+      if (!name.equals(relation.name())) {
+        checkNameIsFree(name);
+      }
+      altered.put(relation.id(), relation.withName(name).withAccess(update.newAccess()));
+    }
+    AccessRules.checkReferences(
+        changed, change.removesEntry() ? changed.listEntries() : change.newEntries());
+    for (Relation relation : change.removesEntry() ? relations.values() : altered.values()) {
+      AccessRules.checkReferences(changed, altered.getOrDefault(relation.id(), relation));
+    }
+    access = changed;
+    version++;
+    for (Relation relation : altered.values()) {
+      if (!relation.name().equals(getRelation(relation.id()).name())) {
+        bindDependents(getRelation(relation.id()));
+      }
+      putRelation(
+          getRelation(relation.id()).withName(relation.name()).withAccess(relation.access()));
+    }
   }
 
   /** Returns {@code relation} with {@code name} and the other properties of {@code change}. */
@@ -309,6 +364,7 @@ public final class RelationCatalog {
     for (Relation relation : published) {
       getRelation(relation.id());
       checkNameIsFree(relation.name());
+      AccessRules.checkReferences(access, relation);
     }
     published.forEach(this::putRelation);
   }
@@ -318,10 +374,12 @@ public final class RelationCatalog {
       ReplaceViews change, Function<Relation.View, Predecessor> describeView, long wallMicros) {
     Map<Long, Long> replacementIds = change.replacementIds();
     checkReplacements(replacementIds);
+    replacementIds.forEach((replacedId, id) -> checkOwner(replacedId, getRelation(id)));
     replacementIds.forEach(
         (replacedId, replacementId) -> {
           Relation successor =
-              inheritProperties(getRelation(replacedId), getRelation(replacementId), change);
+              inheritProperties(getRelation(replacedId), getRelation(replacementId), change)
+                  .inheritAccess(getRelation(replacedId));
           putRelation(
               successor instanceof Relation.View view
                   ? view.withPredecessor(describeView.apply(getView(replacedId)))
@@ -364,11 +422,13 @@ public final class RelationCatalog {
           SqlState.STALE_CATALOG,
           "could not serialize access, because a concurrent statement has changed a relation of this transaction");
     }
-    if (!change.actions().isEmpty()) {
-      RelationCatalog copy = create(version, listRelations(), listRoles());
-      change.droppedIds().forEach(copy.relations::remove);
-      change.actions().forEach(copy::applyChange);
-    }
+    RelationCatalog copy = create(version, listRelations(), access);
+    copy.lastRelationId = lastRelationId;
+    copy.publishDefinitions(change, view -> new Predecessor(view.id(), 0, 0, List.of()), 0);
+    change.actions().forEach(copy::applyChange);
+    copy.relations.values().stream()
+        .filter(relation -> copy.changeVersions.containsKey(relation.id()))
+        .forEach(relation -> AccessRules.checkReferences(copy.access, relation));
   }
 
   private boolean isChangedAfter(long relationId, long baseVersion) {
@@ -491,6 +551,7 @@ public final class RelationCatalog {
 
   public long createRelation(Relation template) {
     checkNameIsFree(template.name());
+    AccessRules.checkReferences(access, template);
     for (long inputId : template.listDependencyIds()) {
       getRelation(inputId);
     }
@@ -507,6 +568,7 @@ public final class RelationCatalog {
   /** Dependents are refused, because a relation's id must stay above those of its inputs. */
   private void replacePlainView(long viewId, Relation.PlainView view) {
     Relation replaced = getRelation(viewId);
+    checkOwner(viewId, view);
     view.inputIds().forEach(this::getRelation);
     for (Relation relation : Stream.concat(relations.values().stream(), Stream.of(view)).toList()) {
       if (relation.listDependencyIds().contains(viewId)) {
@@ -519,7 +581,8 @@ public final class RelationCatalog {
       }
     }
     relations.remove(viewId);
-    createRelation(view.withComments(replaced.comment(), replaced.columns()));
+    createRelation(
+        view.withComments(replaced.comment(), replaced.columns()).inheritAccess(replaced));
   }
 
   private void setRetention(long tableId, long retentionMillis) {
@@ -622,20 +685,26 @@ public final class RelationCatalog {
   }
 
   private void changeRoles(CatalogMessage.RoleChange change) {
-    roles.applyChange(change, version);
+    access = AccessRules.applyChange(access, change, version);
     version++;
   }
 
   public Image createImage() {
     changeVersions.keySet().retainAll(relations.keySet());
     return new Image(
-        version, lastRelationId, listRelations(), listRoles(), replacedPlans, changeVersions);
+        version,
+        lastRelationId,
+        listRelations(),
+        access.listRoles(),
+        replacedPlans,
+        changeVersions,
+        access.listOtherEntries());
   }
 
   public void loadImage(Image image) {
     image.relations().forEach(relation -> relations.put(relation.id(), relation));
     changeVersions.putAll(image.changeVersions());
-    roles.loadRoles(image.roles());
+    access = AccessCatalog.fromStored(image.roles(), image.otherAccessEntries());
     replacedPlans.putAll(image.replacedPlans());
     version = image.version();
     stopCheckVersion = -1;

@@ -5,6 +5,8 @@ import io.termflow.core.schema.Added;
 import io.termflow.core.schema.StoredName;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.protocol.message.Message.Done;
+import io.termflow.protocol.model.AccessCatalog;
+import io.termflow.protocol.model.AccessEntry;
 import io.termflow.protocol.model.AccessLevel;
 import io.termflow.protocol.model.Comment;
 import io.termflow.protocol.model.CommittedEpoch;
@@ -14,11 +16,13 @@ import io.termflow.protocol.model.KafkaSource;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Password;
 import io.termflow.protocol.model.Relation;
-import io.termflow.protocol.model.SqlRole;
+import io.termflow.protocol.model.RelationAccess;
 import io.termflow.protocol.model.ViewState;
 import io.termflow.protocol.model.WorkerEndpoint;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +30,8 @@ import org.jspecify.annotations.Nullable;
 public sealed interface CatalogMessage extends Message {
   record GetCatalog() implements CatalogMessage, Request<CatalogSnapshot> {}
 
-  /** The version rises with every change of the relations or roles. */
-  record CatalogSnapshot(long version, List<Relation> relations, List<SqlRole> roles)
+  /** The version rises with every change of the relations or access entries. */
+  record CatalogSnapshot(long version, List<Relation> relations, List<AccessEntry> accessEntries)
       implements CatalogMessage {}
 
   /**
@@ -85,6 +89,51 @@ public sealed interface CatalogMessage extends Message {
   @StoredName("Rebalance")
   record Rebalance() implements CatalogChange {}
 
+  /**
+   * Changes roles, schemas and privileges atomically. The frontend has made all decisions, so it
+   * fails with {@link SqlState#STALE_CATALOG} unless the old values are still current.
+   *
+   * @param oldEntries the entries that are removed or replaced
+   * @param newEntries the entries that are added or replace an old one
+   */
+  @StoredName("AlterAccess")
+  record AlterAccess(
+      List<AccessEntry> oldEntries,
+      List<AccessEntry> newEntries,
+      List<RelationAccessChange> relations)
+      implements CatalogChange {
+    /** Returns the change from the entries of {@code before} to those of {@code after}. */
+    public static AlterAccess fromDifference(
+        AccessCatalog before, AccessCatalog after, List<RelationAccessChange> relations) {
+      return new AlterAccess(
+          before.listEntriesNotIn(after), after.listEntriesNotIn(before), relations);
+    }
+
+    public boolean isEmpty() {
+      return oldEntries.isEmpty() && newEntries.isEmpty() && relations.isEmpty();
+    }
+
+    /** Returns whether a relation gets another schema, and so another name. */
+    public boolean movesRelation() {
+      return relations.stream()
+          .anyMatch(update -> !update.oldAccess().schema().equals(update.newAccess().schema()));
+    }
+
+    public boolean removesEntry() {
+      Set<String> keptKeys =
+          newEntries.stream().map(AccessEntry::getKey).collect(Collectors.toSet());
+      return oldEntries.stream().anyMatch(entry -> !keptKeys.contains(entry.getKey()));
+    }
+  }
+
+  /**
+   * Another schema also changes the relation's name. Only a transaction stages that, because its
+   * publication fences the writes under the old name.
+   */
+  record RelationAccessChange(
+      long relationId, RelationAccess oldAccess, RelationAccess newAccess) {}
+
+  /** Only the logs of earlier releases contain these; {@link AlterAccess} has replaced them. */
   sealed interface RoleChange extends CatalogChange {}
 
   /** A null component keeps the role's value, or the default: read-only, no login, no password. */
@@ -337,9 +386,20 @@ public sealed interface CatalogMessage extends Message {
       @Nullable CommittedEpoch committed,
       boolean isLost,
       boolean hasStoppedInput) {
+    /** In {@code lastError}, it precedes the values of a failing row. */
+    public static final String ROW_PREFIX = ", in row ";
+
+    /** In {@code lastError}, it precedes the name and error of another view. */
+    public static final String INPUT_PREFIX = "input view \"";
+
     /** Returns whether a later epoch is expected to replace the lost {@code committed}. */
     public boolean isRebuilding() {
       return isLost && errorState == null;
+    }
+
+    public ViewEpoch withLastError(@Nullable String error) {
+      return new ViewEpoch(
+          viewId, state, term, error, errorState, committed, isLost, hasStoppedInput);
     }
   }
 

@@ -2,15 +2,14 @@ package io.termflow.protocol.model;
 
 import java.util.Locale;
 
-/** What a role may do. Each level includes the ones before it. */
+/** What a role may do without any grant. A role in the catalog is regular or an administrator. */
 public enum AccessLevel {
+  REGULAR,
+  /** Regular, and a member of {@link SqlRole#READ_ALL_DATA}. */
   READ_ONLY,
+  /** Also a member of {@link SqlRole#WRITE_ALL_DATA}. */
   WRITER,
   ADMINISTRATOR;
-
-  public boolean includes(AccessLevel other) {
-    return compareTo(other) >= 0;
-  }
 
   /** Returns the name in messages and system tables, such as "read-only". */
   public String getDisplayName() {

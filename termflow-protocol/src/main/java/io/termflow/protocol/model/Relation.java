@@ -11,6 +11,7 @@ import io.termflow.dataflow.value.ValueOrder;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -23,7 +24,39 @@ public sealed interface Relation {
 
   long id();
 
+  /** Returns the name that is unique in the catalog; see {@link Schema#qualifyName}. */
   String name();
+
+  /** Returns null for {@link RelationAccess#INITIAL}. */
+  @Nullable RelationAccess access();
+
+  Relation withAccess(@Nullable RelationAccess newAccess);
+
+  default RelationAccess getAccess() {
+    return Objects.requireNonNullElse(access(), RelationAccess.INITIAL);
+  }
+
+  default String getSchemaName() {
+    return getAccess().schema();
+  }
+
+  /** Returns the name within the schema. */
+  default String getLocalName() {
+    return name().substring(Schema.qualifyName(getSchemaName(), "").length());
+  }
+
+  /** Returns this relation with the schema, owner and grants of {@code replaced}. */
+  default Relation inheritAccess(Relation replaced) {
+    return withAccess(
+        getAccess().withSchema(replaced.getSchemaName()).withAcl(replaced.getAccess().acl()));
+  }
+
+  /** Returns the relations that the query of a view names, or a superset of them. */
+  default List<Long> listNamedInputIds() {
+    return getAccess().searchPath().isEmpty() && getAccess().namedInputIds().isEmpty()
+        ? listDependencyIds()
+        : getAccess().namedInputIds();
+  }
 
   List<ColumnDefinition> columns();
 
@@ -97,7 +130,8 @@ public sealed interface Relation {
                     binding.mapColumns(
                         newId.applyAsLong(binding.relationId()), position -> position))
             .toList();
-    return switch (this) {
+    RelationAccess access = access();
+    return switch (withAccess(access == null ? null : access.mapIds(newId))) {
       case Table table -> table.withId(newId.applyAsLong(id()));
       case PlainView view ->
           view.withInputIds(view.inputIds().stream().map(newId::applyAsLong).toList())
@@ -213,7 +247,8 @@ public sealed interface Relation {
       @Added int addedPartitionCount,
       @Added int closedPartitionCount,
       @Added long renameCount,
-      @Added boolean hasFixedProducers)
+      @Added boolean hasFixedProducers,
+      @Added @Nullable RelationAccess access)
       implements Relation {
     /** A table without a comment. */
     public Table(
@@ -236,7 +271,8 @@ public sealed interface Relation {
           0,
           0,
           0,
-          true);
+          true,
+          null);
     }
 
     /** A table that statements write. */
@@ -282,7 +318,8 @@ public sealed interface Relation {
           addedPartitionCount,
           closedPartitionCount,
           newRenameCount,
-          hasFixedProducers);
+          hasFixedProducers,
+          access);
     }
 
     @Override
@@ -299,7 +336,26 @@ public sealed interface Relation {
           addedPartitionCount,
           closedPartitionCount,
           renameCount,
-          hasFixedProducers);
+          hasFixedProducers,
+          access);
+    }
+
+    @Override
+    public Table withAccess(@Nullable RelationAccess newAccess) {
+      return new Table(
+          id,
+          name,
+          columns,
+          primaryKey,
+          partitionCount,
+          retentionMillis,
+          kafka,
+          comment,
+          addedPartitionCount,
+          closedPartitionCount,
+          renameCount,
+          hasFixedProducers,
+          newAccess);
     }
 
     public Table withId(long newId) {
@@ -315,7 +371,8 @@ public sealed interface Relation {
           addedPartitionCount,
           closedPartitionCount,
           renameCount,
-          hasFixedProducers);
+          hasFixedProducers,
+          access);
     }
 
     public Table withRetention(long millis) {
@@ -331,7 +388,8 @@ public sealed interface Relation {
           addedPartitionCount,
           closedPartitionCount,
           renameCount,
-          hasFixedProducers);
+          hasFixedProducers,
+          access);
     }
 
     public int getInitialPartitionCount() {
@@ -362,7 +420,8 @@ public sealed interface Relation {
           totalCount - getInitialPartitionCount(),
           totalCount - count,
           renameCount,
-          hasFixedProducers && count == partitionCount);
+          hasFixedProducers && count == partitionCount,
+          access);
     }
 
     /** Returns why the table's connector has stopped, or null. */
@@ -388,7 +447,8 @@ public sealed interface Relation {
           addedPartitionCount,
           closedPartitionCount,
           renameCount,
-          hasFixedProducers);
+          hasFixedProducers,
+          access);
     }
   }
 
@@ -422,7 +482,8 @@ public sealed interface Relation {
       @Added @Nullable String comment,
       @Added int acceptedPlannerVersion,
       @Added boolean hasStrictInput,
-      @Added long freshnessMillis)
+      @Added long freshnessMillis,
+      @Added @Nullable RelationAccess access)
       implements Relation {
     public static final int MAX_PARALLELISM = 1024;
 
@@ -431,7 +492,7 @@ public sealed interface Relation {
         long id, String name, List<ColumnDefinition> columns, String query, DataflowPlan plan) {
       this(
           id, name, columns, query, plan, List.of(), List.of(), List.of(), null, false, 0, null, 0,
-          true, 0);
+          true, 0, null);
     }
 
     /** Returns whether {@code plan} scans the relation itself, and not only through other views. */
@@ -456,7 +517,29 @@ public sealed interface Relation {
           newComment,
           acceptedPlannerVersion,
           hasStrictInput,
-          freshnessMillis);
+          freshnessMillis,
+          access);
+    }
+
+    @Override
+    public View withAccess(@Nullable RelationAccess newAccess) {
+      return new View(
+          id,
+          name,
+          columns,
+          query,
+          plan,
+          dependencyIds,
+          inputBindings,
+          indexes,
+          predecessor,
+          skipsFailingRows,
+          stateLimitBytes,
+          comment,
+          acceptedPlannerVersion,
+          hasStrictInput,
+          freshnessMillis,
+          newAccess);
     }
 
     public View withId(long newId) {
@@ -475,7 +558,8 @@ public sealed interface Relation {
           comment,
           acceptedPlannerVersion,
           hasStrictInput,
-          freshnessMillis);
+          freshnessMillis,
+          access);
     }
 
     public View withSchema(
@@ -495,7 +579,8 @@ public sealed interface Relation {
           comment,
           acceptedPlannerVersion,
           hasStrictInput,
-          freshnessMillis);
+          freshnessMillis,
+          access);
     }
 
     /** Returns this view with a plan that reads and yields nothing. */
@@ -525,7 +610,8 @@ public sealed interface Relation {
           comment,
           acceptedPlannerVersion,
           hasStrictInput,
-          freshnessMillis);
+          freshnessMillis,
+          access);
     }
 
     public View withInputBindings(List<InputBinding> bindings) {
@@ -544,7 +630,8 @@ public sealed interface Relation {
           comment,
           acceptedPlannerVersion,
           hasStrictInput,
-          freshnessMillis);
+          freshnessMillis,
+          access);
     }
 
     public View withErrorPolicy(boolean shouldSkip) {
@@ -563,7 +650,8 @@ public sealed interface Relation {
           comment,
           acceptedPlannerVersion,
           hasStrictInput,
-          freshnessMillis);
+          freshnessMillis,
+          access);
     }
 
     public View withStateLimit(long byteCount) {
@@ -582,7 +670,8 @@ public sealed interface Relation {
           comment,
           acceptedPlannerVersion,
           hasStrictInput,
-          freshnessMillis);
+          freshnessMillis,
+          access);
     }
 
     public View withFreshness(long millis) {
@@ -601,7 +690,8 @@ public sealed interface Relation {
           comment,
           acceptedPlannerVersion,
           hasStrictInput,
-          millis);
+          millis,
+          access);
     }
 
     public View withAcceptedPlannerVersion(int version) {
@@ -620,7 +710,8 @@ public sealed interface Relation {
           comment,
           version,
           hasStrictInput,
-          freshnessMillis);
+          freshnessMillis,
+          access);
     }
 
     public View withPredecessor(@Nullable Predecessor replaced) {
@@ -639,7 +730,8 @@ public sealed interface Relation {
           comment,
           acceptedPlannerVersion,
           hasStrictInput,
-          freshnessMillis);
+          freshnessMillis,
+          access);
     }
 
     /**
@@ -691,7 +783,8 @@ public sealed interface Relation {
       List<Long> inputIds,
       @Added List<InputBinding> inputBindings,
       @Added @Nullable String comment,
-      @Added boolean hasStrictInput)
+      @Added boolean hasStrictInput,
+      @Added @Nullable RelationAccess access)
       implements Relation {
     @Override
     public PlainView withComments(@Nullable String newComment, List<ColumnDefinition> source) {
@@ -704,12 +797,37 @@ public sealed interface Relation {
           inputIds,
           inputBindings,
           newComment,
-          hasStrictInput);
+          hasStrictInput,
+          access);
+    }
+
+    @Override
+    public PlainView withAccess(@Nullable RelationAccess newAccess) {
+      return new PlainView(
+          id,
+          name,
+          columns,
+          query,
+          timeZone,
+          inputIds,
+          inputBindings,
+          comment,
+          hasStrictInput,
+          newAccess);
     }
 
     public PlainView withId(long newId) {
       return new PlainView(
-          newId, name, columns, query, timeZone, inputIds, inputBindings, comment, hasStrictInput);
+          newId,
+          name,
+          columns,
+          query,
+          timeZone,
+          inputIds,
+          inputBindings,
+          comment,
+          hasStrictInput,
+          access);
     }
 
     public PlainView withSchema(String newName, List<ColumnDefinition> newColumns) {
@@ -722,17 +840,18 @@ public sealed interface Relation {
           inputIds,
           inputBindings,
           comment,
-          hasStrictInput);
+          hasStrictInput,
+          access);
     }
 
     private PlainView withInputIds(List<Long> ids) {
       return new PlainView(
-          id, name, columns, query, timeZone, ids, inputBindings, comment, hasStrictInput);
+          id, name, columns, query, timeZone, ids, inputBindings, comment, hasStrictInput, access);
     }
 
     public PlainView withInputBindings(List<InputBinding> bindings) {
       return new PlainView(
-          id, name, columns, query, timeZone, inputIds, bindings, comment, hasStrictInput);
+          id, name, columns, query, timeZone, inputIds, bindings, comment, hasStrictInput, access);
     }
   }
 }

@@ -36,7 +36,7 @@ statement
     | 'CREATE' (replace='OR' 'REPLACE')? 'MATERIALIZED' 'VIEW' ifNotExists? qualifiedName identifierList?
       ('WITH' optionList)? 'AS' query ('WITH' noData='NO'? 'DATA')?            # createView
     | 'CREATE' (replace='OR' 'REPLACE')? 'VIEW' qualifiedName identifierList?
-      ('WITH' {refuse("CREATE VIEW ... WITH");})? 'AS' query
+      ('WITH' optionList)? 'AS' query
       ('WITH' {refuse("WITH CHECK OPTION");})?                                 # createPlainView
     | 'ALTER' (relationKind | 'VIEW') ifExists? qualifiedName
       schemaAction (',' schemaAction)*                                         # alterSchema
@@ -55,7 +55,7 @@ statement
       'TO' copyTail                                                            # subscribe
     | 'COPY' '(' query ')' 'TO' copyTail                                       # copyQuery
     | 'COMMENT' 'ON' (relationKind | 'VIEW' | column='COLUMN') qualifiedName 'IS' (STRING | 'NULL') # comment
-    | 'COMMENT' 'ON' (IDENTIFIER | 'INDEX' | 'SCHEMA' | 'ROLE' | 'CONSTRAINT' | 'CAST' | 'OPERATOR' | 'FOREIGN')
+    | 'COMMENT' 'ON' (IDENTIFIER | 'DATABASE' | 'INDEX' | 'SCHEMA' | 'ROLE' | 'CONSTRAINT' | 'CAST' | 'OPERATOR' | 'FOREIGN')
       {refuse("COMMENT ON " + getPreviousWord());}                             # otherComment
     | 'CALL' qualifiedName '(' expressionList? ')'                             # callProcedure
     | 'EXPLAIN' ('(' copyOption (',' copyOption)* ')' | analyze='ANALYZE'? 'VERBOSE'?)
@@ -67,7 +67,8 @@ utilityStatement
     | 'SET' (local='LOCAL' | 'SESSION')?
       ( qualifiedName ('TO' | '=') (isDefault='DEFAULT' | optionValue (',' optionValue)*)
       | timeZone='TIME' 'ZONE' (isDefault=('DEFAULT' | 'LOCAL') | interval='INTERVAL' optionValue intervalFields? | optionValue)
-      | alias=('SCHEMA' | 'NAMES') optionValue
+      | alias=('SCHEMA' | 'NAMES' | 'ROLE') optionValue
+      | 'SESSION' alias='AUTHORIZATION' (isDefault='DEFAULT' | optionValue)
       )                                                                        # setVariable
     | 'RESET' variableName                                                     # resetVariable
     | 'SHOW' variableName                                                      # showVariable
@@ -81,14 +82,56 @@ utilityStatement
     | 'DEALLOCATE' 'PREPARE'? (identifier | 'ALL')                             # deallocate
     | 'DISCARD' label                                                          # discard
     | 'FLUSH'                                                                  # flush
-    | verb=('CREATE' | 'ALTER') ('ROLE' | user='USER') identifier 'WITH'? roleOption* # defineRole
-    | 'DROP' ('ROLE' | 'USER') ifExists? identifier (',' identifier)*          # dropRoles
+    | accessStatement                                                          # changeAccess
     ;
+
+accessStatement
+    : 'CREATE' ('ROLE' | 'GROUP' | user='USER') identifier 'WITH'? (roleOption | roleMembers)* # createRole
+    | 'ALTER' ('ROLE' | 'USER') roleName ('IN' 'DATABASE' identifier)?
+      ( 'SET' (qualifiedName ('TO' | '=') | timeZone='TIME' 'ZONE') (isDefault='DEFAULT' | optionValue (',' optionValue)*)
+      | 'RESET' variableName )                                                 # alterRoleSetting
+    | 'ALTER' ('ROLE' | 'USER') ('ALL' {refuse("ALTER ROLE ALL");} | roleName
+      ('RENAME' 'TO' {refuse("ALTER ROLE ... RENAME");} | 'WITH'? roleOption*)) # alterRole
+    | 'DROP' ('ROLE' | 'GROUP' | 'USER') ifExists? identifier (',' identifier)* # dropRoles
+    | 'GRANT' roleNames 'TO' roleNames ('WITH' admin='ADMIN' 'OPTION')? grantedBy? # grantRoles
+    | 'REVOKE' (admin='ADMIN' 'OPTION' 'FOR')? roleNames 'FROM' roleNames grantedBy? dropBehavior? # revokeRoles
+    | privilegeChange                                                          # changePrivileges
+    | 'ALTER' 'DEFAULT' 'PRIVILEGES' ('FOR' ('ROLE' | 'USER') roleNames | 'IN' 'SCHEMA' identifier (',' identifier)*)*
+      privilegeChange                                                          # alterDefaultPrivileges
+    | 'CREATE' 'SCHEMA' ifNotExists? (identifier ('AUTHORIZATION' roleName)? | 'AUTHORIZATION' roleName)
+      (('CREATE' | 'GRANT') {refuse("a statement inside CREATE SCHEMA");})?    # createSchema
+    | 'ALTER' 'SCHEMA' identifier ('RENAME' 'TO' identifier | 'OWNER' 'TO' roleName) # alterSchemaEntry
+    | 'DROP' 'SCHEMA' ifExists? identifier (',' identifier)* dropBehavior?     # dropSchemas
+    | 'ALTER' (relationKind | 'VIEW') ifExists? qualifiedName
+      ('OWNER' 'TO' roleName | 'SET' 'SCHEMA' identifier)                      # alterRelationAccess
+    | 'REASSIGN' 'OWNED' 'BY' roleNames 'TO' roleName                          # reassignOwned
+    | 'DROP' 'OWNED' 'BY' roleNames dropBehavior?                              # dropOwned
+    ;
+
+privilegeChange
+    : grant='GRANT' privileges 'ON' privilegeTarget 'TO' roleNames ('WITH' 'GRANT' grantOption='OPTION')? grantedBy?
+    | 'REVOKE' ('GRANT' grantOption='OPTION' 'FOR')? privileges 'ON' privilegeTarget 'FROM' roleNames grantedBy? dropBehavior?
+    ;
+
+privileges : 'ALL' 'PRIVILEGES'? columnPrivilege? | privilege columnPrivilege? (',' privilege columnPrivilege?)* ;
+privilege : identifier | 'SELECT' | 'CREATE' | 'REFERENCES' ;
+columnPrivilege : identifierList {refuse("a privilege on columns (grant it on a view of those columns)");} ;
+
+privilegeTarget
+    : all='ALL' label 'IN' 'SCHEMA' qualifiedName (',' qualifiedName)*
+    | label? qualifiedName (',' qualifiedName)* ('(' {refuse("a privilege on a function");})?
+    ;
+
+grantedBy : 'GRANTED' 'BY' roleName ;
+dropBehavior : cascade='CASCADE' | 'RESTRICT' ;
+roleName : identifier | keyword=('CURRENT_USER' | 'CURRENT_ROLE' | 'SESSION_USER') ;
+roleNames : 'GROUP'? roleName (',' 'GROUP'? roleName)* ;
+roleMembers : (kind='IN' ('ROLE' | 'GROUP') | kind=('ROLE' | 'USER' | 'ADMIN')) roleNames ;
 
 ifExists : 'IF' 'EXISTS' ;
 ifNotExists : 'IF' 'NOT' 'EXISTS' ;
 relationKind : 'TABLE' | view='MATERIALIZED' 'VIEW' ;
-alterAction : (IDENTIFIER | 'ALTER' | 'SET' (IDENTIFIER | 'SCHEMA')) {refuse("ALTER ... " + getPreviousWord());} ;
+alterAction : (IDENTIFIER | 'ALTER' | 'OWNER' | 'SET' (IDENTIFIER | 'SCHEMA')) {refuse("ALTER ... " + getPreviousWord());} ;
 tableSuffix : (IDENTIFIER | 'PARTITION' | 'USING' | 'ON') {refuse("CREATE TABLE ... " + getPreviousWord());} ;
 targetTable : 'ONLY'? qualifiedName ('AS'? identifier)? ;
 returning : 'RETURNING' selectItem (',' selectItem)* ;
@@ -153,7 +196,10 @@ transactionMode
     ;
 
 isolationLevel : 'SERIALIZABLE' | 'REPEATABLE' 'READ' | 'READ' ('COMMITTED' | 'UNCOMMITTED') ;
-roleOption : 'ENCRYPTED'? password='PASSWORD' (STRING | 'NULL') | label (STRING | '-'? INTEGER)? ;
+roleOption
+    : 'ENCRYPTED'? password='PASSWORD' (STRING | 'NULL') | 'CONNECTION' 'LIMIT' minus='-'? limitValue=INTEGER
+    | IDENTIFIER (STRING | INTEGER)?
+    ;
 
 // Queries
 
@@ -324,7 +370,8 @@ identifier : IDENTIFIER | QUOTED_IDENTIFIER | nonReserved ;
 label : identifier | reserved ;
 
 nonReserved
-    : 'ADD' | 'CLOSE' | 'COMMENT' | 'CONCURRENTLY' | 'INDEX' | 'RELEASE' | 'RENAME' | 'RESUME' | 'SAVEPOINT' | 'UNLISTEN'
+    : 'ADMIN' | 'CONNECTION' | 'DATABASE' | 'GRANTED' | 'OPTION' | 'OWNED' | 'OWNER' | 'PRIVILEGES' | 'REASSIGN' | 'REVOKE'
+    | 'ADD' | 'CLOSE' | 'COMMENT' | 'CONCURRENTLY' | 'INDEX' | 'RELEASE' | 'RENAME' | 'RESUME' | 'SAVEPOINT' | 'UNLISTEN'
     | 'ABORT' | 'ALTER' | 'AT' | 'BEGIN' | 'BETWEEN' | 'BY' | 'CALL' | 'CASCADE' | 'CHAIN' | 'CHAR'
     | 'CHARACTER' | 'CHARACTERISTICS' | 'COMMIT' | 'COMMITTED' | 'CONFLICT' | 'COPY' | 'CSV' | 'CUBE'
     | 'CURRENT' | 'DATA' | 'DAY' | 'DEALLOCATE' | 'DELETE' | 'DELIMITER' | 'DISCARD' | 'DOUBLE' | 'DROP'

@@ -1,10 +1,8 @@
 package io.termflow.sql.ast;
 
-import io.termflow.protocol.model.AccessLevel;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A statement that names no relation, and so needs no binding. Variable names are lower case. */
+/** A statement without expressions, which needs no binding. Variable names are lower case. */
 public sealed interface UtilityStatement extends StatementNode {
   /**
    * {@code value} is null for DEFAULT; a list is joined with ", ". SET TIME ZONE sets "timezone".
@@ -48,21 +46,5 @@ public sealed interface UtilityStatement extends StatementNode {
 
   record Flush() implements UtilityStatement {}
 
-  /** A component is null if it is absent. {@code password} is empty for PASSWORD NULL. */
-  record RoleOptions(
-      @Nullable String password, @Nullable AccessLevel level, @Nullable Boolean canLogin) {
-    @Override
-    public String toString() {
-      return "RoleOptions[level=" + level + ", canLogin=" + canLogin + "]";
-    }
-  }
-
-  sealed interface RoleStatement extends UtilityStatement {}
-
-  /** CREATE USER implies LOGIN. */
-  record CreateRole(String name, RoleOptions options) implements RoleStatement {}
-
-  record AlterRole(String name, RoleOptions options) implements RoleStatement {}
-
-  record DropRoles(List<String> names, boolean isIfExists) implements RoleStatement {}
+  record ChangeAccess(AccessStatement change) implements UtilityStatement {}
 }

@@ -11,10 +11,13 @@ import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.function.CastContext;
 import io.termflow.dataflow.function.FunctionResolver;
+import io.termflow.dataflow.function.Identifiers;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Column;
 import io.termflow.protocol.model.InputBinding;
 import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.RelationAccess;
+import io.termflow.protocol.model.Schema;
 import io.termflow.sql.analysis.PlanDefect;
 import io.termflow.sql.ast.QualifiedName;
 import io.termflow.sql.ast.QueryNode;
@@ -72,6 +75,12 @@ final class BindContext {
   /** The relations that regclass constants name. */
   private final Map<Long, Relation> constantRelations = new LinkedHashMap<>();
 
+  /** The relations that the statement reads other than through a plain view. */
+  private final Map<Long, Relation> readRelations = new LinkedHashMap<>();
+
+  private int viewDepth;
+  private boolean isMaterialized;
+  private boolean omitsBarrier;
   private @Nullable String sessionFunction;
   private long expandedLength;
   private int groupingSetDepth;
@@ -185,10 +194,12 @@ final class BindContext {
     FunctionResolver outerResolver = resolver;
     resolver = new FunctionResolver(ZoneId.of(view.timeZone()), zone);
     StoredNames outerNames = storedNames;
+    viewDepth++;
     LogicalPlan plan = bindViewQuery(view, query, /* hasTextShifts= */ false);
     if (plan == null) {
       plan = bindViewQuery(view, query, /* hasTextShifts= */ true);
     }
+    viewDepth--;
     storedNames = outerNames;
     resolver = outerResolver;
     if (plan == null) {
@@ -198,7 +209,41 @@ final class BindContext {
               + quoteName(view.name())
               + " no longer yields its column types; create it again");
     }
-    return plan;
+    // A condition that can fail would otherwise reveal the rows that the view omits.
+    boolean needsBarrier =
+        catalog.needsBarrier(
+            outerNames == null ? null : outerNames.access().acl(), view, isMaterialized);
+    omitsBarrier |= viewDepth == 0 && !needsBarrier;
+    return needsBarrier ? createFence(plan) : plan;
+  }
+
+  /** Precedes the query of a materialized view. */
+  void markMaterialized() {
+    isMaterialized = true;
+  }
+
+  /** Returns {@code plan} under OFFSET 0, into which no expression that can fail is moved. */
+  private static LogicalPlan createFence(LogicalPlan plan) {
+    return new LogicalPlan.Sort(plan, List.of(), Expressions.createBigint(0), null, false);
+  }
+
+  void recordRead(Relation relation) {
+    if (viewDepth == 0) {
+      readRelations.putIfAbsent(relation.id(), relation);
+    }
+  }
+
+  List<Relation> listReadRelations() {
+    return List.copyOf(readRelations.values());
+  }
+
+  /** Returns {@code access} with the search path and the inputs of the query that was bound. */
+  RelationAccess addInputs(RelationAccess access) {
+    return access
+        .withInputs(
+            storedNames == null ? catalog.getSearchPath() : storedNames.access().searchPath(),
+            readRelations.keySet().stream().filter(id -> id > 0).toList())
+        .withBarriers(!omitsBarrier);
   }
 
   /** Returns null if {@code query} does not yield the column types of {@code view}. */
@@ -210,7 +255,8 @@ final class BindContext {
             view.inputBindings(),
             view.inputIds(),
             hasTextShifts,
-            view.hasStrictInput()));
+            view.hasStrictInput(),
+            view.getAccess()));
     LogicalPlan plan = QueryBinder.bindQuery(query, Environment.createRoot(this)).plan();
     return view.hasColumnKinds(plan.getColumns().stream().map(Column::type).toList()) ? plan : null;
   }
@@ -243,7 +289,37 @@ final class BindContext {
 
   @Nullable Relation findRelation(QualifiedName name) {
     checkDatabase(name);
-    return catalog.findRelation(name.getQualifier(), name.getName());
+    if (storedNames == null) {
+      return catalog.findRelation(name.getQualifier(), name.getName());
+    }
+    // A later relation can hide the one that the view reads.
+    Relation later = null;
+    for (String schema : storedNames.listSchemas(name)) {
+      Relation relation = catalog.findStoredRelation(schema, name.getName());
+      if (relation != null
+          && (relation.id() < 0 || storedNames.dependencyIds().contains(relation.id()))) {
+        return relation;
+      }
+      later = later != null ? later : relation;
+    }
+    return later;
+  }
+
+  void checkSchemaExists(QualifiedName name) {
+    if (name.getQualifier() instanceof String schema && !catalog.hasSchema(schema)) {
+      throw createError(
+          SqlState.INVALID_SCHEMA_NAME, "schema " + quoteName(schema) + " does not exist");
+    }
+  }
+
+  /** The releases without schemas ignored the schema in the name of a column. */
+  QualifiedName removeIgnoredSchema(QualifiedName name, int partCount) {
+    return storedNames != null
+            && storedNames.access().searchPath().isEmpty()
+            && name.parts().size() > partCount
+        ? new QualifiedName(
+            name.parts().subList(name.parts().size() - partCount, name.parts().size()))
+        : name;
   }
 
   void setStoredNames(@Nullable StoredNames names) {
@@ -258,12 +334,18 @@ final class BindContext {
 
   /** Returns null if {@code name} has its current meaning. */
   @Nullable InputBinding findInputBinding(QualifiedName name) {
-    if (storedNames != null
-        && (name.getQualifier() == null || name.getQualifier().equals(Catalog.USER_SCHEMA))) {
+    if (storedNames == null) {
+      return null;
+    }
+    for (String schema : storedNames.listSchemas(name)) {
       for (InputBinding binding : storedNames.bindings()) {
-        if (binding.name().equals(name.getName())) {
+        if (binding.name().equals(Schema.qualifyName(schema, name.getName()))) {
           return binding;
         }
+      }
+      if (Schema.SYSTEM_NAMES.contains(schema)
+          && catalog.findStoredRelation(schema, name.getName()) != null) {
+        break;
       }
     }
     return null;
@@ -289,12 +371,7 @@ final class BindContext {
     if (storedNames != null
         && relation.id() > 0
         && !storedNames.dependencyIds().contains(relation.id())) {
-      // A later relation can hide the system table that the view reads.
-      Relation hidden =
-          name.getQualifier() == null ? catalog.findRelation("pg_catalog", name.getName()) : null;
-      if (hidden != null) {
-        return hidden;
-      }
+
       throw createError(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "view "
@@ -312,26 +389,42 @@ final class BindContext {
     if (findInputBinding(name) instanceof InputBinding binding) {
       return catalog.listRelations().stream()
           .filter(relation -> relation.id() == binding.relationId())
-          .map(
-              relation ->
-                  Catalog.USER_SCHEMA + ".\"" + relation.name().replace("\"", "\"\"") + "\"")
+          .map(BindContext::formatName)
           .findFirst()
           .orElse(text);
     }
-    if (storedNames == null
-        && findRelation(name) instanceof Relation relation
-        && relation.id() > 0) {
+    if (findRelation(name) instanceof Relation relation && relation.id() > 0) {
+      if (storedNames != null) {
+        return formatName(relation);
+      }
       constantRelations.put(relation.id(), relation);
     }
     return text;
   }
 
-  /** Returns the bindings of the regclass constants. A dependency gets one when it is altered. */
-  List<InputBinding> listConstantBindings() {
+  private static String formatName(Relation relation) {
+    return Identifiers.quoteIfNeeded(relation.getSchemaName())
+        + "."
+        + Identifiers.quoteIfNeeded(relation.getLocalName());
+  }
+
+  /**
+   * Returns the bindings of a new view. A dependency gets one when it is altered, or at once if the
+   * search path has several schemas, between which a rename could otherwise move a name.
+   */
+  List<InputBinding> listInitialBindings() {
+    boolean hasSeveralSchemas =
+        catalog.getSearchPath().stream()
+                .filter(schema -> !Schema.SYSTEM_NAMES.contains(schema))
+                .count()
+            > 1;
     List<Long> dependencyIds = getDependencyIds();
-    return constantRelations.values().stream()
-        .filter(relation -> !dependencyIds.contains(relation.id()))
+    return Stream.concat(constantRelations.values().stream(), readRelations.values().stream())
+        .filter(
+            relation ->
+                relation.id() > 0 && (hasSeveralSchemas || !dependencyIds.contains(relation.id())))
         .map(InputBinding::fromRelation)
+        .distinct()
         .toList();
   }
 
@@ -361,12 +454,7 @@ final class BindContext {
       return plan;
     }
     // PostgreSQL materializes this query, which makes it an optimization fence like OFFSET 0.
-    return new LogicalPlan.Sort(
-        isShared ? Planner.breakTies(plan, allocator, avoidedDefects) : plan,
-        List.of(),
-        Expressions.createBigint(0),
-        null,
-        false);
+    return createFence(isShared ? Planner.breakTies(plan, allocator, avoidedDefects) : plan);
   }
 
   /** Binds an expression that later statements evaluate, each in its own time zone. */

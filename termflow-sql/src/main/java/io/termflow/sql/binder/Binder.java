@@ -86,7 +86,8 @@ public final class Binder {
         context.getParameters().getInlinedIndexes(),
         context.getSessionFunction() != null,
         context.getExpandedLength(),
-        context.getAvoidedDefects());
+        context.getAvoidedDefects(),
+        context.listReadRelations());
   }
 
   private BoundStatement bindNode(StatementNode statement) {

@@ -6,7 +6,9 @@ import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.protocol.message.LogMessage;
 import io.termflow.protocol.model.Comment;
+import io.termflow.protocol.model.InputBinding;
 import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.RelationAccess;
 import io.termflow.sql.ast.QualifiedName;
 import io.termflow.sql.ast.RelationKind;
 import io.termflow.sql.ast.UtilityStatement;
@@ -66,7 +68,9 @@ public sealed interface BoundStatement {
       List<Long> dependencyIds,
       Relation.@Nullable View replaced,
       boolean allowsRemovedRows,
-      boolean hasStrictInput)
+      boolean hasStrictInput,
+      List<InputBinding> inputBindings,
+      RelationAccess access)
       implements BoundStatement {
     /** Returns the catalog's entry, with id 0. */
     public Relation.View createRelation(DataflowPlan plan) {
@@ -77,7 +81,7 @@ public sealed interface BoundStatement {
           queryText,
           plan,
           dependencyIds,
-          List.of(),
+          inputBindings,
           List.of(),
           null,
           skipsFailingRows != null && skipsFailingRows,
@@ -85,7 +89,8 @@ public sealed interface BoundStatement {
           null,
           0,
           hasStrictInput,
-          freshnessMillis);
+          freshnessMillis,
+          access);
     }
 
     public List<Relation.ColumnDefinition> getColumns() {

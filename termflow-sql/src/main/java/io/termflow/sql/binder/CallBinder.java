@@ -1,7 +1,6 @@
 package io.termflow.sql.binder;
 
 import static io.termflow.sql.binder.Errors.createError;
-import static io.termflow.sql.binder.Errors.quoteName;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
@@ -11,6 +10,7 @@ import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.function.CastContext;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Column;
+import io.termflow.protocol.model.Schema;
 import io.termflow.sql.ast.ExpressionNode;
 import io.termflow.sql.ast.ExpressionNode.CallModifiers;
 import io.termflow.sql.ast.ExpressionNode.FunctionCall;
@@ -62,9 +62,6 @@ final class CallBinder {
           Expressions.CHECK_ASCII_CHAR,
           Expressions.CHECK_SINGLE_ROW);
 
-  private static final Set<String> SYSTEM_SCHEMAS =
-      Set.of("pg_catalog", "information_schema", "termflow");
-
   private final ExpressionBinder binder;
   private final Clause clause;
   private final BindContext context;
@@ -75,17 +72,9 @@ final class CallBinder {
     this.context = binder.getContext();
   }
 
-  static boolean isSystemSchema(String schema) {
-    return SYSTEM_SCHEMAS.contains(schema);
-  }
-
-  static void checkSchema(QualifiedName name) {
-    String schema = name.getQualifier();
-    if (schema != null && !isSystemSchema(schema) && !schema.equals(Catalog.USER_SCHEMA)) {
-      throw createError(
-          SqlState.INVALID_SCHEMA_NAME, "schema " + quoteName(schema) + " does not exist");
-    }
-    if (Catalog.USER_SCHEMA.equals(schema)
+  static void checkSchema(QualifiedName name, BindContext context) {
+    context.checkSchemaExists(name);
+    if ((name.getQualifier() != null && !Schema.SYSTEM_NAMES.contains(name.getQualifier()))
         || INTERNAL_NAMES.contains(name.getName())
         || name.getName().startsWith(Expressions.ROUNDED_PREFIX)
         || name.getName().startsWith(Expressions.REVISED_PREFIX)
@@ -95,7 +84,7 @@ final class CallBinder {
   }
 
   Expression bindCall(FunctionCall call) {
-    checkSchema(call.name());
+    checkSchema(call.name(), context);
     String name = call.name().getName();
     CallModifiers modifiers = call.modifiers();
     boolean isAggregate = AggregateSignatures.isAggregate(name);
@@ -154,6 +143,14 @@ final class CallBinder {
                 return new Clause.Subquery(values.getFirst(), name);
               })
           .value();
+    }
+    if (context.getCatalog().inlinesArguments(name)) {
+      for (ExpressionNode argument : call.arguments()) {
+        if ((argument instanceof ExpressionNode.Cast cast ? cast.operand() : argument)
+            instanceof ExpressionNode.ParameterReference(int number)) {
+          context.getParameters().markInlined(number);
+        }
+      }
     }
     List<Expression> arguments = binder.bindAll(call.arguments());
     Expression sessionValue = context.findSessionFunction(name, arguments);

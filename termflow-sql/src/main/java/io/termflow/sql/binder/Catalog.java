@@ -1,7 +1,9 @@
 package io.termflow.sql.binder;
 
 import io.termflow.dataflow.plan.Expression;
+import io.termflow.protocol.model.Acl;
 import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.Schema;
 import io.termflow.sql.ast.QualifiedName;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 public interface Catalog {
   String DATABASE_NAME = "termflow";
 
-  /** The schema of all tables and views. */
-  String USER_SCHEMA = "public";
+  /** The path of the views that were created without one. */
+  List<String> INITIAL_SEARCH_PATH = List.of(Schema.PUBLIC, "pg_catalog");
 
   /** Returns the tables and views. */
   default List<Relation> listRelations() {
@@ -25,6 +27,35 @@ public interface Catalog {
    * Returns a table, view or virtual relation, or null. {@code schema} is null if it was not given.
    */
   @Nullable Relation findRelation(@Nullable String schema, String name);
+
+  /** Like {@link #findRelation}, but needs no privilege on {@code schema}. */
+  default @Nullable Relation findStoredRelation(String schema, String name) {
+    return findRelation(schema, name);
+  }
+
+  default boolean hasSchema(String schema) {
+    return schema.equals(Schema.PUBLIC) || Schema.SYSTEM_NAMES.contains(schema);
+  }
+
+  /** Returns the schemas in which unqualified names are looked up, in that order. */
+  default List<String> getSearchPath() {
+    return INITIAL_SEARCH_PATH;
+  }
+
+  /** Returns the owner and grants of a relation that the session creates in {@code schema}. */
+  default Acl createAcl(String schema) {
+    return Acl.INITIAL;
+  }
+
+  /**
+   * Returns whether the query that names {@code view} may not see all rows of that view's inputs.
+   * {@code reader} is that of the stored view with this query, or null for the session's own. With
+   * {@code isMaterialized}, the plan outlives later revocations.
+   */
+  default boolean needsBarrier(
+      @Nullable Acl reader, Relation.PlainView view, boolean isMaterialized) {
+    return false;
+  }
 
   /**
    * Returns a virtual relation for one call of a function in FROM, such as termflow.get_epoch, or
@@ -42,5 +73,10 @@ public interface Catalog {
    */
   default @Nullable Expression findFunction(String name, List<Expression> arguments) {
     return null;
+  }
+
+  /** Returns whether a statement is bound again with the values of the function's parameters. */
+  default boolean inlinesArguments(String functionName) {
+    return false;
   }
 }

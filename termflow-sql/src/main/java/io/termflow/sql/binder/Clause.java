@@ -147,7 +147,8 @@ final class Clause {
       throw createSyntaxError("improper qualified name (too many dotted names): " + column);
     }
     for (Clause clause = this; clause != null; clause = clause.environment.outer()) {
-      Expression value = clause.scope.findColumn(column);
+      Expression value =
+          clause.scope.findColumn(environment.context().removeIgnoredSchema(column, 2));
       if (value != null) {
         return useValue(clause, value);
       }
@@ -155,7 +156,7 @@ final class Clause {
     if (column.getQualifier() != null) {
       throw createMissingRelation(column.getQualifier());
     }
-    if (scope.findRelation(column.getName()) != null) {
+    if (scope.findRelation(column) != null) {
       throw TermflowException.createUnsupported("whole-row reference " + quoteName(column));
     }
     throw createError(SqlState.UNDEFINED_COLUMN, "column " + quoteName(column) + " does not exist");
@@ -167,7 +168,8 @@ final class Clause {
       return scope.fields();
     }
     for (Clause clause = this; clause != null; clause = clause.environment.outer()) {
-      Scope.NamedRelation found = clause.scope.findRelation(relation.getName());
+      Scope.NamedRelation found =
+          clause.scope.findRelation(environment.context().removeIgnoredSchema(relation, 1));
       if (found != null) {
         Clause owner = clause;
         return found.fields().stream()

@@ -17,6 +17,8 @@ import io.termflow.protocol.model.Freshness;
 import io.termflow.protocol.model.KafkaSource;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.Relation.ColumnDefinition;
+import io.termflow.protocol.model.RelationAccess;
+import io.termflow.protocol.model.Schema;
 import io.termflow.sql.ast.ExpressionNode;
 import io.termflow.sql.ast.QualifiedName;
 import io.termflow.sql.ast.QueryNode;
@@ -47,7 +49,8 @@ final class DefinitionBinder {
   }
 
   BoundStatement bindCreateTable(StatementNode.CreateTable create) {
-    String name = bindNewName(create.name());
+    RelationAccess access = bindAccess(create.name());
+    String name = bindNewName(access, create.name().getName());
     List<String> names = create.columns().stream().map(StatementNode.ColumnNode::name).toList();
     checkColumnNames(names, name);
     checkUnique(create.primaryKey());
@@ -80,19 +83,23 @@ final class DefinitionBinder {
     options.checkAllTaken();
     return new BoundStatement.CreateTable(
         new Relation.Table(
-            0,
-            name,
-            columns,
-            create.primaryKey().stream().map(names::indexOf).toList(),
-            partitionCount,
-            retentionMillis,
-            kafka),
+                0,
+                name,
+                columns,
+                create.primaryKey().stream().map(names::indexOf).toList(),
+                partitionCount,
+                retentionMillis,
+                kafka)
+            .withAccess(access),
         create.isIfNotExists());
   }
 
   BoundStatement.CreateView bindCreateView(StatementNode.CreateView create) {
-    String name = bindNewName(create.name());
-    BoundStatement.Query query = bindViewQuery(name, create.query(), create.columnNames());
+    context.markMaterialized();
+    BoundStatement.Query query =
+        bindViewQuery(create.name().getName(), create.query(), create.columnNames());
+    RelationAccess access = bindAccess(create.name());
+    String name = bindNewName(access, create.name().getName());
     checkSessionIndependent("a materialized view");
     for (Relation input : context.getRelations()) {
       if (input.id() < 0) {
@@ -109,8 +116,10 @@ final class DefinitionBinder {
     if (create.isReplace() && create.isIfNotExists()) {
       throw createSyntaxError("OR REPLACE cannot be combined with IF NOT EXISTS");
     }
-    boolean isReplacing =
-        create.isReplace() && context.getCatalog().findRelation(Catalog.USER_SCHEMA, name) != null;
+    Relation existing =
+        create.isReplace()
+            ? context.getCatalog().findStoredRelation(access.schema(), create.name().getName())
+            : null;
     options.checkAllTaken();
     return new BoundStatement.CreateView(
         name,
@@ -122,14 +131,20 @@ final class DefinitionBinder {
         errorPolicy == null ? null : parseErrorPolicy(errorPolicy),
         create.isIfNotExists(),
         context.getDependencyIds(),
-        isReplacing ? getView(create.name()) : null,
+        existing == null
+            ? null
+            : (Relation.View) checkKind(existing, create.name(), RelationKind.MATERIALIZED_VIEW),
         allowsRemovedRows,
-        context.hasStrictInput());
+        context.hasStrictInput(),
+        context.listInitialBindings(),
+        context.addInputs(existing == null ? access : existing.getAccess()));
   }
 
   BoundStatement bindCreatePlainView(StatementNode.CreatePlainView create) {
-    String name = bindNewName(create.name());
-    BoundStatement.Query query = bindViewQuery(name, create.query(), create.columnNames());
+    BoundStatement.Query query =
+        bindViewQuery(create.name().getName(), create.query(), create.columnNames());
+    RelationAccess access = bindAccess(create.name());
+    String name = bindNewName(access, create.name().getName());
     if (context.getParameters().hasParameter()) {
       throw TermflowException.createUnsupported("a parameter in a view");
     }
@@ -142,11 +157,14 @@ final class DefinitionBinder {
             create.queryText(),
             context.getZone().getId(),
             context.getDependencyIds(),
-            context.listConstantBindings(),
+            context.listInitialBindings(),
             null,
-            context.hasStrictInput());
+            context.hasStrictInput(),
+            context.addInputs(access));
     Relation existing =
-        create.isReplace() ? context.getCatalog().findRelation(Catalog.USER_SCHEMA, name) : null;
+        create.isReplace()
+            ? context.getCatalog().findStoredRelation(access.schema(), create.name().getName())
+            : null;
     if (existing == null) {
       return new BoundStatement.CreatePlainView(view, null);
     }
@@ -164,7 +182,9 @@ final class DefinitionBinder {
       }
     }
     return new BoundStatement.CreatePlainView(
-        view.withComments(replaced.comment(), replaced.columns()), replaced);
+        (Relation.PlainView)
+            view.withComments(replaced.comment(), replaced.columns()).inheritAccess(replaced),
+        replaced);
   }
 
   private BoundStatement.Query bindViewQuery(
@@ -184,6 +204,7 @@ final class DefinitionBinder {
           alter.isView() ? "ALTER MATERIALIZED VIEW" : "ALTER TABLE",
           "relation " + quoteName(alter.name()) + " does not exist, skipping");
     }
+    context.checkSchemaExists(alter.name());
     Relation relation =
         checkKind(
             context.getRelation(alter.name()),
@@ -266,6 +287,7 @@ final class DefinitionBinder {
       } else if (drop.isIfExists()) {
         notices.add(problem + ", skipping");
       } else {
+        context.checkSchemaExists(name);
         throw createError(SqlState.UNDEFINED_TABLE, problem);
       }
     }
@@ -367,22 +389,39 @@ final class DefinitionBinder {
     }
   }
 
-  String bindNewName(QualifiedName name) {
-    if (name.getName().endsWith(Relation.REPLACEMENT_SUFFIX)) {
-      throw createError(
-          SqlState.INVALID_TABLE_DEFINITION,
-          "name " + quoteName(name) + " is reserved for CREATE OR REPLACE MATERIALIZED VIEW");
+  /** Returns the schema, owner and grants of a new relation, or those of the stored view. */
+  private RelationAccess bindAccess(QualifiedName name) {
+    if (context.getStoredNames() instanceof StoredNames stored) {
+      return stored.access();
     }
     context.checkDatabase(name);
+    context.checkSchemaExists(name);
     String schema = name.getQualifier();
-    if (schema != null && !schema.equals(Catalog.USER_SCHEMA)) {
-      throw CallBinder.isSystemSchema(schema)
-          ? createError(
-              SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to create " + quoteName(name))
-          : createError(
-              SqlState.INVALID_SCHEMA_NAME, "schema " + quoteName(schema) + " does not exist");
+    if (schema == null) {
+      schema =
+          context.getCatalog().getSearchPath().stream()
+              .filter(candidate -> !Schema.SYSTEM_NAMES.contains(candidate))
+              .findFirst()
+              .orElseThrow(
+                  () ->
+                      createError(
+                          SqlState.INVALID_SCHEMA_NAME,
+                          "no schema has been selected to create " + quoteName(name) + " in"));
+    } else if (Schema.SYSTEM_NAMES.contains(schema)) {
+      throw createError(
+          SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to create " + quoteName(name));
     }
-    return name.getName();
+    return RelationAccess.create(schema, context.getCatalog().createAcl(schema));
+  }
+
+  /** Returns the catalog's name for {@code localName} in the schema of {@code access}. */
+  static String bindNewName(RelationAccess access, String localName) {
+    if (localName.endsWith(Relation.REPLACEMENT_SUFFIX)) {
+      throw createError(
+          SqlState.INVALID_TABLE_DEFINITION,
+          "name " + quoteName(localName) + " is reserved for CREATE OR REPLACE MATERIALIZED VIEW");
+    }
+    return Schema.qualifyName(access.schema(), localName);
   }
 
   static void checkColumnNames(List<String> names, String relationName) {

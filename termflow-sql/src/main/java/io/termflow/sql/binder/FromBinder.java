@@ -10,6 +10,7 @@ import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Column;
 import io.termflow.protocol.model.InputBinding;
 import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.Schema;
 import io.termflow.sql.ast.ExpressionNode;
 import io.termflow.sql.ast.FromNode;
 import io.termflow.sql.ast.FromNode.Alias;
@@ -17,6 +18,7 @@ import io.termflow.sql.ast.QualifiedName;
 import io.termflow.sql.logical.LogicalPlan;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -106,12 +108,28 @@ final class FromBinder {
             : null;
     if (commonTable == null) {
       InputBinding binding = context.findInputBinding(table.name());
-      return binding == null
-          ? bindScan(context.getRelation(table.name()), alias)
-          : bindScan(context.getRelation(binding), binding, alias);
+      Relation relation =
+          binding == null ? context.getRelation(table.name()) : context.getRelation(binding);
+      binding = binding == null ? InputBinding.fromRelation(relation) : binding;
+      context.recordRead(relation);
+      Source source = bindScan(relation, binding, alias);
+      return table.alias() == null
+          ? new Source(
+              source.plan(), source.scope().withSchema(getSchema(table.name(), relation, binding)))
+          : source;
     }
     BoundRelation relation = QueryBinder.bindCommonTable(commonTable);
     return createSource(relation.plan(), relation.names(), alias);
+  }
+
+  /** Returns the schema in which {@code name} was found when it got its {@code binding}. */
+  private static String getSchema(QualifiedName name, Relation relation, InputBinding binding) {
+    int prefixLength = binding.name().length() - name.getName().length();
+    return Objects.requireNonNullElse(
+        name.getQualifier(),
+        relation.id() < 0
+            ? "pg_catalog"
+            : prefixLength == 0 ? Schema.PUBLIC : binding.name().substring(0, prefixLength - 1));
   }
 
   private Source bindScan(Relation relation, Alias alias) {
@@ -137,7 +155,7 @@ final class FromBinder {
 
   /** A function other than a table function yields one row. */
   private Source bindFunction(FromNode.FunctionTable function, Environment lateral) {
-    CallBinder.checkSchema(function.name());
+    CallBinder.checkSchema(function.name(), context);
     String name = function.name().getName();
     Alias alias = getAlias(function.alias(), function.name());
     Clause clause = new Clause(lateral, Scope.EMPTY, "functions in FROM");

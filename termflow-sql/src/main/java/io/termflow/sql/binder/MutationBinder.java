@@ -31,21 +31,30 @@ final class MutationBinder {
     this.target = target;
     this.table = target.table();
     this.alias = name.alias() == null ? name.name().getName() : name.alias().name();
-    this.scope = target.createScope(alias, 0);
+    Scope columns = target.createScope(alias, 0);
+    this.scope = name.alias() == null ? columns.withSchema(table.getSchemaName()) : columns;
   }
 
   BoundStatement bindUpdate(StatementNode.Update update) {
     ExpressionBinder binder = createBinder(scope, "UPDATE");
-    return new BoundStatement.Update(
-        table,
-        bindFilter(update.where(), binder),
-        bindAssignments(update.assignments(), binder),
-        bindReturning(update));
+    Expression filter = bindFilter(update.where(), binder);
+    List<Expression> values = bindAssignments(update.assignments(), binder);
+    recordReadIf(binder.getClause().isReferenced());
+    return new BoundStatement.Update(table, filter, values, bindReturning(update));
   }
 
   BoundStatement bindDelete(StatementNode.Delete delete) {
-    return new BoundStatement.Delete(
-        table, bindFilter(delete.where(), createBinder(scope, "DELETE")), bindReturning(delete));
+    ExpressionBinder binder = createBinder(scope, "DELETE");
+    Expression filter = bindFilter(delete.where(), binder);
+    recordReadIf(binder.getClause().isReferenced());
+    return new BoundStatement.Delete(table, filter, bindReturning(delete));
+  }
+
+  /** A write needs SELECT only if it names a column of the stored rows. */
+  private void recordReadIf(boolean readsColumn) {
+    if (readsColumn) {
+      target.context().recordRead(table);
+    }
   }
 
   /** Returns null for DO NOTHING on a stream, in which no row conflicts. */
@@ -54,7 +63,7 @@ final class MutationBinder {
     Set<Integer> positions =
         onConflict.columnNames().stream().map(target::getPosition).collect(Collectors.toSet());
     if (constraint != null
-        && (table.primaryKey().isEmpty() || !constraint.equals(table.name() + "_pkey"))) {
+        && (table.primaryKey().isEmpty() || !constraint.equals(table.getLocalName() + "_pkey"))) {
       throw createError(
           SqlState.UNDEFINED_OBJECT,
           "constraint "
@@ -68,6 +77,7 @@ final class MutationBinder {
           SqlState.INVALID_COLUMN_REFERENCE,
           "there is no unique or exclusion constraint matching the ON CONFLICT specification");
     }
+    recordReadIf(constraint != null || !positions.isEmpty());
     if (onConflict.assignments().isEmpty()) {
       return table.primaryKey().isEmpty() ? null : new ConflictAction(List.of(), null);
     }
@@ -111,6 +121,7 @@ final class MutationBinder {
       }
       values.set(position, target.bindValue(assignment.value(), position, binder));
     }
+
     TargetTable.checkNotVolatile(values, "SET");
     return values;
   }
@@ -129,6 +140,7 @@ final class MutationBinder {
     for (QueryNode.SelectItem item : statement.returning()) {
       if (item.expression() instanceof ExpressionNode.Star star
           && (star.relation() == null || star.relation().getName().equals(alias))) {
+        recordReadIf(true);
         target.table().listVisiblePositions().stream()
             .map(scope.fields()::get)
             .forEach(
@@ -143,6 +155,7 @@ final class MutationBinder {
                 binder.bindTyped(item.expression())));
       }
     }
+    recordReadIf(binder.getClause().isReferenced());
     return columns;
   }
 }

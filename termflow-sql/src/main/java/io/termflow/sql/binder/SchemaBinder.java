@@ -43,6 +43,7 @@ final class SchemaBinder {
       return new BoundStatement.Skipped(
           tag, "relation " + quoteName(alter.name()) + " does not exist, skipping");
     }
+    context.checkSchemaExists(alter.name());
     Relation original = context.getRelation(alter.name());
     // As in PostgreSQL, ALTER TABLE also renames views.
     Relation relation =
@@ -58,12 +59,15 @@ final class SchemaBinder {
             case SchemaAction.AddColumn add -> addColumn(getTable(relation), add);
             case SchemaAction.DropColumn drop -> dropColumn(original, getTable(relation), drop);
             case SchemaAction.RenameColumn rename -> renameColumn(relation, rename);
-            case SchemaAction.RenameRelation(String name) when name.equals(original.name()) ->
+            case SchemaAction.RenameRelation(String name)
+                when name.equals(original.getLocalName()) ->
                 throw createError(
                     SqlState.DUPLICATE_TABLE, "relation " + quoteName(name) + " already exists");
             case SchemaAction.RenameRelation(String name) ->
                 replaceSchema(
-                    relation, definitions.bindNewName(QualifiedName.of(name)), relation.columns());
+                    relation,
+                    DefinitionBinder.bindNewName(relation.getAccess(), name),
+                    relation.columns());
             case SchemaAction.AddIndex add -> addIndex(relation, add);
           };
     }
@@ -73,9 +77,22 @@ final class SchemaBinder {
   }
 
   BoundStatement bindDropIndex(StatementNode.DropIndex drop) {
-    String name = definitions.bindNewName(drop.name());
-    Relation.View view = findIndexedView(name);
+    context.checkDatabase(drop.name());
+    String name = drop.name().getName();
+    List<String> schemas =
+        drop.name().getQualifier() instanceof String schema
+            ? List.of(schema)
+            : context.getCatalog().getSearchPath();
+    Relation.View view =
+        schemas.stream()
+            .map(schema -> findIndexedView(schema, name))
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null);
     if (view == null) {
+      if (!drop.isIfExists()) {
+        context.checkSchemaExists(drop.name());
+      }
       skipOrFail(
           drop.isIfExists(),
           SqlState.UNDEFINED_OBJECT,
@@ -105,6 +122,7 @@ final class SchemaBinder {
               + MAX_COMMENT_LENGTH
               + " characters");
     }
+    context.checkSchemaExists(name);
     Relation relation = context.getRelation(name);
     DefinitionBinder.checkKind(
         relation,
@@ -212,7 +230,10 @@ final class SchemaBinder {
               + " is read from its log, which has no indexes, skipping; index a materialized view instead");
       return relation;
     }
-    Relation.View view = definitions.getView(QualifiedName.of(relation.name()));
+    Relation.View view =
+        (Relation.View)
+            DefinitionBinder.checkKind(
+                relation, QualifiedName.of(relation.name()), RelationKind.MATERIALIZED_VIEW);
     for (int position : positions) {
       ColumnDefinition column = view.columns().get(position);
       if (!ValueOrder.isCanonical(column.type())) {
@@ -222,9 +243,9 @@ final class SchemaBinder {
     }
     String name =
         Objects.requireNonNullElse(
-            add.name(), view.name() + "_" + String.join("_", add.columnNames()) + "_idx");
-    if (findIndexedView(name) != null
-        || context.getCatalog().findRelation(Catalog.USER_SCHEMA, name) != null) {
+            add.name(), view.getLocalName() + "_" + String.join("_", add.columnNames()) + "_idx");
+    if (findIndexedView(view.getSchemaName(), name) != null
+        || context.getCatalog().findStoredRelation(view.getSchemaName(), name) != null) {
       skipOrFail(
           add.isIfNotExists(),
           SqlState.DUPLICATE_TABLE,
@@ -238,9 +259,10 @@ final class SchemaBinder {
             .toList());
   }
 
-  private Relation.@Nullable View findIndexedView(String indexName) {
+  private Relation.@Nullable View findIndexedView(String schema, String indexName) {
     for (Relation relation : context.getCatalog().listRelations()) {
       if (relation instanceof Relation.View view
+          && view.getSchemaName().equals(schema)
           && view.indexes().stream().anyMatch(index -> index.name().equals(indexName))) {
         return view;
       }

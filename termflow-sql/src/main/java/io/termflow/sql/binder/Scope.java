@@ -28,12 +28,19 @@ record Scope(List<NamedRelation> relations, List<Field> fields) {
    *
    * @param primaryKey empty unless the relation is a table that has one
    * @param scalarValue what the name alone denotes, for a function that returns one column
+   * @param schema null unless it is a table or view without an alias
    */
   record NamedRelation(
       String name,
       List<Field> fields,
       List<Expression> primaryKey,
-      @Nullable Expression scalarValue) {}
+      @Nullable Expression scalarValue,
+      @Nullable String schema) {
+    boolean conflictsWith(NamedRelation other) {
+      return name.equals(other.name)
+          && (schema == null || other.schema == null || schema.equals(other.schema));
+    }
+  }
 
   static Scope createForRelation(String name, List<Field> fields, List<Integer> primaryKey) {
     return new Scope(
@@ -42,6 +49,7 @@ record Scope(List<NamedRelation> relations, List<Field> fields) {
                 name,
                 fields,
                 primaryKey.stream().map(index -> fields.get(index).value()).toList(),
+                null,
                 null)),
         fields);
   }
@@ -49,7 +57,8 @@ record Scope(List<NamedRelation> relations, List<Field> fields) {
   /** Returns the scope of a function whose {@code name} also denotes its first field. */
   static Scope createForScalar(String name, List<Field> fields) {
     return new Scope(
-        List.of(new NamedRelation(name, fields, List.of(), fields.getFirst().value())), fields);
+        List.of(new NamedRelation(name, fields, List.of(), fields.getFirst().value(), null)),
+        fields);
   }
 
   static List<Field> createFields(List<String> names, List<? extends Expression> values) {
@@ -63,7 +72,7 @@ record Scope(List<NamedRelation> relations, List<Field> fields) {
   /** Returns the scope of a cross join of this scope and {@code right}. */
   Scope concatenate(Scope right) {
     for (NamedRelation relation : right.relations) {
-      if (findRelation(relation.name()) != null) {
+      if (relations.stream().anyMatch(relation::conflictsWith)) {
         throw createError(
             SqlState.DUPLICATE_ALIAS,
             "table name " + quoteName(relation.name()) + " specified more than once");
@@ -74,13 +83,29 @@ record Scope(List<NamedRelation> relations, List<Field> fields) {
         Stream.concat(fields.stream(), right.fields.stream()).toList());
   }
 
-  @Nullable NamedRelation findRelation(String name) {
+  /** Lets the columns of the only relation be qualified by {@code schema}. */
+  Scope withSchema(String schema) {
+    NamedRelation relation = relations.getFirst();
+    return new Scope(
+        List.of(
+            new NamedRelation(
+                relation.name(), relation.fields(), relation.primaryKey(), null, schema)),
+        fields);
+  }
+
+  @Nullable NamedRelation findRelation(QualifiedName name) {
+    NamedRelation found = null;
     for (NamedRelation relation : relations) {
-      if (relation.name().equals(name)) {
-        return relation;
+      if (relation.name().equals(name.getName())
+          && (name.getQualifier() == null || name.getQualifier().equals(relation.schema()))) {
+        if (found != null) {
+          throw createError(
+              SqlState.AMBIGUOUS_ALIAS, "table reference " + quoteName(name) + " is ambiguous");
+        }
+        found = relation;
       }
     }
-    return null;
+    return found;
   }
 
   /** Returns the value of a column, or null if an outer scope may have it. */
@@ -88,10 +113,12 @@ record Scope(List<NamedRelation> relations, List<Field> fields) {
     String qualifier = name.getQualifier();
     if (qualifier == null) {
       Expression field = findField(fields, name.getName());
-      NamedRelation function = findRelation(name.getName());
-      return field != null || function == null ? field : function.scalarValue();
+      return field == null && findRelation(name) instanceof NamedRelation function
+          ? function.scalarValue()
+          : field;
     }
-    NamedRelation relation = findRelation(qualifier);
+    NamedRelation relation =
+        findRelation(new QualifiedName(name.parts().subList(0, name.parts().size() - 1)));
     if (relation == null) {
       return null;
     }

@@ -1,6 +1,8 @@
 package io.termflow.sql.binder;
 
 import io.termflow.protocol.model.InputBinding;
+import io.termflow.protocol.model.RelationAccess;
+import io.termflow.sql.ast.QualifiedName;
 import java.util.List;
 
 /**
@@ -16,4 +18,12 @@ record StoredNames(
     List<InputBinding> bindings,
     List<Long> dependencyIds,
     boolean hasTextShifts,
-    boolean hasStrictInput) {}
+    boolean hasStrictInput,
+    RelationAccess access) {
+  /** Returns the schemas in which {@code name} was looked up. */
+  List<String> listSchemas(QualifiedName name) {
+    return name.getQualifier() != null
+        ? List.of(name.getQualifier())
+        : access.searchPath().isEmpty() ? Catalog.INITIAL_SEARCH_PATH : access.searchPath();
+  }
+}

@@ -4,6 +4,8 @@ import io.termflow.core.TermflowException;
 import io.termflow.core.type.DataType;
 import io.termflow.protocol.model.InputBinding;
 import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.RelationAccess;
+import io.termflow.protocol.model.Schema;
 import io.termflow.sql.analysis.PlanDefect;
 import io.termflow.sql.ast.QualifiedName;
 import io.termflow.sql.ast.StatementNode;
@@ -30,7 +32,8 @@ public record ViewDefinition(
     boolean isMaterialized,
     List<InputBinding> inputBindings,
     List<Long> dependencyIds,
-    boolean hasStrictInput) {
+    boolean hasStrictInput,
+    RelationAccess access) {
   /** That of release 6d0b823e. */
   private static final int SECOND_RELEASE_PLANNER_VERSION = 2;
 
@@ -45,7 +48,8 @@ public record ViewDefinition(
               true,
               view.inputBindings(),
               view.listDependencyIds(),
-              view.hasStrictInput());
+              view.hasStrictInput(),
+              view.getAccess());
       case Relation.PlainView view ->
           new ViewDefinition(
               view.name(),
@@ -55,14 +59,23 @@ public record ViewDefinition(
               false,
               view.inputBindings(),
               view.listDependencyIds(),
-              view.hasStrictInput());
+              view.hasStrictInput(),
+              view.getAccess());
       case Relation.Table table -> throw new IllegalArgumentException(table.name() + " is a table");
     };
   }
 
   public ViewDefinition withInputBindings(List<InputBinding> bindings) {
     return new ViewDefinition(
-        name, columns, query, timeZone, isMaterialized, bindings, dependencyIds, hasStrictInput);
+        name,
+        columns,
+        query,
+        timeZone,
+        isMaterialized,
+        bindings,
+        dependencyIds,
+        hasStrictInput,
+        access);
   }
 
   /** Returns the view with id 0, the stored column names, and the types that its query has now. */
@@ -81,7 +94,8 @@ public record ViewDefinition(
       BoundStatement bound =
           createBinding(
                   new StatementNode.CreatePlainView(
-                      QualifiedName.of(name),
+                      QualifiedName.of(
+                          name.substring(Schema.qualifyName(access.schema(), "").length())),
                       false,
                       listColumnNames(),
                       parseQuery().query(),
@@ -172,7 +186,18 @@ public record ViewDefinition(
         isMaterialized,
         inputBindings,
         dependencyIds,
-        hasStrictInput);
+        hasStrictInput,
+        access);
+  }
+
+  /** Returns the access of {@code view} with the relations that its query names. */
+  public static RelationAccess findNamedInputs(Relation view, Catalog catalog) {
+    ViewDefinition definition = fromView(view);
+    Binding binding =
+        definition.createBinding(definition.parseQuery(), catalog, /* hasTextShifts= */ false);
+    return definition.access.withInputs(
+        definition.access.searchPath(),
+        binding.readRelations().stream().map(Relation::id).filter(id -> id > 0).toList());
   }
 
   /** Returns whether the query of {@code view} fails, or means something else, without a column. */
@@ -204,7 +229,7 @@ public record ViewDefinition(
   private Binding bindMaterializedView(Catalog catalog, boolean hasTextShifts) {
     return createBinding(
         new StatementNode.CreateView(
-            QualifiedName.of(name),
+            QualifiedName.of(name.substring(Schema.qualifyName(access.schema(), "").length())),
             false,
             false,
             listColumnNames(),
@@ -232,7 +257,7 @@ public record ViewDefinition(
         node,
         List.of(),
         Map.of(),
-        new StoredNames(name, inputBindings, dependencyIds, hasTextShifts, hasStrictInput),
+        new StoredNames(name, inputBindings, dependencyIds, hasTextShifts, hasStrictInput, access),
         catalog,
         ZoneId.of(timeZone));
   }

@@ -6,13 +6,24 @@ import io.termflow.sql.ast.ExpressionNode;
 import io.termflow.sql.ast.QueryNode;
 import io.termflow.sql.ast.StatementNode;
 import io.termflow.sql.ast.TypeName;
+import io.termflow.sql.grammar.PostgresParser;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /** Parses the PostgreSQL dialect. It is safe to call from several threads. */
 public final class SqlParser {
-  /** {@code text} excludes the comments and white space around the statement. */
-  public record SourceStatement(StatementNode node, String text) {}
+  /**
+   * {@code text} excludes the comments and white space around the statement.
+   *
+   * @param auditText of a definition, grant or procedure call, the start of its text without string
+   *     constants and comments, which can contain secrets; empty for any other statement
+   */
+  public record SourceStatement(StatementNode node, String text, String auditText) {}
+
+  private static final Set<String> AUDITED_VERBS =
+      Set.of("create", "alter", "drop", "comment", "grant", "revoke", "reassign", "call");
+  private static final int MAX_AUDIT_LENGTH = 2000;
 
   private SqlParser() {}
 
@@ -44,7 +55,8 @@ public final class SqlParser {
             sql.substring(
                 tokens.getFirst().getStartIndex(),
                 tokens.get(tokens.size() - 2).getStopIndex() + 1);
-        statements.add(new SourceStatement(parseStatement(tokens, sql), text));
+        statements.add(
+            new SourceStatement(parseStatement(tokens, sql), text, createAuditText(tokens, sql)));
       }
     }
     return statements;
@@ -61,6 +73,28 @@ public final class SqlParser {
       return cast.type();
     }
     throw new TermflowException(SqlState.SYNTAX_ERROR, "invalid type name \"" + text + "\"");
+  }
+
+  private static String createAuditText(List<SqlToken> tokens, String sql) {
+    if (!AUDITED_VERBS.contains(tokens.getFirst().getText())) {
+      return "";
+    }
+    StringBuilder text = new StringBuilder();
+    int previousEnd = tokens.getFirst().getStartIndex();
+    for (SqlToken token : tokens.subList(0, tokens.size() - 1)) {
+      if (text.length() > MAX_AUDIT_LENGTH) {
+        return text + " ...";
+      }
+      text.append(token.getStartIndex() > previousEnd ? " " : "");
+      previousEnd = token.getStopIndex() + 1;
+      text.append(
+          switch (token.getType()) {
+            case PostgresParser.STRING -> "'...'";
+            case PostgresParser.CONSTANT_ROW -> "(...)";
+            default -> sql.substring(token.getStartIndex(), previousEnd);
+          });
+    }
+    return text.toString();
   }
 
   private static StatementNode parseStatement(List<SqlToken> tokens, String sql) {

@@ -124,13 +124,15 @@ final class StatementBuilder {
             queries.buildQuery(query),
             getText(query));
       }
-      case CreatePlainViewContext create ->
-          new StatementNode.CreatePlainView(
-              buildQualifiedName(create.qualifiedName()),
-              create.replace != null,
-              buildNames(create.identifierList()),
-              queries.buildQuery(create.query()),
-              getText(create.query()));
+      case CreatePlainViewContext create -> {
+        OptionBuilder.buildOptions(create.optionList()).forEach(StatementBuilder::checkViewOption);
+        yield new StatementNode.CreatePlainView(
+            buildQualifiedName(create.qualifiedName()),
+            create.replace != null,
+            buildNames(create.identifierList()),
+            queries.buildQuery(create.query()),
+            getText(create.query()));
+      }
       case PostgresParser.AlterSchemaContext alter ->
           new StatementNode.AlterSchema(
               buildQualifiedName(alter.qualifiedName()),
@@ -209,10 +211,17 @@ final class StatementBuilder {
     };
   }
 
-  private static RelationKind buildKind(PostgresParser.@Nullable RelationKindContext context) {
+  static RelationKind buildKind(PostgresParser.@Nullable RelationKindContext context) {
     return context == null
         ? RelationKind.VIEW
         : context.view != null ? RelationKind.MATERIALIZED_VIEW : RelationKind.TABLE;
+  }
+
+  /** Every view is a security barrier for the roles that cannot read its inputs. */
+  private static void checkViewOption(Option option) {
+    if (!option.name().equals("security_barrier")) {
+      throw TermflowException.createUnsupported("view option " + option.name());
+    }
   }
 
   private SchemaAction buildAction(PostgresParser.SchemaActionContext context) {

@@ -19,7 +19,6 @@ final class UnsupportedStatements {
           "do",
           "execute",
           "fetch",
-          "grant",
           "import",
           "listen",
           "load",
@@ -28,10 +27,8 @@ final class UnsupportedStatements {
           "move",
           "notify",
           "prepare",
-          "reassign",
           "refresh",
           "reindex",
-          "revoke",
           "security",
           "truncate",
           "vacuum");
@@ -102,7 +99,7 @@ final class UnsupportedStatements {
           "view",
           "wrapper");
   private static final Set<String> SUPPORTED_KINDS =
-      Set.of("table", "materialized view", "role", "user");
+      Set.of("table", "materialized view", "role", "user", "schema");
 
   private static final Set<String> SUPPORTED_COMMANDS =
       Set.of(
@@ -111,6 +108,10 @@ final class UnsupportedStatements {
           "drop view",
           "alter view",
           "create or replace materialized view",
+          "alter default privileges",
+          "create group",
+          "drop group",
+          "drop owned",
           "create index",
           "drop index");
 
@@ -137,14 +138,9 @@ final class UnsupportedStatements {
       return;
     }
     String second = getWord(tokens, 1);
-    if ((verb.equals("set") && (second.equals("role") || second.equals("constraints")))
+    if ((verb.equals("set") && second.equals("constraints"))
         || ((verb.equals("commit") || verb.equals("rollback")) && second.equals("prepared"))) {
       throw createError(verb + " " + second);
-    }
-    if (verb.equals("set")
-        && second.equals("session")
-        && getWord(tokens, 2).equals("authorization")) {
-      throw createError("set session authorization");
     }
   }
 

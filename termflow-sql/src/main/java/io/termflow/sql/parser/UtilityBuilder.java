@@ -1,25 +1,19 @@
 package io.termflow.sql.parser;
 
 import static io.termflow.sql.parser.NameBuilder.buildName;
-import static io.termflow.sql.parser.NameBuilder.buildNames;
 import static io.termflow.sql.parser.NameBuilder.buildOptionalName;
 import static io.termflow.sql.parser.NameBuilder.hasText;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.dataflow.function.Identifiers;
-import io.termflow.protocol.model.AccessLevel;
 import io.termflow.sql.ast.UtilityStatement;
-import io.termflow.sql.ast.UtilityStatement.AlterRole;
 import io.termflow.sql.ast.UtilityStatement.Begin;
 import io.termflow.sql.ast.UtilityStatement.Commit;
-import io.termflow.sql.ast.UtilityStatement.CreateRole;
 import io.termflow.sql.ast.UtilityStatement.Deallocate;
 import io.termflow.sql.ast.UtilityStatement.Discard;
-import io.termflow.sql.ast.UtilityStatement.DropRoles;
 import io.termflow.sql.ast.UtilityStatement.Flush;
 import io.termflow.sql.ast.UtilityStatement.ResetVariable;
-import io.termflow.sql.ast.UtilityStatement.RoleOptions;
 import io.termflow.sql.ast.UtilityStatement.Rollback;
 import io.termflow.sql.ast.UtilityStatement.SetTransaction;
 import io.termflow.sql.ast.UtilityStatement.SetVariable;
@@ -28,14 +22,11 @@ import io.termflow.sql.ast.UtilityStatement.TransactionModes;
 import io.termflow.sql.grammar.PostgresParser;
 import io.termflow.sql.grammar.PostgresParser.BeginContext;
 import io.termflow.sql.grammar.PostgresParser.DeallocateContext;
-import io.termflow.sql.grammar.PostgresParser.DefineRoleContext;
 import io.termflow.sql.grammar.PostgresParser.DiscardContext;
-import io.termflow.sql.grammar.PostgresParser.DropRolesContext;
 import io.termflow.sql.grammar.PostgresParser.EndTransactionContext;
 import io.termflow.sql.grammar.PostgresParser.FlushContext;
 import io.termflow.sql.grammar.PostgresParser.OptionValueContext;
 import io.termflow.sql.grammar.PostgresParser.ResetVariableContext;
-import io.termflow.sql.grammar.PostgresParser.RoleOptionContext;
 import io.termflow.sql.grammar.PostgresParser.SetTransactionContext;
 import io.termflow.sql.grammar.PostgresParser.SetVariableContext;
 import io.termflow.sql.grammar.PostgresParser.ShowVariableContext;
@@ -60,12 +51,13 @@ final class UtilityBuilder {
                 ? "timezone"
                 : set.alias == null
                     ? buildVariableName(set.qualifiedName())
-                    : hasText(set.alias, "schema") ? "search_path" : "client_encoding";
-        String value =
-            set.optionValue().stream()
-                .map(OptionValueContext::getText)
-                .map(text -> name.equals("search_path") ? Identifiers.quoteIfNeeded(text) : text)
-                .collect(Collectors.joining(", "));
+                    : switch (set.alias.getText()) {
+                      case "schema" -> "search_path";
+                      case "names" -> "client_encoding";
+                      case "authorization" -> "session_authorization";
+                      default -> "role";
+                    };
+        String value = buildValue(name, set.optionValue());
         if (set.interval != null) {
           value = "INTERVAL '" + applyZoneFields(value, set.intervalFields()) + "'";
         }
@@ -103,20 +95,20 @@ final class UtilityBuilder {
           new UtilityStatement.ReleaseResources(
               release.close == null ? "UNLISTEN" : "CLOSE CURSOR ALL");
       case FlushContext _ -> new Flush();
-      case DefineRoleContext role ->
-          hasText(role.verb, "create")
-              ? new CreateRole(
-                  buildName(role.identifier()),
-                  buildRoleOptions(role.roleOption(), role.user == null ? null : true))
-              : new AlterRole(
-                  buildName(role.identifier()), buildRoleOptions(role.roleOption(), null));
-      case DropRolesContext drop ->
-          new DropRoles(buildNames(drop.identifier()), drop.ifExists() != null);
+      case PostgresParser.ChangeAccessContext change ->
+          new UtilityStatement.ChangeAccess(AccessBuilder.buildStatement(change.accessStatement()));
       default -> throw ExpressionBuilder.createUnexpected(context);
     };
   }
 
-  private static String buildVariableName(ParserRuleContext context) {
+  static String buildValue(String name, List<OptionValueContext> values) {
+    return values.stream()
+        .map(OptionValueContext::getText)
+        .map(text -> name.equals("search_path") ? Identifiers.quoteIfNeeded(text) : text)
+        .collect(Collectors.joining(", "));
+  }
+
+  static String buildVariableName(ParserRuleContext context) {
     String name = context.getText().toLowerCase(Locale.ROOT);
     return switch (name) {
       case "transactionisolationlevel" -> "transaction_isolation";
@@ -150,43 +142,6 @@ final class UtilityBuilder {
       }
     }
     return new TransactionModes(isolationLevel, isReadOnly);
-  }
-
-  private static RoleOptions buildRoleOptions(
-      List<RoleOptionContext> options, @Nullable Boolean defaultLogin) {
-    String password = null;
-    AccessLevel level = null;
-    Boolean canLogin = defaultLogin;
-    for (RoleOptionContext option : options) {
-      if (option.password != null) {
-        password = option.STRING() == null ? "" : option.STRING().getText();
-        continue;
-      }
-      String name = buildName(option.label());
-      switch (name) {
-        case "administrator", "superuser" -> level = selectLevel(level, AccessLevel.ADMINISTRATOR);
-        case "writer" -> level = selectLevel(level, AccessLevel.WRITER);
-        case "readonly", "nosuperuser" -> level = selectLevel(level, AccessLevel.READ_ONLY);
-        case "login", "nologin" -> canLogin = name.equals("login");
-        case "inherit", "nocreatedb", "nocreaterole", "noreplication", "nobypassrls" -> {}
-        default ->
-            throw TermflowException.createUnsupported(
-                "role option " + name.toUpperCase(Locale.ROOT));
-      }
-    }
-    return new RoleOptions(password, level, canLogin);
-  }
-
-  private static AccessLevel selectLevel(@Nullable AccessLevel previous, AccessLevel level) {
-    if (previous != null && previous != level) {
-      throw new TermflowException(
-          SqlState.SYNTAX_ERROR,
-          "conflicting role options: "
-              + previous.getDisplayName()
-              + " and "
-              + level.getDisplayName());
-    }
-    return level;
   }
 
   /** Returns an interval text that means {@code text} with {@code fields}. */

@@ -13,9 +13,10 @@ import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.ExpressionCompiler;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.protocol.model.Relation;
+import io.termflow.sql.ast.AccessStatement.CreateRole;
+import io.termflow.sql.ast.AccessStatement.RoleOptions;
+import io.termflow.sql.ast.UtilityStatement;
 import io.termflow.sql.ast.UtilityStatement.Begin;
-import io.termflow.sql.ast.UtilityStatement.CreateRole;
-import io.termflow.sql.ast.UtilityStatement.RoleOptions;
 import io.termflow.sql.ast.UtilityStatement.SetVariable;
 import io.termflow.sql.ast.UtilityStatement.ShowVariable;
 import io.termflow.sql.ast.UtilityStatement.TransactionModes;
@@ -193,7 +194,9 @@ class StatementBindingTest {
             "BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ",
             new Begin(new TransactionModes("repeatable read", true), "BEGIN"),
             "CREATE USER alice PASSWORD 'x'",
-            new CreateRole("alice", new RoleOptions("x", null, true)))
+            new UtilityStatement.ChangeAccess(
+                new CreateRole(
+                    "alice", new RoleOptions("x", null, true, null, null, null), List.of())))
         .forEach((sql, expected) -> assertEquals(expected, bindAs(Utility.class, sql).statement()));
   }
 
@@ -248,7 +251,7 @@ class StatementBindingTest {
     """
     CREATE UNIQUE INDEX: CREATE UNIQUE INDEX i ON t (a)
     CREATE TEMP VIEW: CREATE TEMP VIEW n AS SELECT 1
-    OWNER: ALTER VIEW n OWNER TO m
+    OWNER: ALTER TABLE n ADD x int, OWNER TO m
     WITH CHECK OPTION: CREATE VIEW n AS SELECT 1 WITH CHECK OPTION
     TRUNCATE: TRUNCATE t
     CLOSE: CLOSE p

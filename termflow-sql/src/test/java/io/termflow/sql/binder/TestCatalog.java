@@ -2,6 +2,7 @@ package io.termflow.sql.binder;
 
 import io.termflow.core.type.DataType;
 import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.Schema;
 import io.termflow.sql.ast.StatementNode;
 import io.termflow.sql.parser.SqlParser;
 import io.termflow.sql.planner.Planner;
@@ -71,6 +72,6 @@ public final class TestCatalog implements Catalog {
 
   @Override
   public @Nullable Relation findRelation(@Nullable String schema, String name) {
-    return schema == null || schema.equals(USER_SCHEMA) ? relations.get(name) : null;
+    return schema == null || schema.equals(Schema.PUBLIC) ? relations.get(name) : null;
   }
 }

@@ -7,6 +7,7 @@ import io.termflow.core.TermflowException;
 import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
 import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.RelationAccess;
 import io.termflow.sql.binder.ViewDefinition;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,7 +37,15 @@ final class StoredQueryTest {
     for (boolean isMaterialized : List.of(false, true)) {
       Relation view =
           new ViewDefinition(
-                  "stored", columns, sql, "UTC", isMaterialized, List.of(), List.of(1L), false)
+                  "stored",
+                  columns,
+                  sql,
+                  "UTC",
+                  isMaterialized,
+                  List.of(),
+                  List.of(1L),
+                  false,
+                  RelationAccess.INITIAL)
               .createRelation(database);
       assertEquals(kind, view.getColumnTypes().getFirst().kind());
     }

@@ -87,7 +87,9 @@ final class SecuredClusterTest {
             "CREATE MATERIALIZED VIEW totals AS SELECT a, count(*) AS n FROM events GROUP BY a",
             "INSERT INTO events VALUES (1), (2), (2)",
             "FLUSH",
-            "CREATE USER dispatcher PASSWORD 'secret-d'",
+            "CREATE USER dispatcher READONLY PASSWORD 'secret-d'",
+            "CREATE USER carrier PASSWORD 'secret-c'",
+            "CREATE USER prometheus PASSWORD 'secret-p' IN ROLE pg_monitor",
             "CREATE ROLE loader LOGIN WRITER PASSWORD 'secret-ü'")) {
       query(administrator, sql);
     }
@@ -193,9 +195,22 @@ final class SecuredClusterTest {
     SSLContext context = SSLContext.getInstance("TLS");
     context.init(null, trustManagers.getTrustManagers(), null);
     try (HttpClient client = HttpClient.newBuilder().sslContext(context).build()) {
+      for (String role :
+          List.of("dispatcher:secret-d", "carrier:secret-c", "prometheus:secret-p")) {
+        for (String path : List.of("/api/overview", "/api/views/1", "/")) {
+          assertEquals(
+              role.startsWith("dispatcher"),
+              getStatusCode(client, path, role) != 403,
+              role + " " + path);
+        }
+      }
       for (var expected :
           Map.of(
                   "dispatcher:secret-d",
+                  200,
+                  "carrier:secret-c",
+                  403,
+                  "prometheus:secret-p",
                   200,
                   "dispatcher:secret-wrong",
                   401,
@@ -204,20 +219,25 @@ final class SecuredClusterTest {
                   "absent:secret-d",
                   401)
               .entrySet()) {
-        HttpRequest request =
-            HttpRequest.newBuilder(URI.create("https://" + cluster.getHttpAddress() + "/metrics"))
-                .header(
-                    "Authorization",
-                    "Basic "
-                        + Base64.getEncoder()
-                            .encodeToString(expected.getKey().getBytes(StandardCharsets.UTF_8)))
-                .build();
         assertEquals(
             expected.getValue(),
-            client.send(request, HttpResponse.BodyHandlers.discarding()).statusCode(),
+            getStatusCode(client, "/metrics", expected.getKey()),
             expected.getKey());
       }
     }
+  }
+
+  private static int getStatusCode(HttpClient client, String path, String credentials)
+      throws Exception {
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create("https://" + cluster.getHttpAddress() + path))
+            .header(
+                "Authorization",
+                "Basic "
+                    + Base64.getEncoder()
+                        .encodeToString(credentials.getBytes(StandardCharsets.UTF_8)))
+            .build();
+    return client.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
   }
 
   @Test
