@@ -11,11 +11,14 @@ import io.termflow.coordinator.state.LogEntry;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.logclient.RemoteLogClient;
+import io.termflow.protocol.message.MembershipMessage.AdmitLogServer;
 import io.termflow.protocol.message.MembershipMessage.GetLeader;
+import io.termflow.protocol.message.MembershipMessage.GetSavedLogPosition;
 import io.termflow.protocol.message.MembershipMessage.Heartbeat;
 import io.termflow.protocol.message.MembershipMessage.LeaderStatus;
 import io.termflow.protocol.message.MembershipMessage.ProbePeers;
 import io.termflow.protocol.message.MembershipMessage.RelayProbe;
+import io.termflow.protocol.message.MembershipMessage.SaveLogPosition;
 import io.termflow.protocol.message.MembershipMessage.WitnessReport;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Request;
@@ -61,6 +64,7 @@ public final class CoordinatorNode {
   private static final int WARM_UP_RUN_COUNT = 3;
   private static final long WARM_UP_INTERVAL_MILLIS = 3000;
   private static final long OPERATOR_POLL_MILLIS = 1000;
+  private static final long LOG_POSITION_INTERVAL_MILLIS = 1000;
   private static final Logger LOGGER = LoggerFactory.getLogger(CoordinatorNode.class);
 
   private final NodeEnvironment environment;
@@ -69,6 +73,7 @@ public final class CoordinatorNode {
   private final ClusterClock clock;
   private final RemoteLogClient log;
   private final ConnectionPool probeConnections;
+  private final LogPositionStore logPositions;
   private final WitnessReports reports = new WitnessReports();
 
   /** The connections that the current leader has served. */
@@ -87,6 +92,7 @@ public final class CoordinatorNode {
     this.environment = environment;
     loop = environment.createEventLoop("coordinator");
     clock = new ClusterClock(loop);
+    logPositions = new LogPositionStore(loop, environment.getDisk());
     probeConnections = new ConnectionPool(loop, Connection.Handler.NONE);
     log =
         new RemoteLogClient(
@@ -104,6 +110,8 @@ public final class CoordinatorNode {
     CoordinatorNode node = new CoordinatorNode(environment);
     OperatorRequest.ABANDON_LOG.discardRequest(environment.getDisk());
     node.loop.execute(() -> node.loop.schedule(OPERATOR_POLL_MILLIS, node::pollOperatorRequest));
+    node.loop.execute(
+        () -> node.loop.scheduleRepeating(LOG_POSITION_INTERVAL_MILLIS, node::recordLogPosition));
     Address address =
         environment.listen(
             List.of(new NodeEnvironment.Acceptor(node.loop, node.new RequestHandler())));
@@ -189,6 +197,30 @@ public final class CoordinatorNode {
           }
         },
         failure -> LOGGER.warn("cannot read the request of abandon-log: {}", failure.getMessage()));
+  }
+
+  /** The position of a log server that has failed must outlast the present coordinators' disks. */
+  private void recordLogPosition() {
+    if (leader != null) {
+      var _ = leader.recordSavedPositions(List.of(logPositions.getSavedPosition()));
+    }
+  }
+
+  private CompletableFuture<? extends Message> admitLogServer(
+      Connection connection, AdmitLogServer request) {
+    return logPositions
+        .readMajority(requireNonNull(group).getMembers())
+        .thenCompose(positions -> getLeader().recordSavedPositions(positions))
+        .thenCompose(_ -> getLeader().handleRequest(connection, request));
+  }
+
+  private Leader getLeader() {
+    if (leader == null) {
+      throw new TermflowException(
+          SqlState.CANNOT_CONNECT_NOW,
+          "coordinator " + environment.getConfig().nodeId() + " is not the leader");
+    }
+    return leader;
   }
 
   /** Returns whether this node is the ready leader. Call it on the node's loop. */
@@ -325,20 +357,25 @@ public final class CoordinatorNode {
         // The response makes this node a candidate for the leadership.
         return PeerProbe.probePeers(
             loop, peer -> probeConnections.getConnection(peer.address()), probe);
-      } else if (leader == null) {
-        throw new TermflowException(
-            SqlState.CANNOT_CONNECT_NOW,
-            "coordinator " + environment.getConfig().nodeId() + " is not the leader");
+      } else if (request instanceof SaveLogPosition save && !isRecovering()) {
+        return logPositions.savePosition(
+            save, state.getNodes().getLogAdmissionId(), requireNonNull(group).getMembers());
+      } else if (request instanceof GetSavedLogPosition) {
+        return CompletableFuture.completedFuture(logPositions.getSavedPosition());
       }
+      Leader current = getLeader();
       leaderConnections.add(connection);
+      if (request instanceof AdmitLogServer admission) {
+        return admitLogServer(connection, admission);
+      }
       if (request instanceof Heartbeat heartbeat
-          && leader.getMembership().getSessionCount() >= MIN_OFFLOADED_SESSION_COUNT) {
+          && current.getMembership().getSessionCount() >= MIN_OFFLOADED_SESSION_COUNT) {
         moveSockets(
             connection,
-            leader.getMembership().findConnection(heartbeat.nodeId()),
+            current.getMembership().findConnection(heartbeat.nodeId()),
             heartbeat.nodeId());
       }
-      return leader.handleRequest(connection, request);
+      return current.handleRequest(connection, request);
     }
 
     /**

@@ -49,6 +49,7 @@ import io.termflow.protocol.message.MembershipMessage.PartitionCopyStatus;
 import io.termflow.protocol.message.MembershipMessage.RecordLogPosition;
 import io.termflow.protocol.message.MembershipMessage.Register;
 import io.termflow.protocol.message.MembershipMessage.Registered;
+import io.termflow.protocol.message.MembershipMessage.SavedLogPosition;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.ReconfigurationMessage.ChangeMembership;
 import io.termflow.protocol.message.ReconfigurationMessage.FinalizeUpgrade;
@@ -188,6 +189,10 @@ final class Leader {
   void abandonLog() {
     storageCheck.stopAwaitingWitness();
     witnesses.abandonLog();
+  }
+
+  CompletableFuture<?> recordSavedPositions(List<SavedLogPosition> positions) {
+    return storageCheck.recordSavedPositions(positions);
   }
 
   void handleOutcome(ClusterState.Outcome outcome) {

@@ -13,6 +13,7 @@ import io.termflow.protocol.message.MembershipMessage.CoordinatorPosition;
 import io.termflow.protocol.message.MembershipMessage.NodeInfo;
 import io.termflow.protocol.message.MembershipMessage.RecordLogPosition;
 import io.termflow.protocol.message.MembershipMessage.Register;
+import io.termflow.protocol.message.MembershipMessage.SavedLogPosition;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Message.Done;
 import io.termflow.protocol.message.Request;
@@ -21,6 +22,7 @@ import io.termflow.protocol.model.Role;
 import io.termflow.protocol.runtime.NodeEnvironment;
 import io.termflow.protocol.runtime.OperatorRequest;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -168,9 +170,27 @@ final class StorageCheck {
         .thenApply(_ -> Message.DONE);
   }
 
+  /** Completes when the replicated state includes the {@code positions} of the admitted process. */
+  CompletableFuture<?> recordSavedPositions(List<SavedLogPosition> positions) {
+    if (isAwaitingWitness) {
+      return CompletableFuture.failedFuture(createWaitError());
+    }
+    long admissionId = state.getNodes().getLogAdmissionId();
+    long entryCount =
+        positions.stream()
+            .filter(position -> position.admissionId() == admissionId)
+            .mapToLong(SavedLogPosition::entryCount)
+            .max()
+            .orElse(0);
+    return entryCount > state.getNodes().getLogEntryCount()
+        ? proposer.commitChange(new Change.RecordSavedLogPosition(admissionId, entryCount))
+        : CompletableFuture.completedFuture(Message.DONE);
+  }
+
   CompletableFuture<Done> admitLogServer(AdmitLogServer request) {
     return proposer
-        .commitChange(new Change.AdmitLog(request.nodeId(), request.entryCount()))
+        .commitChange(
+            new Change.AdmitLog(request.nodeId(), request.entryCount(), request.admissionId()))
         .thenApply(_ -> Message.DONE);
   }
 

@@ -57,8 +57,7 @@ public final class LogNode {
     CoordinatorClient coordinator = new LeaderClient(loop, environment.getCoordinators());
 
     checkServerCount(environment);
-    CoordinatorWitness witness =
-        new CoordinatorWitness(environment.getConfig().nodeId(), coordinator);
+    CoordinatorWitness witness = new CoordinatorWitness(environment, loop, coordinator);
     ClusterClock clock = new ClusterClock(loop);
     LogReplica replica =
         new LogReplica(

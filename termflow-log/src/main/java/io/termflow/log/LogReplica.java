@@ -73,6 +73,11 @@ final class LogReplica implements ConsensusGroup.StateMachine {
       return CompletableFuture.completedFuture(Message.DONE);
     }
 
+    /** Completes when every coordinator has synced {@code position} of a single server. */
+    default CompletableFuture<?> savePosition(EntryPosition position) {
+      return CompletableFuture.completedFuture(Message.DONE);
+    }
+
     /** Makes durable that this server's group has committed {@code position}. */
     default CompletableFuture<?> recordPosition(EntryPosition position) {
       return CompletableFuture.completedFuture(Message.DONE);
@@ -157,7 +162,11 @@ final class LogReplica implements ConsensusGroup.StateMachine {
       group = new LocalJournal(environment, loop, this, limits.snapshotIntervalBytes());
       gate =
           new AcknowledgementGate(
-              loop, group, _ -> new CompletableFuture<>(), witness::recordPosition);
+              loop,
+              group,
+              AcknowledgementGate.Quorum.COORDINATORS,
+              witness::savePosition,
+              witness::recordPosition);
       startReclaiming(address, List::of);
       return;
     }
@@ -169,7 +178,13 @@ final class LogReplica implements ConsensusGroup.StateMachine {
     ownAddress = address;
     recovery = new PeerRecovery(loop, stores, diskSpace, this::updatePeers);
     group = consensus.joinGroup(environment, loop, members, this);
-    gate = new AcknowledgementGate(loop, group, group::awaitAllMembers, this::recordGroupPosition);
+    gate =
+        new AcknowledgementGate(
+            loop,
+            group,
+            AcknowledgementGate.Quorum.LOG_SERVERS,
+            group::awaitAllMembers,
+            this::recordGroupPosition);
     repair = new StoreRepair(loop, state, stores, this::updatePeers);
     repair.startWhen(lease::wasGranted);
     startReclaiming(address, this::updatePeers);

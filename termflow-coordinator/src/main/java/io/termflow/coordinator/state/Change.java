@@ -156,7 +156,11 @@ public sealed interface Change {
 
   /** Requires that no table exists, or that {@code entryCount} reaches the recorded progress. */
   @StoredName("AdmitLog")
-  record AdmitLog(String nodeId, long entryCount) implements Change {}
+  record AdmitLog(String nodeId, long entryCount, @Added long admissionId) implements Change {}
+
+  /** As {@link RecordLogProgress}, unless a later process of the log server has been admitted. */
+  @StoredName("RecordSavedLogPosition")
+  record RecordSavedLogPosition(long admissionId, long entryCount) implements Change {}
 
   /**
    * Retains the epochs of its input views that {@code epoch} contains. Requires that {@code term}

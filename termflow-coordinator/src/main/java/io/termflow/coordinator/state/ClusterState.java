@@ -240,6 +240,9 @@ public final class ClusterState {
             }
             case Change.RecordLogProgress progress ->
                 nodes.recordLogProgress(progress.entryCount());
+            case Change.RecordSavedLogPosition saved ->
+                saved.admissionId() == nodes.getLogAdmissionId()
+                    && nodes.recordLogProgress(saved.entryCount());
             case Change.AdmitLog admission ->
                 nodes.admitLog(admission, !catalog.listTables().isEmpty());
             case Change.FinishRebalance _ -> {

@@ -38,7 +38,8 @@ public final class NodeTable {
       long logEntryCount,
       @Added List<EarlierGroupCount> earlierGroupCounts,
       @Added LogLayout.@Nullable Image logLayout,
-      @Added List<Long> formerStorageIds) {}
+      @Added List<Long> formerStorageIds,
+      @Added long logAdmissionId) {}
 
   /** The log had {@code groupCount} groups until after table {@code lastTableId} was created. */
   record EarlierGroupCount(long lastTableId, int groupCount) {}
@@ -49,6 +50,7 @@ public final class NodeTable {
   private final LinkedHashSet<Long> formerStorageIds = new LinkedHashSet<>();
   private long logStorageId;
   private long logEntryCount;
+  private long logAdmissionId;
 
   /** In the order of their first registration. */
   public Collection<NodeRecord> getNodes() {
@@ -113,6 +115,15 @@ public final class NodeTable {
         .anyMatch(
             range ->
                 range.holders().stream().noneMatch(nodeId -> hasKeptStorage(nodeId, holderIndex)));
+  }
+
+  /** Identifies the last process of a single log server that was admitted; 0 before the first. */
+  public long getLogAdmissionId() {
+    return logAdmissionId;
+  }
+
+  public long getLogEntryCount() {
+    return logEntryCount;
   }
 
   public LogLayout getLogLayout() {
@@ -293,6 +304,7 @@ public final class NodeTable {
               + " entries; restore the current directory, or run termflow abandon-log, drop every table and start the log server again");
     }
     logEntryCount = change.entryCount();
+    logAdmissionId = change.admissionId();
     return true;
   }
 
@@ -331,7 +343,8 @@ public final class NodeTable {
         logEntryCount,
         List.copyOf(earlierGroupCounts),
         logLayout.createImage(),
-        List.copyOf(formerStorageIds));
+        List.copyOf(formerStorageIds),
+        logAdmissionId);
   }
 
   void loadImage(Image image, RelationCatalog catalog) {
@@ -354,5 +367,6 @@ public final class NodeTable {
     formerStorageIds.addAll(image.formerStorageIds());
     logStorageId = image.logStorageId();
     logEntryCount = image.logEntryCount();
+    logAdmissionId = image.logAdmissionId();
   }
 }

@@ -218,11 +218,26 @@ public sealed interface MembershipMessage extends Message {
   record RecordLogPosition(String nodeId, EntryPosition position)
       implements MembershipMessage, Request<Done> {}
 
+  /** The process of the single log server with {@code admissionId} has synced that many entries. */
+  record SavedLogPosition(long admissionId, long entryCount) implements MembershipMessage {}
+
+  /**
+   * From a single log server to each of {@code coordinators}, before it acknowledges a write. It is
+   * answered once the receiver has synced {@code position}.
+   */
+  record SaveLogPosition(SavedLogPosition position, List<Address> coordinators)
+      implements MembershipMessage, Request<Done> {}
+
+  /** From the coordinator leader to each coordinator. */
+  record GetSavedLogPosition() implements MembershipMessage, Request<SavedLogPosition> {}
+
   /**
    * Sent by a single log server before it serves. Fails with {@code DATA_CORRUPTED} if the server
    * has reported more than {@code entryCount} entries before.
+   *
+   * @param admissionId not 0, and unique to the server's process
    */
-  record AdmitLogServer(String nodeId, long entryCount)
+  record AdmitLogServer(String nodeId, long entryCount, long admissionId)
       implements MembershipMessage, Request<Done> {}
 
   record GetLogServers() implements MembershipMessage, Request<LogServers> {}

@@ -30,6 +30,7 @@ final class StoredRoots {
         Map.entry("kafka-position", PartitionPosition.class),
         Map.entry("log-entry", LogCommand.LogEntry.class),
         Map.entry("log-merge-state", StateEntry.class),
+        Map.entry("log-position", MembershipMessage.SavedLogPosition.class),
         Map.entry("log-rows", LogMessage.EncodedRows.class),
         Map.entry("log-snapshot", Class.forName(LogState.class.getName() + "$LogSnapshot")),
         Map.entry(

@@ -190,6 +190,79 @@ final class OlderDiskTest {
     assertCopyIsRefused(machine, copy, expectedError);
   }
 
+  /** One coordinator is rolled back with the log server, and another one does not return. */
+  @ParameterizedTest
+  @CsvSource({"0, 1", "0, 2", "1, 0", "1, 2", "2, 0", "2, 1"})
+  void olderLogIsRefusedByAnyMajorityOfCoordinators(int olderIndex, int lostIndex) {
+    startCluster(3, 1);
+    writeAndCreateView();
+    SimulatedMachine log = cluster.getMachine("log-0");
+    SimulatedDisk logCopy = log.getDisk().copyDisk();
+    SimulatedDisk coordinatorCopy = machines.get(olderIndex).getDisk().copyDisk();
+    writeEvents();
+    machines.forEach(SimulatedMachine::losePower);
+    machines.get(olderIndex).replaceDisk(coordinatorCopy);
+    machines.remove(lostIndex);
+    assertCopyIsRefused(log, logCopy, "has lost acknowledged writes");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void olderLogIsRefusedAfterAWriteThatOneCoordinatorMissed(int stoppedIndex) {
+    startCluster(3, 1);
+    writeAndCreateView();
+    machines.get(stoppedIndex).killProcess();
+    cluster.runFor(3000);
+    SimulatedMachine log = cluster.getMachine("log-0");
+    SimulatedDisk logCopy = log.getDisk().copyDisk();
+    writeEvents();
+    machines.forEach(SimulatedMachine::losePower);
+    assertCopyIsRefused(log, logCopy, "has lost acknowledged writes");
+  }
+
+  @Test
+  void olderLogIsRefusedAfterEveryCoordinatorHasLostItsDiskInTurn() {
+    startCluster(3, 1);
+    writeAndCreateView();
+    SimulatedMachine log = cluster.getMachine("log-0");
+    SimulatedDisk logCopy = log.getDisk().copyDisk();
+    writeEvents();
+    log.losePower();
+    machines.remove(log);
+    for (SimulatedMachine coordinator : machines.subList(0, 3)) {
+      cluster.runFor(3000);
+      coordinator.losePower();
+      coordinator.replaceDisk(new SimulatedDisk());
+      startStoppedNodes();
+    }
+    machines.add(log);
+    assertCopyIsRefused(log, logCopy, "has lost acknowledged writes");
+  }
+
+  /** The coordinators still have the higher position of the abandoned log. */
+  @Test
+  void logThatReplacedAnAbandonedOneRestarts() {
+    startCluster(1);
+    client.writeEvents("producer", 1, 10, false);
+    cluster.runFor(20_000);
+    client.stop();
+    cluster.runUntil(client::isIdle, TIMEOUT_MILLIS);
+    SimulatedMachine log = cluster.getMachine("log-0");
+    log.losePower();
+    cluster.runFor(1000);
+    abandonLog();
+    cluster.await(client.changeCatalog(new DropRelations(List.of(1L, 2L), false)), 1000);
+    log.replaceDisk(new SimulatedDisk());
+    startStoppedNodes();
+    cluster.runFor(5000);
+    Relation table = Workload.createTable(3, "CREATE TABLE later (k bigint)");
+    cluster.await(client.changeCatalog(new CreateRelation(table, 0)), TIMEOUT_MILLIS);
+    log.killProcess();
+    startStoppedNodes();
+    cluster.runFor(5000);
+    assertTrue(log.isRunning());
+  }
+
   @Test
   void writeIsAcknowledgedOnlyAfterTheCoordinatorReturns() {
     startCluster(1);
@@ -411,9 +484,15 @@ final class OlderDiskTest {
   }
 
   private void startCluster(int logServerCount) {
-    cluster = new SimulatedCluster(1, 1, logServerCount);
+    startCluster(1, logServerCount);
+  }
+
+  private void startCluster(int coordinatorCount, int logServerCount) {
+    cluster = new SimulatedCluster(1, coordinatorCount, logServerCount);
     emptyLog = cluster.copyCoordinatorLog();
-    machines.add(cluster.addMachine("coordinator-0", Role.COORDINATOR, "host"));
+    for (int index = 0; index < coordinatorCount; index++) {
+      machines.add(cluster.addMachine("coordinator-" + index, Role.COORDINATOR, "host"));
+    }
     machines.add(cluster.addMachine("worker-0", Role.WORKER, "host"));
     for (int index = 0; index < logServerCount; index++) {
       machines.add(cluster.addMachine("log-" + index, Role.LOG, "host"));

@@ -348,7 +348,7 @@ final class Workload {
         .statement();
   }
 
-  private static Relation.Table createTable(long id, String sql) {
+  static Relation.Table createTable(long id, String sql) {
     Relation.Table table = ((BoundStatement.CreateTable) bindStatement(sql)).table();
     return new Relation.Table(
         id, table.name(), table.columns(), table.primaryKey(), table.partitionCount(), -1);
