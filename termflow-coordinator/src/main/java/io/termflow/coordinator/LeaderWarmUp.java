@@ -162,6 +162,7 @@ final class LeaderWarmUp {
                   0,
                   0,
                   0,
+                  0,
                   false,
                   0,
                   FailureReport.EMPTY));

@@ -213,6 +213,7 @@ final class ScriptedWorker implements NodeSession.Listener {
               script.busyMicrosByView.getOrDefault(id.viewId(), script.busyMicros),
               script.rowCount,
               100,
+              script.diskIntervalMillisByView.getOrDefault(id.viewId(), 0L),
               script.hasBacklog.test(id),
               0,
               FailureReport.EMPTY);

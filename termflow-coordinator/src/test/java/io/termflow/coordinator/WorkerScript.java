@@ -40,6 +40,7 @@ class WorkerScript {
   Consumer<Barrier> barrierListener = _ -> {};
   long acknowledgementDelayMillis;
   final Map<Long, Long> busyMicrosByView = new HashMap<>();
+  final Map<Long, Long> diskIntervalMillisByView = new HashMap<>();
   Predicate<TaskId> hasBacklog = _ -> false;
 
   /** Selects the tasks that acknowledge nothing. */

@@ -114,6 +114,7 @@ public final class WorkerNode {
             EvaluationScheduler.createScheduler(environment),
             new WorkerMemory(
                 loop, environment, new DiskSpillFile(environment.getDisk(), diskSpace)),
+            diskSpace.getCongestion(),
             peers,
             log,
             coordinator,

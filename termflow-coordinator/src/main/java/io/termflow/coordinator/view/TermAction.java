@@ -33,6 +33,11 @@ sealed interface TermAction {
     boolean hasBacklog() {
       return acknowledgements.stream().anyMatch(Acknowledge::hasBacklog);
     }
+
+    /** Returns the time that the epoch's deltas take at the view's share of congested disks. */
+    long sumDiskIntervalMillis() {
+      return acknowledgements.stream().mapToLong(Acknowledge::diskIntervalMillis).sum();
+    }
   }
 
   /**

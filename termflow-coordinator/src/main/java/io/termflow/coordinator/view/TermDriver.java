@@ -70,6 +70,7 @@ final class TermDriver {
   private boolean mayBarrierBeLast;
   private long urgentCommitEndMillis;
   private long pauseEndMillis = Long.MIN_VALUE;
+  private long diskPauseEndMillis = Long.MIN_VALUE;
   private long commitMicros;
   private Map<Long, Integer> partitionCounts = Map.of();
   private long partitionCountsVersion;
@@ -205,7 +206,21 @@ final class TermDriver {
   }
 
   private boolean isPaused() {
-    return context.clock().getMillis() < pauseEndMillis;
+    long nowMillis = context.clock().getMillis();
+    return nowMillis < pauseEndMillis
+        || (nowMillis < diskPauseEndMillis && nowMillis >= urgentCommitEndMillis);
+  }
+
+  /**
+   * Keeps the view within its share of congested disks: a longer epoch writes a row that changes
+   * often only once. The epochs of a backlog are long already, and must not be further apart.
+   */
+  private void scheduleDiskPause(TermAction.ProposeCommit proposal) {
+    long intervalMillis = proposal.hasBacklog() ? 0 : proposal.sumDiskIntervalMillis();
+    diskPauseEndMillis =
+        context.clock().getMillis()
+            - commitMicros / 1000
+            + Math.min(intervalMillis, CoordinatorTiming.MAX_CONGESTED_EPOCH_INTERVAL.getMillis());
   }
 
   long getViewId() {
@@ -387,6 +402,7 @@ final class TermDriver {
                       commitMicros =
                           Math.max(0, context.loop().getWallMicros() - proposal.startMicros());
                       announceToStandbys();
+                      scheduleDiskPause(proposal);
                       logCommit(proposal);
                       logResetEnd(proposal, eventMicros);
                       failures = proposal.failures();

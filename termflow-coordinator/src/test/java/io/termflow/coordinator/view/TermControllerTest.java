@@ -70,6 +70,7 @@ class TermControllerTest {
             0,
             0,
             0,
+            0,
             false,
             0,
             FailureReport.EMPTY));

@@ -184,7 +184,9 @@ public sealed interface TaskMessage extends Message {
    * @param offsets of the partitions that this task reads
    * @param busyMicros processing time that the task spent on the epoch
    * @param rowCount the rows that the task fetched from the log, up to its row limit
-   * @param deltaBytes size of the chunks that the epoch added
+   * @param deltaBytes stored size of the chunks that the epoch added
+   * @param diskIntervalMillis the time that those take at the view's share of a congested disk, or
+   *     0
    * @param hasBacklog whether the task ended the epoch before the end of its input
    * @param backlogRowCount the rows, before filters, that the task left unread in its partitions
    */
@@ -197,6 +199,7 @@ public sealed interface TaskMessage extends Message {
       long busyMicros,
       long rowCount,
       long deltaBytes,
+      long diskIntervalMillis,
       boolean hasBacklog,
       long backlogRowCount,
       FailureReport failures)

@@ -41,6 +41,7 @@ public final class CheckpointWriter {
   private boolean hasWrittenChunks;
   private long nextSequence;
   private long pendingBytes;
+  private long durableBytes;
 
   /** The deltas follow {@code continuedRanges}, which is empty if they start a new chain. */
   public CheckpointWriter(
@@ -80,6 +81,7 @@ public final class CheckpointWriter {
     checkpointWorkers = deployment.checkpointWorkers();
     // Holders delete the prepared sequence numbers unless the term's first commit uses them.
     nextSequence = hasWrittenChunks ? nextSequence : 0;
+    durableBytes = 0;
     updateHolders(deployment.holders());
   }
 
@@ -137,6 +139,13 @@ public final class CheckpointWriter {
     return pendingBytes;
   }
 
+  /** Returns the stored size of the deltas that have become durable since the previous call. */
+  public long takeDurableBytes() {
+    long byteCount = durableBytes;
+    durableBytes = 0;
+    return byteCount;
+  }
+
   public long getNextSequence() {
     return nextSequence;
   }
@@ -171,6 +180,7 @@ public final class CheckpointWriter {
       PendingDelta durable = pendingDeltas.remove();
       durable.upload().cancel();
       pendingBytes -= durable.delta().countBytes();
+      durableBytes += durable.delta().countBytes();
       chain.addChunks(
           task.term(),
           durable.firstSequence(),

@@ -18,6 +18,7 @@ public final class WorkerDisk {
 
   private final EventLoop loop;
   private final Disk disk;
+  private final DiskCongestion congestion = new DiskCongestion();
   private long reserveBytes;
   private long freeBytes;
   private long unmeasuredBytes;
@@ -29,6 +30,10 @@ public final class WorkerDisk {
     this.loop = loop;
     this.disk = disk;
     recordMeasurement(measureDisk());
+  }
+
+  public DiskCongestion getCongestion() {
+    return congestion;
   }
 
   /** Returns the space above the reserve; negative once the reserve is in use. */

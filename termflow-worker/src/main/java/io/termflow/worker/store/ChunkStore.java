@@ -16,6 +16,7 @@ import io.termflow.protocol.message.TaskMessage.TaskId;
 import io.termflow.protocol.runtime.Disk;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.timing.WorkerTiming;
+import io.termflow.worker.runtime.DiskCongestion;
 import io.termflow.worker.runtime.WorkerDisk;
 import io.termflow.worker.store.SegmentFile.Location;
 import io.termflow.worker.store.SegmentFile.NamedChunk;
@@ -65,6 +66,7 @@ public final class ChunkStore {
   private final EventLoop loop;
   private final Disk disk;
   private final ChunkAdmission admission;
+  private final DiskCongestion congestion;
   private final ChunkIndex index = new ChunkIndex();
   private final Queue<SegmentFile> spareSegments = new ArrayDeque<>();
   private final Queue<PendingWrite> pendingWrites =
@@ -86,6 +88,7 @@ public final class ChunkStore {
   /** Reads the existing files, so it blocks. */
   public ChunkStore(EventLoop loop, Disk disk, WorkerDisk space) {
     admission = new ChunkAdmission(space, index);
+    congestion = space.getCongestion();
     this.loop = loop;
     this.disk = disk;
     List<String> names =
@@ -340,9 +343,7 @@ public final class ChunkStore {
       writeDueMillis = Long.MAX_VALUE;
     }
     loop.observe(
-        getWritableSegment()
-            .thenCompose(
-                segment -> loop.runBlocking(() -> segment.appendChunks(chunks, writeBuffer))),
+        getWritableSegment().thenCompose(segment -> appendChunks(segment, chunks)),
         locations -> {
           locations.forEach(index::addLocation);
           finishWrite();
@@ -354,6 +355,20 @@ public final class ChunkStore {
           finishWrite();
           writes.forEach(write -> write.future().completeExceptionally(failure));
         });
+  }
+
+  private CompletableFuture<List<Location>> appendChunks(
+      SegmentFile segment, List<NamedChunk> chunks) {
+    // The end is taken on the writing thread, so that a busy loop does not count as a busy disk.
+    record Append(List<Location> locations, long endMillis) {}
+    long startMillis = loop.getMonotonicMillis();
+    return loop.runBlocking(
+            () -> new Append(segment.appendChunks(chunks, writeBuffer), loop.getMonotonicMillis()))
+        .thenApply(
+            append -> {
+              congestion.recordWrite(writeBuffer.getLength(), startMillis, append.endMillis());
+              return append.locations();
+            });
   }
 
   private void finishWrite() {

@@ -72,7 +72,6 @@ final class Task implements Scheduler.Job {
   private long acknowledgementMillis;
   private long stepCount;
   private long busyMicros;
-  private long partialDeltaBytes;
 
   private boolean isStopped;
   private @Nullable TaskFailed failure;
@@ -450,7 +449,6 @@ final class Task implements Scheduler.Job {
     }
     StateDelta partialDelta = program.pollPartialDelta();
     if (partialDelta != null) {
-      partialDeltaBytes += partialDelta.countBytes();
       checkpoints.writeDelta(partialDelta, 0, _ -> services.scheduler().wakeJob(this));
     }
     if (program.runStep()) {
@@ -519,8 +517,6 @@ final class Task implements Scheduler.Job {
     boolean hasBacklog = sources.hasBacklog();
     long backlogRowCount = sources.countBacklogRows();
     FailureReport failures = program.getFailureReport();
-    long deltaBytes = partialDeltaBytes + delta.countBytes();
-    partialDeltaBytes = 0;
     long epochBusyMicros = busyMicros + evaluator.takeBusyMicros();
     busyMicros = 0;
     rowLimit.finishEpoch(barrier.epoch(), sources.getFetchedRowCount(), epochBusyMicros);
@@ -529,6 +525,7 @@ final class Task implements Scheduler.Job {
         delta,
         measureCheckpointBytes(program),
         checkpoint -> {
+          long deltaBytes = checkpoints.takeDurableBytes();
           Acknowledge acknowledgement =
               new Acknowledge(
                   deployment.task(),
@@ -539,6 +536,9 @@ final class Task implements Scheduler.Job {
                   epochBusyMicros,
                   rowCount,
                   deltaBytes,
+                  services
+                      .diskCongestion()
+                      .computeIntervalMillis(deltaBytes, services.loop().getMonotonicMillis()),
                   hasBacklog,
                   backlogRowCount,
                   failures);

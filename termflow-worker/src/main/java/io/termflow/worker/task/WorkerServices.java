@@ -6,6 +6,7 @@ import io.termflow.dataflow.task.TaskProgram;
 import io.termflow.logclient.LogClient;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.worker.runtime.DiskCongestion;
 import io.termflow.worker.runtime.EvaluationScheduler;
 import io.termflow.worker.runtime.Peers;
 import io.termflow.worker.runtime.Scheduler;
@@ -21,6 +22,7 @@ public record WorkerServices(
     Scheduler scheduler,
     @Nullable EvaluationScheduler evaluationScheduler,
     WorkerMemory memory,
+    DiskCongestion diskCongestion,
     Peers peers,
     LogClient log,
     CoordinatorClient coordinator,

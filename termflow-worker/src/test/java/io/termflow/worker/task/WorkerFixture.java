@@ -99,6 +99,7 @@ final class WorkerFixture {
             new Scheduler(process),
             null,
             memory,
+            space.getCongestion(),
             peers,
             null,
             coordinator,
