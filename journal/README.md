@@ -48,6 +48,7 @@ attempts. Its figures are those of the code at that time. [docs/](../docs) descr
 - [One state machine for a single and a replicated log](log-journal-and-segments.md)
 - [Rows beside Raft](rows-beside-raft.md)
 - [The write path against its limits](log-write-path.md)
+- [The position of a single log server, beside Raft](log-position-beside-raft.md)
 - [Moving a named producer between partitions](moving-producers.md)
 - [TLS without the optimizing compiler](native-tls.md)
 - [The log's fetch path](log-fetch-path.md)
@@ -74,6 +75,8 @@ attempts. Its figures are those of the code at that time. [docs/](../docs) descr
 - [State larger than memory](state-larger-than-memory.md)
 - [A direct-addressed cache in front of the hash indexes](direct-key-cache.md)
 - [Checkpoint compression](checkpoint-compression.md)
+- [What reaches the disk](disk-bytes.md)
+- [A congested disk](disk-congestion.md)
 - [The join applies retractions first](join-applies-retractions-first.md)
 - [Window functions recompute slices](window-functions-recompute-slices.md)
 - [An ordered index for windows, percentiles and the latest row before](ordered-index.md)

@@ -213,10 +213,12 @@ final class TermDriver {
 
   /**
    * Keeps the view within its share of congested disks: a longer epoch writes a row that changes
-   * often only once. The epochs of a backlog are long already, and must not be further apart.
+   * often only once. The epochs of a backlog are long already, and a freshness sets its own
+   * interval.
    */
   private void scheduleDiskPause(TermAction.ProposeCommit proposal) {
-    long intervalMillis = proposal.hasBacklog() ? 0 : proposal.sumDiskIntervalMillis();
+    boolean isExempt = proposal.hasBacklog() || getFreshness().millis() > 0;
+    long intervalMillis = isExempt ? 0 : proposal.sumDiskIntervalMillis();
     diskPauseEndMillis =
         context.clock().getMillis()
             - commitMicros / 1000

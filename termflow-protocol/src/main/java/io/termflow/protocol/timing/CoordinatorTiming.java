@@ -69,7 +69,7 @@ public enum CoordinatorTiming implements Timing {
    * If the log does not report its end offsets in this time, the views' tasks ask it themselves.
    */
   IDLE_POLL_TIMEOUT(600),
-  /** The longest that a congested disk makes it. State that is only appended gains nothing. */
+  /** The longest epoch interval that a congested disk causes. */
   MAX_CONGESTED_EPOCH_INTERVAL(2000),
   MIN_CUT_TIMEOUT(100),
   MAX_CUT_TIMEOUT(1000),
