@@ -13,6 +13,7 @@ import io.termflow.coordinator.state.ClusterState;
 import io.termflow.coordinator.state.LeaderLoggers;
 import io.termflow.coordinator.state.Member;
 import io.termflow.coordinator.state.NodeRecord;
+import io.termflow.coordinator.state.NodeTable;
 import io.termflow.coordinator.state.RetainedEpochs.PinnedEpoch;
 import io.termflow.coordinator.state.ViewInputs;
 import io.termflow.coordinator.state.ViewRecord;
@@ -499,6 +500,12 @@ final class ViewSupervisor {
               !isPeerLate && links.countLinks(reporterId) > links.countLinks(peerId)
                   ? reporterId
                   : peerId);
+          NodeTable nodes = context.state().getNodes();
+          if (nodes.getNode(reporterId).getHostId().equals(nodes.getNode(peerId).getHostId())
+              && Math.min(links.countLinks(reporterId), links.countLinks(peerId)) > 1) {
+            // Their host is cut off from others too, so a substitute for one end would fail again.
+            avoidedIds.add(reporterId);
+          }
         }
       }
     }
