@@ -67,6 +67,7 @@ attempts. Its figures are those of the code at that time. [docs/](../docs) descr
 - [Plans that move fewer rows between operators](pruning-and-additive-plans.md)
 - [Plans that keep only what later input needs](small-state-rules.md)
 - [Lookup joins, sealed rows and comparisons with totals](lookup-joins-and-sealed-rows.md)
+- [Sliding aggregates stored by time](time-major-panes.md)
 - [Prefilters at the source](prefilters-at-the-source.md)
 
 ## Operators and state

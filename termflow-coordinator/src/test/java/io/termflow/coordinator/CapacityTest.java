@@ -37,6 +37,20 @@ class CapacityTest {
   }
 
   @Test
+  void smallStateWithLargeChainHasAStandby() {
+    TestCluster cluster = new TestCluster(1, 1, 3, 3, 0);
+    cluster.script.stateBytes = 10 << 20;
+    cluster.createView(1);
+    for (int standbyCount = 0; standbyCount <= 1; standbyCount++) {
+      cluster.script.chainBytes = (10 + standbyCount * 30L) << 20;
+      cluster.simulation.runFor(5000);
+      assertEquals(
+          standbyCount,
+          cluster.workers.values().stream().mapToInt(worker -> worker.standbyViewIds.size()).sum());
+    }
+  }
+
+  @Test
   void tasksShareTheirThirdHolderOnlyWhileItsMemoryHoldsBothStandbys() {
     TestCluster cluster = new TestCluster(1, 1, 4, 4, 0);
     long viewId = cluster.createView(2);

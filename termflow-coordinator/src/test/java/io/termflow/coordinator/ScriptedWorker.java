@@ -202,7 +202,8 @@ final class ScriptedWorker implements NodeSession.Listener {
       Checkpoint checkpoint =
           new Checkpoint(
               List.of(new Checkpoint.ChunkRange(id.term(), 0, barrier.epoch(), holderIds)),
-              script.stateBytes / task.deploy.members().size());
+              script.stateBytes / task.deploy.members().size(),
+              script.chainBytes);
       Acknowledge acknowledgement =
           new Acknowledge(
               id,

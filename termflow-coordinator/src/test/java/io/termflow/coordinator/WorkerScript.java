@@ -35,6 +35,7 @@ class WorkerScript {
   long logEndOffset;
 
   long stateBytes = 1000;
+  long chainBytes;
   long busyMicros = 1000;
   long rowCount;
   Consumer<Barrier> barrierListener = _ -> {};

@@ -37,7 +37,7 @@ record HolderUpdate(NodeTable nodes, Change.AddHolder addition, long index) {
             new Checkpoint.ChunkRange(
                 range.term(), range.firstSequence(), range.endSequence(), List.copyOf(holderIds)));
       }
-      checkpoints.add(new Checkpoint(ranges, checkpoint.stateBytes()));
+      checkpoints.add(new Checkpoint(ranges, checkpoint.stateBytes(), checkpoint.chainBytes()));
     }
     return new PinnedEpoch(
         pinned.viewId(),

@@ -54,7 +54,7 @@ final class StandbyAssignments {
     if (hasHandledCommit
         || epoch == null
         || taskIndex >= epoch.checkpoints().size()
-        || epoch.checkpoints().get(taskIndex).stateBytes() < thresholdBytes.getAsLong()) {
+        || epoch.checkpoints().get(taskIndex).getRestoredBytes() < thresholdBytes.getAsLong()) {
       return findNodeId(taskIndex);
     }
     return CheckpointLocations.listHolders(context.state().getNodes(), view, taskIndex).stream()
@@ -74,7 +74,7 @@ final class StandbyAssignments {
     for (int taskIndex = 0; taskIndex < epoch.checkpoints().size(); taskIndex++) {
       // The lower threshold keeps a state near the limit from being loaded over and over.
       boolean isLarge =
-          epoch.checkpoints().get(taskIndex).stateBytes()
+          epoch.checkpoints().get(taskIndex).getRestoredBytes()
               >= thresholdBytes.getAsLong() / (standbys.containsKey(taskIndex) ? 2 : 1);
       HolderPolicy policy = policies.get(taskIndex);
       if (!isLarge) {
@@ -84,7 +84,7 @@ final class StandbyAssignments {
         // For a smaller task, the scheduler's one run per plan shape and worker suffices.
         if (standby != null
             && !standbys.containsValue(standby)
-            && epoch.checkpoints().get(taskIndex).stateBytes()
+            && epoch.checkpoints().get(taskIndex).getRestoredBytes()
                 >= context.standbyThresholdBytes() / 2) {
           WarmUpScheduler.requestWarmUp(context, viewId, epoch, standby);
         }

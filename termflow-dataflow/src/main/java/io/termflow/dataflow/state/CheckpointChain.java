@@ -29,6 +29,12 @@ final class CheckpointChain {
   /** The cost of storing and fetching one more chunk, which keeps small tables' chains short. */
   private static final int CHUNK_OVERHEAD_BYTES = Thresholds.selectValue(1024, 16);
 
+  /**
+   * A state of this size has a standby, and so rarely loads its chain. Its sweep gives rows with
+   * references twice as long to expire, and can take three times the live state.
+   */
+  private static final int LARGE_STATE_BYTES = Thresholds.selectValue(32 << 20, 1 << 20);
+
   /** The counters of the chain between two epochs. */
   record Position(long sweepNumber, long sweepByteCount, long sweepChunkCount, long chainLength) {}
 
@@ -40,6 +46,7 @@ final class CheckpointChain {
   private boolean isResultChunk;
   private long sweepNumber;
   private long sweepByteCount;
+  private long previousSweepByteCount;
   private long sweepChunkCount;
   private long chainLength;
   private long pendingChunkBytes;
@@ -48,8 +55,8 @@ final class CheckpointChain {
   private ByteReader openChunk = new ByteReader(new byte[0]);
   private int openChunkVersion;
 
-  /** Selects what the epoch's delta contains. */
-  void planDelta() {
+  /** Selects what the epoch's delta contains; {@code stateBytes} is the size of the state. */
+  void planDelta(long stateBytes) {
     double changedBytes = 0;
     double sweptBytes = 0;
     for (TableCheckpoint table : tables) {
@@ -62,7 +69,8 @@ final class CheckpointChain {
         sweepByteCount + changedBytes + (sweepChunkCount + 1) * CHUNK_OVERHEAD_BYTES - sweptBytes;
     if (hasChanges) {
       // References follow their targets, and often expire before their turn.
-      planSweep(planSweep(obsoleteBytes - sweptBytes, false), true);
+      double dueBytes = planSweep(obsoleteBytes - sweptBytes, false);
+      planSweep(stateBytes < LARGE_STATE_BYTES ? dueBytes : dueBytes - obsoleteBytes / 2, true);
     }
   }
 
@@ -119,6 +127,11 @@ final class CheckpointChain {
     chunks.clear();
     pendingChunkBytes = 0;
     return delta;
+  }
+
+  /** Returns the size of the chain, which is approximate until the sweep of a rollback ends. */
+  long getChainBytes() {
+    return previousSweepByteCount + sweepByteCount;
   }
 
   Position getPosition() {
@@ -216,6 +229,7 @@ final class CheckpointChain {
 
   private void startSweep(long number) {
     sweepNumber = number;
+    previousSweepByteCount = sweepByteCount;
     sweepByteCount = sweepChunkCount = 0;
     tables.forEach(TableCheckpoint::restartSweep);
   }

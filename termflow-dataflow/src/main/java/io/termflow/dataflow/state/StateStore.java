@@ -194,7 +194,7 @@ public final class StateStore {
   /** Starts the checkpoint of an epoch whose operators have finished. */
   public void beginCheckpoint() {
     hasUnwrittenConversion = false;
-    chain.planDelta();
+    chain.planDelta(getStateBytes());
     finishTables();
   }
 
@@ -225,6 +225,10 @@ public final class StateStore {
   /** Returns the size of the state, including its spilled pages. */
   public long getStateBytes() {
     return pool.space.getPageBytes() - pool.space.getTemporaryBytes() + countUnpagedBytes();
+  }
+
+  public long getChainBytes() {
+    return chain.getChainBytes();
   }
 
   /** See {@code TaskProgram.measureObsoleteBytes}. */

@@ -261,6 +261,11 @@ final class OperatorProgram implements TaskProgram {
   }
 
   @Override
+  public long getChainBytes() {
+    return state.getChainBytes();
+  }
+
+  @Override
   public long measureObsoleteBytes() {
     return state.measureObsoleteBytes();
   }

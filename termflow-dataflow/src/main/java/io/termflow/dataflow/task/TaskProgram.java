@@ -138,6 +138,9 @@ public interface TaskProgram {
   /** Returns the size of state and result, in memory or spilled. */
   long getStateBytes();
 
+  /** Returns about the size of the chunks that a restore of the last delta needs. */
+  long getChainBytes();
+
   /**
    * Between epochs, returns the part of {@link #getStateBytes} that replaced and deleted rows
    * occupy. It visits each retained version of a row.

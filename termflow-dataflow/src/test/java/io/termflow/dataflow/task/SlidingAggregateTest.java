@@ -243,6 +243,9 @@ class SlidingAggregateTest {
               .toList();
       tasks.runEpoch(timeMicros, List.of(Batch.fromRows(TYPES, rows)));
       deltaSizes.add(tasks.getDeltaBytes());
+      assertEquals(
+          tasks.getChain(0).stream().mapToLong(chunk -> chunk.bytes().length).sum(),
+          tasks.getReportedChainBytes());
       tasks.getResults().getFirst().releaseEpochsBefore(tasks.getEpoch());
     }
     return tasks;

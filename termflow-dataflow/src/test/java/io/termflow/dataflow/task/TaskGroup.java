@@ -45,6 +45,7 @@ final class TaskGroup {
   private long epoch;
   private long timeMicros;
   private long deltaBytes;
+  private long reportedChainBytes;
 
   TaskGroup(DataflowPlan plan, int taskCount, Random random) {
     this(plan, taskCount, random, PageSpace::createResidentSpace);
@@ -68,6 +69,11 @@ final class TaskGroup {
   /** Returns the size of the last epoch's deltas. */
   long getDeltaBytes() {
     return deltaBytes;
+  }
+
+  /** Returns the size that the last task gave for its chain after the last epoch. */
+  long getReportedChainBytes() {
+    return reportedChainBytes;
   }
 
   long getStateBytes() {
@@ -250,6 +256,7 @@ final class TaskGroup {
       List<StateDelta.Chunk> chain = chains.get(task);
       chain.addAll(delta.chunks());
       chain.subList(0, chain.size() - (int) delta.chainLength()).clear();
+      reportedChainBytes = programs.get(task).getChainBytes();
       if (!standbys.isEmpty()) {
         advanceStandby(standbys.get(task), delta.chunks(), observer);
       }

@@ -1,5 +1,6 @@
 package io.termflow.protocol.model;
 
+import io.termflow.core.schema.Added;
 import java.util.List;
 
 /**
@@ -7,13 +8,25 @@ import java.util.List;
  *
  * @param ranges oldest first; none if the task has no state
  * @param stateBytes the memory that the restored state occupies
+ * @param chainBytes about the size of the uncompressed chunks; 0 if it is unknown
  */
-public record Checkpoint(List<ChunkRange> ranges, long stateBytes) {
+public record Checkpoint(List<ChunkRange> ranges, long stateBytes, @Added long chainBytes) {
   /** The number of failure domains that store each chunk, if that many are alive. */
   public static final int COPY_COUNT = 3;
 
   /** A chain that was written before its term started has sequence numbers from here on. */
   public static final long MIN_PREPARED_SEQUENCE = 1L << 62;
+
+  public Checkpoint(List<ChunkRange> ranges, long stateBytes) {
+    this(ranges, stateBytes, 0);
+  }
+
+  /**
+   * Returns the size that the time of a restore follows: packed state is smaller than its chain.
+   */
+  public long getRestoredBytes() {
+    return Math.max(stateBytes, chainBytes);
+  }
 
   /**
    * Returns the first sequence number of the chains that a move prepares from {@code epoch} on. If

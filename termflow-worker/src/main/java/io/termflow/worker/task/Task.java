@@ -16,6 +16,7 @@ import io.termflow.protocol.message.TaskMessage.FailureKind;
 import io.termflow.protocol.message.TaskMessage.HolderPolicy;
 import io.termflow.protocol.message.TaskMessage.RunningTask;
 import io.termflow.protocol.message.TaskMessage.TaskFailed;
+import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.Freshness;
 import io.termflow.protocol.model.PartitionRange;
@@ -521,6 +522,7 @@ final class Task implements Scheduler.Job {
     busyMicros = 0;
     rowLimit.finishEpoch(barrier.epoch(), sources.getFetchedRowCount(), epochBusyMicros);
     EpochTrace.Span span = trace == null ? null : trace.finishEpoch();
+    long chainBytes = program.getChainBytes();
     checkpoints.writeDelta(
         delta,
         measureCheckpointBytes(program),
@@ -532,7 +534,7 @@ final class Task implements Scheduler.Job {
                   barrier.epoch(),
                   barrier.timeMicros(),
                   offsets,
-                  checkpoint,
+                  new Checkpoint(checkpoint.ranges(), checkpoint.stateBytes(), chainBytes),
                   epochBusyMicros,
                   rowCount,
                   deltaBytes,

@@ -357,7 +357,7 @@ final class TaskState {
   void createSavepoint(long committedEpoch) {
     hasSavepoints =
         hasSavepoints
-            || getProgram().getStateBytes()
+            || Math.max(getProgram().getStateBytes(), getProgram().getChainBytes())
                 >= freshness.getStandbyThresholdBytes(services.standbyThresholdBytes()) / 2;
     if (hasSavepoints) {
       getProgram().createSavepoint(committedEpoch);
