@@ -58,3 +58,19 @@ all nodes and the load generator on four cores that other jobs also used. No che
 | The same, before the fix of the warm-up runs, and with only 6 reading connections | 3.44, 0.79, 0.74, 0.56 | 0.56 to 3.41 | 0.43 to 3.48 |
 
 The 3.44 s were a backlog of the readers, which delayed all views; the moved views had committed 0.4 to 0.9 s after their moves.
+
+The full reference load (300 views, 2 million events/s, 128 readers) on an otherwise idle 32-vCPU machine, at commit `d1249c89`, with
+`freshness = '1 second'` on every view; one run each, of about two minutes, so the long windows were not full. Each run checked only one answer.
+
+| Workers | Worst staleness of each freeze, s | Other views, s | Steady p99, s | Cores | Moves without a fault |
+|---|---|---|---|---|---|
+| 32 | 0.67, 0.64, 0.58, 0.63 | 0.47 to 0.50 | 0.29 | 13.1 | 0 |
+| 400 | **6.5, 17.2, 14.0, 9.1** | **8.2 to 15.4** | **3.4** | 24.7, against 20.9 without the option | 0 |
+
+On 400 workers the option saturated the machine: a fifth more epochs and 600 standbys took four more cores, the readers fell 8 s
+behind, and the overload rule withheld three of the four early moves. Views without the option halve their epochs in that state, but
+these had no such relief. Since then a general overload gives them the default's interval, and takes the standbys of tasks under 4 MiB.
+**That change was tested only in the simulator**, and the shares of epochs and standbys in the four cores were not measured.
+
+Announcing only every eighth epoch to a small standby would save most of its cost. It was not built: the chain of a small, busy state
+can be rewritten within that time, and the standby would then start again from nothing.

@@ -36,3 +36,13 @@ per second. Views on views and their inputs are never idle.
 Views of one task that each filter one customer of a table without writes; 4 workers and 3 coordinators on four shared cores.
 Cores over 10 s, from 15 s after the last `CREATE`; one run each.
 
+| Views | Commit | Coordinators | Workers | Log | In all |
+|---|---|---|---|---|---|
+| 300 | `83a3f3aa` | 0.45 | 0.13 | 0.04 | 0.62 |
+| 300 | `d1249c89` | 0.16 | 0.02 | 0.01 | 0.19 |
+| 3,000 | `83a3f3aa` | 0.83 | 0.60 | 0.17 | 1.60 |
+| 3,000 | `d1249c89` | 0.14 | 0.02 | 0.01 | 0.17 |
+
+30,000 views were not run: creating 2,700 took 40 to 80 s, with either commit. At 3,000, the idle epochs were a tenth of the leader's
+samples. Most of the rest of its loop was scans of all views: for moves, warm-ups, holders, needed chunks and retention. One row in a
+table still gives all of its views barriers for 5 s.

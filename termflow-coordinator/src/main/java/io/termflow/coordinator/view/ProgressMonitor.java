@@ -39,6 +39,9 @@ final class ProgressMonitor {
   /** Fewer views could all be slow from their own work. */
   private static final int MIN_STALLED_VIEW_COUNT = 8;
 
+  /** The estimate reaches this after half a second of overload. */
+  private static final long GENERAL_OVERLOAD_MILLIS = 10;
+
   private record ViewMember(long viewId, String nodeId) {}
 
   private final LeaderContext context;
@@ -71,6 +74,12 @@ final class ProgressMonitor {
     degraded = context.membership().getDegradedWorkers();
     links = new LinkMonitor(context, this::handleBrokenLinks);
     logLinks = new LogLinkMonitor(context);
+  }
+
+  /** Returns whether most of many views have been committing late. */
+  boolean isOverloadGeneral() {
+    return overloadMillis >= GENERAL_OVERLOAD_MILLIS
+        && scheduledViews.size() >= 2 * MIN_STALLED_VIEW_COUNT;
   }
 
   void handleTick() {

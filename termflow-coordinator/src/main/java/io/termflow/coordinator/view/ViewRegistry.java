@@ -465,6 +465,7 @@ public final class ViewRegistry implements Membership.Listener {
   public void handleTick() {
     long nowMillis = context.clock().getMillis();
     while (schedule.pollDueView() instanceof ViewSupervisor supervisor) {
+      supervisor.setOverloaded(progressMonitor.isOverloadGeneral());
       if (!cuts.isPacingView(supervisor.getViewId()) && idleViews.needsEpoch(supervisor)) {
         supervisor.handleEvent(new TermEvent.EpochDue());
       }

@@ -45,6 +45,12 @@ final class ViewSupervisor {
 
   private static final int MAX_ERROR_LENGTH = 1000;
 
+  /**
+   * A task is small below this fraction of the default size for a standby, and restores within
+   * about 60 ms.
+   */
+  private static final int SMALL_TASK_DIVISOR = 8;
+
   private final LeaderContext context;
   private final ViewRegistry.Services services;
   private final long viewId;
@@ -62,6 +68,8 @@ final class ViewSupervisor {
   private long lastActivityMillis;
 
   private long expeditedEndMillis;
+  private boolean isOverloaded;
+  private long smallStandbyResumeMillis;
   private List<Member> unfencedMembers = List.of();
   private List<String> previousMemberIds = List.of();
 
@@ -89,9 +97,7 @@ final class ViewSupervisor {
     this.services = services;
     viewId = view.viewId();
     timer = context.createEpochTimer();
-    standbys =
-        new StandbyAssignments(
-            context, () -> freshness.getStandbyThresholdBytes(context.standbyThresholdBytes()));
+    standbys = new StandbyAssignments(context, this::getStandbyThresholdBytes);
     loggedTerm = view.term();
     CommittedEpoch committed = view.committed();
     meter =
@@ -124,6 +130,10 @@ final class ViewSupervisor {
    * clients all advance by commits.
    */
   Freshness getPace() {
+    long defaultMillis = CoordinatorTiming.MIN_EPOCH_INTERVAL.getMillis();
+    if (isOverloaded && freshness.getEpochIntervalMillis(defaultMillis) < defaultMillis) {
+      return Freshness.DEFAULT;
+    }
     return freshness.includesDefault()
             || (context.clock().getMillis() >= expeditedEndMillis
                 && isRunning()
@@ -138,6 +148,29 @@ final class ViewSupervisor {
   boolean isQuiet() {
     return context.clock().getMillis() - lastActivityMillis
         >= CoordinatorTiming.IDLE_DELAY.getMillis();
+  }
+
+  /**
+   * Short epochs and the standbys of small tasks are fixed costs, which prolong a general overload
+   * and cannot shorten the staleness in it.
+   */
+  void setOverloaded(boolean isGeneralOverload) {
+    isOverloaded = isGeneralOverload;
+    if (isOverloaded && !freshness.equals(Freshness.DEFAULT)) {
+      // The random part keeps the views from loading their standbys together.
+      long pauseMillis = CoordinatorTiming.SMALL_STANDBY_PAUSE.getMillis();
+      smallStandbyResumeMillis =
+          context.clock().getMillis()
+              + pauseMillis
+              + context.loop().getRandom().nextLong(pauseMillis);
+    }
+  }
+
+  private long getStandbyThresholdBytes() {
+    long thresholdBytes = freshness.getStandbyThresholdBytes(context.standbyThresholdBytes());
+    return context.clock().getMillis() < smallStandbyResumeMillis
+        ? Math.max(thresholdBytes, context.standbyThresholdBytes() / SMALL_TASK_DIVISOR)
+        : thresholdBytes;
   }
 
   void expediteEpochs() {

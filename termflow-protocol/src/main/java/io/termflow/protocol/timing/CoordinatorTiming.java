@@ -117,6 +117,8 @@ public enum CoordinatorTiming implements Timing {
   /** A view that does not return to RUNNING within this time stops delaying other moves. */
   MOVE_TIMEOUT(60_000),
   STANDBY_RESPONSE_TIMEOUT(10_000),
+  /** After a general overload, small tasks have no standby for one to two times this. */
+  SMALL_STANDBY_PAUSE(120_000),
   /** For how long a worker that lacked the memory is not asked again. */
   STANDBY_REFUSAL_RETENTION(30_000),
 

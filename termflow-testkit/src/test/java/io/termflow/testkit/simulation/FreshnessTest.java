@@ -213,6 +213,26 @@ final class FreshnessTest {
     }
   }
 
+  @Test
+  void generalOverloadLengthensShortEpochsUntilItEnds() {
+    startCluster(1, 6, 6, LongStream.generate(() -> 1000).limit(16).toArray());
+    cluster.workers.forEach(worker -> worker.setMaxDiskDelayMicros(220_000));
+    cluster.world.runFor(10_000);
+    List<ViewStatus> before = cluster.listViews();
+    cluster.world.runFor(10_000);
+    long overloadedEpochCount = countEpochs(before, cluster.listViews(), 0);
+    assertTrue(overloadedEpochCount <= 34, overloadedEpochCount + " epochs");
+
+    cluster.workers.forEach(worker -> worker.setMaxDiskDelayMicros(2000));
+    awaitSteadyState();
+    before = cluster.listViews();
+    cluster.world.runFor(10_000);
+    assertEquals(40, countEpochs(before, cluster.listViews(), 0), 1);
+    getMember(0).setPaused(true);
+    assertTrue(measureStalenessMillis(0, 3000) <= 750);
+    cluster.checkViewsAreCurrent();
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {200, 280, 600, 3000})
   void pauseOfTheLeaderMovesNothing(long pauseMillis) {
