@@ -21,6 +21,10 @@ holds, and no result depends on the poll, on its timeout or on a change of leade
 Operators do not report their next expiry, so a view with `now()` has a real epoch whenever the second changes: 1 instead of 3.3
 per second. Views on views and their inputs are never idle.
 
+The first version converted the number at each call site. A new one, which starts a move's standby at once, lacked that. The standby
+then served one epoch's rows under another's number to a pinned reader, and ignored later announcements. `Deploy` and
+`AdvanceStandby` now convert in their constructors, and reads in `ViewReader.createRequest`.
+
 ## What depended on barriers
 
 | Mechanism | For an idle view |

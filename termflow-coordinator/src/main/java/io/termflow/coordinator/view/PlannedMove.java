@@ -81,7 +81,9 @@ final class PlannedMove {
   }
 
   /** The first call starts the standbys, and needs an epoch that no other move has started from. */
-  void announceEpoch(CommittedEpoch epoch) {
+  void announceEpoch(CommittedEpoch committed) {
+    // The standbys report their progress in these numbers.
+    CommittedEpoch epoch = committed.toTaskEpoch();
     boolean isFirst = retainedEpochs.isEmpty();
     retainedEpochs.removeIf(
         retained -> targets.stream().allMatch(target -> retained.epoch() < target.loadedEpoch));

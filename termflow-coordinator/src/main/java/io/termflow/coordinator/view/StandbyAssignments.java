@@ -93,7 +93,7 @@ final class StandbyAssignments {
     }
     for (int taskIndex : List.copyOf(standbys.keySet())) {
       if (taskIndex < epoch.checkpoints().size()) {
-        announceEpoch(new AdvanceStandby(viewId, taskIndex, epoch.toTaskEpoch(), false));
+        announceEpoch(new AdvanceStandby(viewId, taskIndex, epoch, false));
       } else {
         assignStandby(viewId, taskIndex, null);
       }

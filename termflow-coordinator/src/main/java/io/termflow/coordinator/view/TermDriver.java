@@ -548,7 +548,7 @@ final class TermDriver {
         view.plan(),
         catalog.listInputTables(view.id()),
         members.stream().map(member -> nodes.getNode(member.nodeId()).toEndpoint()).toList(),
-        restored == null ? null : restored.toTaskEpoch(),
+        restored,
         List.copyOf(checkpointWorkers.values()),
         holders,
         task.term() == getTerm() ? exceededLimitBytes : 0);

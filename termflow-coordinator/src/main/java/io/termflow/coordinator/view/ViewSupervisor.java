@@ -428,7 +428,7 @@ final class ViewSupervisor {
     demand.handleCommit();
     unusedEpoch = move == null ? getView().getCommittedEpoch() : 0;
     if (move != null && findActiveDriver() != null) {
-      move.handleCommit(requireNonNull(getView().committed()).toTaskEpoch());
+      move.handleCommit(requireNonNull(getView().committed()));
       if (!move.areMembersUsable()) {
         // The cause of the move persists, and starts another.
         move.dropStandbys();

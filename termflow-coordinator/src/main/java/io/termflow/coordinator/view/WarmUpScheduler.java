@@ -150,7 +150,12 @@ final class WarmUpScheduler {
             catalog.listInputTables(viewId),
             List.of(context.state().getNodes().getNode(worker.nodeId()).toEndpoint()),
             new CommittedEpoch(
-                epoch.term(), epoch.epoch(), epoch.timeMicros(), offsets, List.of(), List.of()),
+                epoch.term(),
+                epoch.getTaskEpoch(),
+                epoch.timeMicros(),
+                offsets,
+                List.of(),
+                List.of()),
             List.of(),
             new HolderPolicy(List.of(), 1));
     context.membership().sendMessage(worker, new WarmUpView(input, epoch.checkpoints().size()));

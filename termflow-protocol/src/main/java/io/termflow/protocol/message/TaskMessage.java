@@ -16,7 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One-way messages on the session between the coordinator leader and a worker. All are idempotent.
- * The session belongs to one leader term and one incarnation, which fences both ends.
+ * The session belongs to one leader term and one incarnation, which fences both ends. Epochs have
+ * their {@linkplain CommittedEpoch#getTaskEpoch numbers for workers}; the messages that carry a
+ * {@link CommittedEpoch} convert it themselves.
  */
 public sealed interface TaskMessage extends Message {
   /** Task {@code taskIndex} of a view in one term. */
@@ -61,6 +63,10 @@ public sealed interface TaskMessage extends Message {
       HolderPolicy holders,
       long exceededLimitBytes)
       implements TaskMessage {
+    public Deploy {
+      restoredEpoch = restoredEpoch == null ? null : restoredEpoch.toTaskEpoch();
+    }
+
     public Deploy(
         TaskId task,
         String viewName,
@@ -100,7 +106,11 @@ public sealed interface TaskMessage extends Message {
    * @param isRescale whether the standby is the one that {@link PrepareRescale} has created
    */
   record AdvanceStandby(long viewId, int taskIndex, CommittedEpoch epoch, boolean isRescale)
-      implements TaskMessage, Request<StandbyStatus> {}
+      implements TaskMessage, Request<StandbyStatus> {
+    public AdvanceStandby {
+      epoch = epoch.toTaskEpoch();
+    }
+  }
 
   /**
    * Creates a standby for a task of the next term, which has another parallelism. It writes the

@@ -7,6 +7,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.termflow.client.read.EpochClient;
 import io.termflow.protocol.message.CatalogMessage.GetEpochs;
 import io.termflow.protocol.message.MembershipMessage.ViewStatus;
+import io.termflow.protocol.message.TaskMessage.AdvanceStandby;
+import io.termflow.protocol.message.TaskMessage.Deploy;
+import io.termflow.protocol.message.TaskMessage.HolderPolicy;
+import io.termflow.protocol.message.TaskMessage.TaskId;
 import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.CommittedEpoch;
 import java.util.List;
@@ -67,6 +71,26 @@ final class IdleViewTest {
     assertEquals(totals.getTaskEpoch(), getEpoch(TOTALS_INDEX).getTaskEpoch());
     assertEquals(seconds / 0.3, getEpoch(TOTALS_INDEX).epoch() - totals.epoch(), 5);
     assertEquals(seconds, getEpoch(WINDOW_INDEX).getTaskEpoch() - window.getTaskEpoch(), 2);
+  }
+
+  @Test
+  void messagesToWorkersDoNotCountIdleEpochs() {
+    CommittedEpoch epoch = getEpoch(TOTALS_INDEX);
+    History.View view = cluster.views.get(TOTALS_INDEX);
+    Deploy deployment =
+        new Deploy(
+            new TaskId(view.id(), 2, 0),
+            "v",
+            view.definition().plan(),
+            List.of(),
+            List.of(),
+            epoch,
+            List.of(),
+            new HolderPolicy(List.of(), 1));
+    assertTrue(epoch.getTaskEpoch() < epoch.epoch());
+    assertEquals(epoch.getTaskEpoch(), deployment.restoredEpoch().epoch());
+    assertEquals(
+        epoch.getTaskEpoch(), new AdvanceStandby(view.id(), 0, epoch, false).epoch().epoch());
   }
 
   @Test
