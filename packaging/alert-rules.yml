@@ -50,3 +50,13 @@ groups:
         expr: sum by (table) (increase(termflow_kafka_errors_total[10m])) > 0
         labels: {severity: warning}
         annotations: {summary: "Table {{ $labels.table }} met malformed or deleted records; see termflow.kafka_errors."}
+      - alert: TermflowSinkNotDelivering
+        expr: max by (sink) (termflow_sink_state{state=~"failing|stopped"}) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "Sink {{ $labels.sink }} is failing or stopped; see termflow.sinks."}
+      - alert: TermflowSinkLagging
+        expr: max by (sink) (termflow_sink_lag_seconds) > 30
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Sink {{ $labels.sink }} is {{ $value | humanizeDuration }} behind."}

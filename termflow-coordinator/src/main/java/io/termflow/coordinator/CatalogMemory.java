@@ -17,6 +17,7 @@ import io.termflow.protocol.message.CatalogMessage.PublishDefinitions;
 import io.termflow.protocol.message.CatalogMessage.PublishTables;
 import io.termflow.protocol.message.CatalogMessage.ReplacePlainView;
 import io.termflow.protocol.model.AccessEntry;
+import io.termflow.protocol.model.ChangeLog;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.Role;
 import io.termflow.protocol.runtime.MemoryShares;
@@ -99,7 +100,7 @@ final class CatalogMemory implements AutoCloseable {
                   .sum()
               + publish.actions().stream().mapToLong(this::estimateGrowth).sum()
               - estimateDroppedBytes(publish.droppedIds());
-      case AttachKafkaSource _ ->
+      case AttachKafkaSource _, CatalogMessage.CreateSink _ ->
           (long) BYTES_PER_ENCODED_BYTE * RecordCodec.encode(CatalogChange.class, change).length;
       case CatalogMessage.AlterAccess alter ->
           alter.newEntries().stream().mapToLong(CatalogMemory::estimateBytes).sum()
@@ -147,6 +148,10 @@ final class CatalogMemory implements AutoCloseable {
     }
     for (AccessEntry entry : catalog.getAccess().listEntries()) {
       measured.put(entry, bytesByDefinition.computeIfAbsent(entry, _ -> estimateBytes(entry)));
+    }
+    for (ChangeLog log : catalog.listChangeLogs()) {
+      measured.put(
+          log, (long) BYTES_PER_ENCODED_BYTE * RecordCodec.encode(ChangeLog.class, log).length);
     }
     bytesByDefinition = measured;
     long totalBytes = pendingBytes + measured.values().stream().mapToLong(Long::longValue).sum();

@@ -62,7 +62,7 @@ final class ChangeRequests {
 
   CompletableFuture<EpochSteps> awaitNextEpoch(AwaitNextEpoch request) {
     CompletableFuture<?> ready =
-        retained.hasHistory(request.viewId())
+        retained.hasSubscriber(request.viewId())
             ? proposer.confirmLeadership()
             : proposeChange(new Change.RetainHistory(request.viewId()));
     return ready.thenCompose(
@@ -94,7 +94,7 @@ final class ChangeRequests {
   }
 
   /** The result is false after a timeout. */
-  private CompletableFuture<Boolean> awaitViewChange(long viewId) {
+  CompletableFuture<Boolean> awaitViewChange(long viewId) {
     return viewChanges.computeIfAbsent(
         viewId,
         _ -> {
@@ -148,6 +148,17 @@ final class ChangeRequests {
     }
   }
 
+  /** Fails if the view's epochs can have wrong rows. */
+  void checkReadable(ViewRecord view) {
+    String conflict = ViewInputs.findRangeConflict(state, view);
+    if (conflict != null) {
+      throw new TermflowException(
+          SqlState.INPUT_RANGES_DIFFER,
+          "materialized view \"" + getName(view.viewId()) + "\" cannot be read: " + conflict);
+    }
+    timeCheck.checkView(view.viewId());
+  }
+
   private EpochSteps getNextStep(AwaitNextEpoch request) {
     ViewRecord view = state.findView(request.viewId());
     if (view == null) {
@@ -155,13 +166,7 @@ final class ChangeRequests {
           SqlState.UNDEFINED_TABLE, "the subscribed materialized view was dropped");
     }
     String name = getName(view.viewId());
-    String conflict = ViewInputs.findRangeConflict(state, view);
-    if (conflict != null) {
-      throw new TermflowException(
-          SqlState.INPUT_RANGES_DIFFER,
-          "materialized view \"" + name + "\" cannot be read: " + conflict);
-    }
-    timeCheck.checkView(view.viewId());
+    checkReadable(view);
     long fromEpoch = request.fromEpoch();
     long servedEpoch = retained.getServedEpoch(view);
     long lag = servedEpoch - fromEpoch;

@@ -139,7 +139,8 @@ final class ChunkHandover {
    */
   private List<String> listTargetIds(long viewId, int writerIndex) {
     List<String> holderIds = List.of();
-    if (!state.getCatalog().isReplaced(viewId)) {
+    if (!state.getCatalog().isReplaced(viewId)
+        && state.getChangeTasks().findReplacedView(viewId) == null) {
       ViewRecord view = state.findView(viewId);
       CommittedEpoch latest = view == null ? null : view.committed();
       if (latest == null) {

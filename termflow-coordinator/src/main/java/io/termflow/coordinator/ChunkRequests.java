@@ -55,6 +55,11 @@ final class ChunkRequests {
         }
         views.add(
             new ViewChunks(viewId, view.term(), retained.getHistory(viewId).listSpans(epochs)));
+      } else if (retained.hasHistory(viewId)) {
+        // A change log still needs the last epochs of this replaced view.
+        views.add(
+            new ViewChunks(
+                viewId, Long.MAX_VALUE, retained.getHistory(viewId).listSpans(List.of())));
       } else if (viewId > state.getCatalog().getLastRelationId()) {
         // The view was not dropped: this coordinator has lost entries, and has not been stopped
         // yet.

@@ -42,7 +42,11 @@ final class HistoryLimiter {
           Math.max(
               ChangeRequests.MAX_SEPARATE_EPOCH_COUNT,
               epochCount * shareBytes / history.byteCount());
-      List<Long> epochs = history.epochs().listUnusedEpochs(Math.max(0, epochCount - keptCount));
+      long floor = state.getRetainedEpochs().getFloor(history.viewId());
+      List<Long> epochs =
+          history.epochs().listUnusedEpochs(Math.max(0, epochCount - keptCount)).stream()
+              .filter(epoch -> epoch < floor)
+              .toList();
       if (!epochs.isEmpty()) {
         proposer.proposeChange(new Change.RemoveFromHistory(history.viewId(), epochs), _ -> {});
       }

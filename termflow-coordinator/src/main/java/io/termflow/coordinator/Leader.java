@@ -54,6 +54,7 @@ import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.ReconfigurationMessage.ChangeMembership;
 import io.termflow.protocol.message.ReconfigurationMessage.FinalizeUpgrade;
 import io.termflow.protocol.message.Request;
+import io.termflow.protocol.message.SinkMessage;
 import io.termflow.protocol.message.StatusMessage.GetClusterProgress;
 import io.termflow.protocol.message.TaskMessage;
 import io.termflow.protocol.model.Role;
@@ -95,6 +96,8 @@ final class Leader {
   private final LeaderReachability reachability;
   private final OffsetWaiters waiters;
   private final ChangeRequests changes;
+  private final ChangeTaskSupervisor changeTasks;
+  private final SourceEpochRequests sourceEpochs;
   private final ChunkRequests chunks;
   private final DrainRequests drains;
   private final ViewRegistry views;
@@ -137,6 +140,8 @@ final class Leader {
     waiters = new OffsetWaiters(loop, state);
     timeCheck = new ViewTimeCheck(state, clocks);
     changes = new ChangeRequests(loop, state, proposer, timeCheck);
+    changeTasks = new ChangeTaskSupervisor(loop, state, proposer, membership);
+    sourceEpochs = new SourceEpochRequests(loop, state, changes);
     drains = new DrainRequests(loop, state, proposer, membership);
     storageCheck = new StorageCheck(environment, state, proposer, membership, term);
     witnesses = new CatalogWitnesses(loop, config, state, group, membership, term);
@@ -229,6 +234,7 @@ final class Leader {
       membership.checkDeadlines();
       reachability.checkLateNodes();
       retention.checkNodes();
+      changeTasks.superviseTasks();
       witnesses.checkLogReturn();
     }
   }
@@ -272,12 +278,13 @@ final class Leader {
                   new CatalogSnapshot(
                       catalog.getVersion(),
                       catalog.listRelations(),
-                      catalog.getAccess().listEntries()));
+                      catalog.getAccess().listEntries(),
+                      catalog.listChangeLogs()));
       case RecordLogPosition position -> storageCheck.recordLogPosition(position);
       case CheckPartitionCopy copy ->
           readState(() -> new PartitionCopyStatus(commands.isAbandoned(copy)));
       case AdmitLogServer admission -> storageCheck.admitLogServer(admission);
-      case GetViewPlan(long viewId) -> readState(() -> new ViewPlan(catalog.getPlan(viewId)));
+      case GetViewPlan(long viewId) -> readState(() -> new ViewPlan(state.getPlan(viewId)));
       case GetLogServers _ ->
           readState(() -> state.getNodes().getLogLayout().describeLog(state.getCatalog()));
       case CatalogMessage.GetMoveProgress(String target) ->
@@ -289,13 +296,24 @@ final class Leader {
       case FinalizeUpgrade _ -> versions.finalizeUpgrade();
       case GetHostWorkers(String hostId) -> readState(() -> queries.getHostWorkers(hostId));
       case GetRetention _ ->
-          readState(() -> retention.getRetention(loop.getWallMicros(), clocks.isConfirmed()));
+          readState(
+              () ->
+                  retention.getRetention(
+                      loop.getWallMicros(), clocks.isConfirmed(), changeTasks.listRetention()));
 
       case GetClusterStatus _ ->
           readState(() -> queries.getClusterStatus(config.nodeId(), loop.getWallMicros()));
       case GetClusterProgress _ ->
           readState(() -> queries.getClusterProgress(config.nodeId(), loop.getWallMicros()));
       case GetKafkaTables _ -> readState(queries::getKafkaTables);
+      case SinkMessage.SyncChangeTasks sync -> readState(() -> changeTasks.syncTasks(sync));
+      case SinkMessage.GetSinks _ -> readState(changeTasks::listSinks);
+      case SinkMessage.ConfirmChangeTask confirmation ->
+          readState(() -> sourceEpochs.confirmTask(confirmation));
+      case SinkMessage.GetRecordedEpoch(long logId) ->
+          readState(() -> sourceEpochs.getRecordedEpoch(logId));
+      case SinkMessage.AwaitSourceEpochs await ->
+          proposer.confirmLeadership().thenCompose(_ -> sourceEpochs.awaitEpochs(await));
       case AwaitOffsets await ->
           proposer
               .confirmLeadership()

@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /** Determines which rows of each table the views still need. */
 final class RetentionOffsets {
@@ -43,7 +44,8 @@ final class RetentionOffsets {
     }
   }
 
-  Retention getRetention(long wallMicros, boolean isTimeConfirmed) {
+  Retention getRetention(
+      long wallMicros, boolean isTimeConfirmed, List<TableRetention> changeLogs) {
     Map<Long, TableRetention> tables = new LinkedHashMap<>();
     for (Relation.Table table : state.getCatalog().listTables()) {
       long[] offsets = new long[table.partitionCount()];
@@ -74,7 +76,7 @@ final class RetentionOffsets {
     }
     return new Retention(
         state.getCatalog().getLastRelationId(),
-        List.copyOf(tables.values()),
+        Stream.concat(tables.values().stream(), changeLogs.stream()).toList(),
         wallMicros,
         isTimeConfirmed);
   }

@@ -12,6 +12,7 @@ import io.termflow.frontend.replacement.ViewRepair;
 import io.termflow.frontend.replacement.ViewTimeRepair;
 import io.termflow.frontend.security.ClientSecurity;
 import io.termflow.frontend.service.Services;
+import io.termflow.frontend.sink.ChangeTaskService;
 import io.termflow.frontend.wire.SqlServer;
 import io.termflow.logclient.RemoteLogClient;
 import io.termflow.protocol.model.Address;
@@ -75,6 +76,7 @@ public final class FrontendNode {
               SqlServer.start(socketAddress, services);
               isServing.set(true);
               kafka.start();
+              ChangeTaskService.startThread(services);
               ViewRepair.startThread(services);
               ViewTimeRepair.startThread(services);
               LOGGER.info("accepting SQL clients on {}", sqlAddress);

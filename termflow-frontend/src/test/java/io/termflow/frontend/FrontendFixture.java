@@ -123,7 +123,10 @@ final class FrontendFixture implements AutoCloseable {
       case GetEpochs _ -> new Epochs(catalog.getVersion(), List.of(), List.of());
       case GetCatalog _ ->
           new CatalogSnapshot(
-              catalog.getVersion(), catalog.listRelations(), catalog.getAccess().listEntries());
+              catalog.getVersion(),
+              catalog.listRelations(),
+              catalog.getAccess().listEntries(),
+              catalog.listChangeLogs());
       case ChangeCatalog change -> changeCatalog(change.change());
       default -> throw TermflowException.createUnsupported(request.toString());
     };

@@ -1,41 +1,29 @@
 package io.termflow.connector.kafka;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.termflow.core.SqlState;
-import io.termflow.core.TermflowException;
 import io.termflow.core.budget.Budget;
 import io.termflow.formats.JsonConverter;
 import io.termflow.formats.MemberHistory;
 import io.termflow.protocol.model.KafkaSource;
 import io.termflow.protocol.model.Relation;
-import java.io.IOException;
-import java.io.Reader;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.regex.Pattern;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The client settings of one table. Secrets exist only here, read from a file of the frontend. That
- * file also names the brokers, so no SQL statement can direct its secrets to another server.
- */
+/** The clients of one table. */
 final class KafkaConnection {
   private static final int METADATA_TIMEOUT_MILLIS = 5000;
 
@@ -51,10 +39,8 @@ final class KafkaConnection {
   /** A consumer receives a broker's next response while the previous one is being parsed. */
   private static final int RESPONSES_PER_BROKER = 2;
 
-  private static final Pattern SECRET_KEY =
-      Pattern.compile(".*(password|secret|jaas|user\\.info|keystore\\.key).*");
-
   private final KafkaSource source;
+  private final ClientSettings client;
   private final Properties settings = new Properties();
   private final PollLimiter pollLimiter;
   private final MetadataObserver metadataObserver;
@@ -86,23 +72,8 @@ final class KafkaConnection {
             "-1",
             "fetch.max.bytes",
             Integer.toString(MAX_FETCH_BYTES)));
-    if (source.bootstrapServers() != null) {
-      settings.put("bootstrap.servers", source.bootstrapServers());
-    } else {
-      Path file = directory.resolve(source.connection() + ".properties");
-      try (Reader reader = Files.newBufferedReader(file)) {
-        settings.load(reader);
-      } catch (IOException | IllegalArgumentException failure) {
-        throw new TermflowException(
-            SqlState.CONFIG_FILE_ERROR,
-            "cannot read Kafka connection \""
-                + source.connection()
-                + "\" from "
-                + file
-                + ": "
-                + failure.getClass().getSimpleName());
-      }
-    }
+    client = new ClientSettings(source.bootstrapServers(), source.connection(), directory);
+    settings.putAll(client.getProperties());
     // Exactly-once input depends on these, so a file cannot override them.
     settings.putAll(
         Map.of(
@@ -142,14 +113,8 @@ final class KafkaConnection {
   }
 
   private SchemaRegistry createSchemaRegistry() {
-    String url = settings.getProperty("schema.registry.url", source.schemaRegistryUrl());
-    if (url == null) {
-      throw new TermflowException(
-          SqlState.CONFIG_FILE_ERROR,
-          "Kafka connection \"" + source.connection() + "\" has no schema.registry.url");
-    }
     SchemaRegistry registry =
-        new SchemaRegistry(url, settings.getProperty("basic.auth.user.info"), source.topic());
+        client.createSchemaRegistry(source.schemaRegistryUrl(), source.topic());
     registry.setPrefetchedResponses(prefetchedResponses);
     return registry;
   }
@@ -233,35 +198,8 @@ final class KafkaConnection {
     return Math.max(1, Math.min(replicaBrokerCount, topic.partitions().size()));
   }
 
-  /** Returns the messages of {@code failure} and its causes, without any secret of the settings. */
+  /** See {@link ClientSettings#describeFailure}. */
   String describeFailure(Throwable failure) {
-    Set<String> messages = new LinkedHashSet<>();
-    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
-      if (cause instanceof org.apache.kafka.common.errors.TimeoutException) {
-        messages.add(
-            "no broker of " + settings.getProperty("bootstrap.servers") + " answers in time");
-      } else if (cause.getCause() == null
-          || cause instanceof KafkaException
-          || cause instanceof TermflowException) {
-        messages.add(
-            Objects.requireNonNullElse(cause.getMessage(), cause.getClass().getSimpleName()));
-      }
-    }
-    String message = String.join(": ", messages);
-    if (message.contains("JAAS")) {
-      // The parser's errors quote the token at which it stopped, which can be a part of a password.
-      return "sasl.jaas.config is missing or invalid in connection \"" + source.connection() + "\"";
-    }
-    for (String key : settings.stringPropertyNames()) {
-      if (SECRET_KEY.matcher(key).matches()) {
-        for (String token : settings.getProperty(key).split("[\\s\"';=]+", -1)) {
-          message =
-              token.length() < 3 || token.matches("username|password|required")
-                  ? message
-                  : message.replace(token, "***");
-        }
-      }
-    }
-    return message;
+    return client.describeFailure(failure);
   }
 }

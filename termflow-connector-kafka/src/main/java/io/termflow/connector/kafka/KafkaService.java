@@ -18,7 +18,6 @@ import io.termflow.protocol.model.KafkaSource;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.NodeConfig;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -129,7 +128,9 @@ public final class KafkaService implements Connection.Handler {
       ConnectorContext cluster, KafkaSource source, BiFunction<KafkaConnection, Admin, T> call) {
     KafkaConnection connection =
         new KafkaConnection(
-            source, getConnectionDirectory(cluster.getConfig()), cluster.getMemoryBudget());
+            source,
+            ClientSettings.getConnectionDirectory(cluster.getConfig()),
+            cluster.getMemoryBudget());
     try (Admin admin = connection.createAdmin()) {
       return call.apply(connection, admin);
     } catch (RuntimeException failure) {
@@ -248,7 +249,7 @@ public final class KafkaService implements Connection.Handler {
                           cluster,
                           table,
                           id.readerIndex(),
-                          getConnectionDirectory(config),
+                          ClientSettings.getConnectionDirectory(config),
                           () -> assignedTables.size());
                   reader.start();
                   return reader;
@@ -267,10 +268,5 @@ public final class KafkaService implements Connection.Handler {
 
   private static int selectFrontend(KafkaTables catalog, ReaderId id) {
     return Math.floorMod(id.tableId() + id.readerIndex(), catalog.frontends().size());
-  }
-
-  private static Path getConnectionDirectory(NodeConfig config) {
-    String directory = System.getenv("TERMFLOW_KAFKA_DIRECTORY");
-    return directory == null ? config.dataDirectory().resolve("kafka") : Path.of(directory);
   }
 }

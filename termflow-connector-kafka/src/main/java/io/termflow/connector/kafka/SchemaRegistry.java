@@ -2,11 +2,13 @@ package io.termflow.connector.kafka;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.termflow.connector.sink.SinkStoppedException;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.dataflow.value.Utf8;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.net.MalformedURLException;
 import java.net.SocketTimeoutException;
@@ -30,7 +32,7 @@ import org.apache.avro.Schema;
 import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
 
-/** Fetches Avro schemas from a registry with Confluent's REST interface, for one reader. */
+/** A registry of Avro schemas with Confluent's REST interface, for one reader or writer. */
 final class SchemaRegistry {
   private static final int TIMEOUT_MILLIS = 10_000;
   private static final int MAX_RESPONSE_BYTES = 1 << 20;
@@ -223,15 +225,7 @@ final class SchemaRegistry {
 
   private JsonNode fetchResponse(String path) {
     try {
-      var request = (HttpURLConnection) URI.create(url + path).toURL().openConnection();
-      request.setConnectTimeout(TIMEOUT_MILLIS);
-      request.setReadTimeout(TIMEOUT_MILLIS);
-      request.setInstanceFollowRedirects(false);
-      request.setRequestProperty("Accept", "application/json");
-      if (userInfo != null) {
-        request.setRequestProperty(
-            "Authorization", "Basic " + Base64.getEncoder().encodeToString(Utf8.encode(userInfo)));
-      }
+      HttpURLConnection request = createRequest(path);
       int status = request.getResponseCode();
       try (InputStream body =
           status == HttpURLConnection.HTTP_OK
@@ -255,6 +249,51 @@ final class SchemaRegistry {
     } catch (IOException failure) {
       throw new KafkaException(formatFailure(path), failure);
     }
+  }
+
+  /** Returns the id of {@code schema} in the subject of the topic's keys or values. */
+  int registerSchema(Schema schema, boolean isKey) {
+    String subject = topic + (isKey ? "-key" : "-value");
+    try {
+      HttpURLConnection request = createRequest("/subjects/" + encodeName(subject) + "/versions");
+      request.setDoOutput(true);
+      request.setRequestProperty("Content-Type", "application/vnd.schemaregistry.v1+json");
+      try (OutputStream body = request.getOutputStream()) {
+        body.write(JSON.writeValueAsBytes(Map.of("schema", schema.toString())));
+      }
+      int status = request.getResponseCode();
+      if (status == HttpURLConnection.HTTP_CONFLICT) {
+        throw new SinkStoppedException(
+            "the sink's schema is incompatible with subject \""
+                + subject
+                + "\" of the schema registry; change the subject's compatibility, and run ALTER SINK ... RESUME");
+      } else if (status != HttpURLConnection.HTTP_OK) {
+        throw new IOException("HTTP status " + status);
+      }
+      try (InputStream body = request.getInputStream()) {
+        JsonNode id = JSON.readTree(body.readNBytes(MAX_RESPONSE_BYTES)).path("id");
+        if (!id.isInt()) {
+          throw new IOException("the response has no id");
+        }
+        return id.intValue();
+      }
+    } catch (IOException failure) {
+      throw new KafkaException(
+          "cannot register subject \"" + subject + "\" in the schema registry", failure);
+    }
+  }
+
+  private HttpURLConnection createRequest(String path) throws IOException {
+    var request = (HttpURLConnection) URI.create(url + path).toURL().openConnection();
+    request.setConnectTimeout(TIMEOUT_MILLIS);
+    request.setReadTimeout(TIMEOUT_MILLIS);
+    request.setInstanceFollowRedirects(false);
+    request.setRequestProperty("Accept", "application/json");
+    if (userInfo != null) {
+      request.setRequestProperty(
+          "Authorization", "Basic " + Base64.getEncoder().encodeToString(Utf8.encode(userInfo)));
+    }
+    return request;
   }
 
   private static String encodeName(String name) {

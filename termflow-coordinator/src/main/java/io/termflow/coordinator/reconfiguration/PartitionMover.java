@@ -168,7 +168,7 @@ final class PartitionMover {
 
   private CompletableFuture<Boolean> preloadIndex(PartitionMove move, byte[] handover) {
     return isCurrent(move)
-            && catalog.getRelation(move.tableId()) instanceof Relation.Table table
+            && catalog.findRelationById(move.tableId()) instanceof Relation.Table table
             && !table.primaryKey().isEmpty()
         ? repeatCopy(move, () -> log.callLeader(move.target(), new PreloadIndex(table, handover)))
         : CompletableFuture.completedFuture(true);

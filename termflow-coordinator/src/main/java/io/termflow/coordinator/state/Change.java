@@ -8,6 +8,7 @@ import io.termflow.protocol.message.CatalogMessage.CatalogChange;
 import io.termflow.protocol.message.MembershipMessage.NodeInfo;
 import io.termflow.protocol.message.TaskMessage.TaskId;
 import io.termflow.protocol.model.Address;
+import io.termflow.protocol.model.ChangeProgress;
 import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.EntryPosition;
@@ -184,6 +185,16 @@ public sealed interface Change {
   /** No worker has all chunks of these {@code epochs} of the view's history. */
   @StoredName("RemoveFromHistory")
   record RemoveFromHistory(long viewId, List<Long> epochs) implements Change {}
+
+  /** Starts the next term of a change log's task. Requires {@code currentTerm}. */
+  @StoredName("AssignChangeTask")
+  record AssignChangeTask(long logId, long currentTerm, Member owner) implements Change {}
+
+  /** Applies each of {@code reports} whose term is current. */
+  @StoredName("RecordChangeProgress")
+  record RecordChangeProgress(List<TaskProgress> reports) implements Change {
+    public record TaskProgress(long logId, long term, ChangeProgress progress) {}
+  }
 
   /** A change of the {@link LogLayout}. */
   sealed interface LogChange extends Change {}

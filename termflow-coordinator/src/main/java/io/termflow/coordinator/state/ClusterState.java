@@ -7,6 +7,7 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.codec.DiskFormat;
 import io.termflow.core.schema.Added;
+import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.protocol.catalog.RelationCatalog;
 import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.message.CatalogMessage.AttachKafkaSource;
@@ -70,13 +71,15 @@ public final class ClusterState {
       Map<Long, Long> channelHolds,
       boolean isRebalancing,
       @Added FormerViewNames.@Nullable Image formerNames,
-      @Added @Nullable ClusterVersion version) {}
+      @Added @Nullable ClusterVersion version,
+      @Added ChangeTaskTable.@Nullable Image changeTasks) {}
 
   private final RelationCatalog catalog = new RelationCatalog();
   private final NodeTable nodes = new NodeTable();
   private final VersionState versions = new VersionState(nodes);
   private final ResetHistory resets = new ResetHistory();
   private final RetainedEpochs retainedEpochs = new RetainedEpochs();
+  private final ChangeTaskTable changeTasks = new ChangeTaskTable(catalog, retainedEpochs);
   private final LeaderHistory leaders = new LeaderHistory();
   private final FormerViewNames formerNames = new FormerViewNames();
 
@@ -158,6 +161,18 @@ public final class ClusterState {
     return retainedEpochs;
   }
 
+  public ChangeTaskTable getChangeTasks() {
+    return changeTasks;
+  }
+
+  /**
+   * Returns the plan of a view that exists, or whose epochs are still read after its replacement.
+   */
+  public DataflowPlan getPlan(long viewId) {
+    ChangeTaskTable.ReplacedView replaced = changeTasks.findReplacedView(viewId);
+    return replaced == null ? catalog.getPlan(viewId) : replaced.view().plan();
+  }
+
   public List<ResetStatus> listResets() {
     return resets.listResets();
   }
@@ -223,6 +238,8 @@ public final class ClusterState {
             }
             case Change.RenewHistory(long viewId, List<Long> epochs) ->
                 retainedEpochs.renewEpochs(viewId, epochs, wallMicros);
+            case Change.AssignChangeTask assignment -> changeTasks.assignTask(assignment);
+            case Change.RecordChangeProgress progress -> changeTasks.recordProgress(progress);
             case Change.LogChange logChange -> nodes.getLogLayout().applyChange(logChange);
             case Change.DeclareDead death -> declareDead(death, wallMicros);
             case Change.AlterCatalog request -> alterCatalog(request, wallMicros);
@@ -433,6 +450,7 @@ public final class ClusterState {
     if (request.tracksViewNames()) {
       formerNames.handleChange(oldViews, subscribedIds, catalog);
     }
+    changeTasks.handleCatalogChange(oldViews, id -> retainedEpochs.getServedEpoch(getView(id)));
     nodes.getLogLayout().updateTables(catalog);
     recentResponses.put(request.requestId(), new CatalogChanged(catalog.getVersion(), relationId));
     if (recentResponses.size() > MAX_RECENT_COUNT) {
@@ -488,12 +506,17 @@ public final class ClusterState {
           resetView(getView(viewId), "requested by ALTER MATERIALIZED VIEW", wallMicros);
       case SetDraining(String target, boolean isDraining) -> nodes.setDraining(target, isDraining);
       case Rebalance _ -> isRebalancing = true;
+      case CatalogMessage.ResumeSink(long logId) -> {
+        catalog.applyChange(change);
+        changeTasks.resumeSink(logId);
+      }
       case SetRetention _,
           CatalogMessage.SetPartitionCount _,
           ReplacePlainView _,
           AttachKafkaSource _,
           CatalogMessage.InputChange _,
           CatalogMessage.AlterAccess _,
+          CatalogMessage.ChangeLogChange _,
           CatalogMessage.RoleChange _ ->
           catalog.applyChange(change);
     }
@@ -660,10 +683,10 @@ public final class ClusterState {
   }
 
   private void removeView(long relationId, long wallMicros) {
-    if (views.remove(relationId) != null) {
+    if (views.remove(relationId) instanceof ViewRecord view) {
       resets.endReset(relationId, ResetOutcome.SUPERSEDED, wallMicros);
       channelHolds.remove(relationId);
-      retainedEpochs.removeView(relationId);
+      retainedEpochs.removeView(view, wallMicros);
       droppedViewIds.add(relationId);
       if (droppedViewIds.size() > MAX_RECENT_COUNT) {
         droppedViewIds.remove();
@@ -686,7 +709,8 @@ public final class ClusterState {
             channelHolds,
             isRebalancing,
             formerNames.createImage(),
-            versions.getVersion()),
+            versions.getVersion(),
+            changeTasks.createImage()),
         1024);
   }
 
@@ -707,6 +731,9 @@ public final class ClusterState {
     state.isRebalancing = image.isRebalancing();
     if (image.formerNames() != null) {
       state.formerNames.loadImage(image.formerNames());
+    }
+    if (image.changeTasks() != null) {
+      state.changeTasks.loadImage(image.changeTasks());
     }
     if (image.version() != null) {
       state.versions.loadImage(image.version());

@@ -69,6 +69,22 @@ public final class EpochHistory {
         .toList();
   }
 
+  /**
+   * Returns when the latest epoch before {@code epoch} was superseded, or 0 if none is retained.
+   */
+  public long getCommitMicros(long epoch) {
+    Map.Entry<Long, PastEpoch> previous = epochs.lowerEntry(epoch);
+    Map.Entry<Long, EpochBlock> block = blocks.ceilingEntry(epoch - 1);
+    if (block != null && block.getValue().firstEpoch() < epoch) {
+      return block.getValue().decompressEpochs().stream()
+          .filter(past -> past.epoch().epoch() < epoch)
+          .toList()
+          .getLast()
+          .supersededMicros();
+    }
+    return previous == null ? 0 : previous.getValue().supersededMicros();
+  }
+
   /** Returns the merged chunks of the history and of {@code otherEpochs}. */
   public List<ChunkSpan> listSpans(List<CommittedEpoch> otherEpochs) {
     return ChunkLocations.mergeSpans(
@@ -102,7 +118,7 @@ public final class EpochHistory {
   }
 
   /** Returns the first epoch whose number is at least {@code minEpoch}, or null. */
-  @Nullable CommittedEpoch findFirstEpoch(long minEpoch) {
+  public @Nullable CommittedEpoch findFirstEpoch(long minEpoch) {
     Map.Entry<Long, PastEpoch> entry = epochs.ceilingEntry(minEpoch);
     Map.Entry<Long, EpochBlock> block = blocks.ceilingEntry(minEpoch);
     if (block != null && (entry == null || block.getKey() < entry.getKey())) {
@@ -115,11 +131,16 @@ public final class EpochHistory {
     return entry == null ? null : entry.getValue().epoch();
   }
 
-  /** Adds the latest epoch, and removes those that have expired when it was superseded. */
-  void appendEpoch(PastEpoch past) {
+  /**
+   * Adds the latest epoch, and removes those that have expired when it was superseded. The epochs
+   * from {@code floor} on expire only by their count. Without {@code hasSubscriber}, the earlier
+   * ones expire at once.
+   */
+  void appendEpoch(PastEpoch past, long floor, boolean hasSubscriber) {
     putEpoch(past);
     compressTail();
-    while (!removeExpiredEpochs(past.supersededMicros()) && !blocks.isEmpty()) {
+    while (!removeExpiredEpochs(past.supersededMicros(), floor, hasSubscriber)
+        && !blocks.isEmpty()) {
       removeBlock(blocks.firstEntry().getValue()).forEach(this::putEpoch);
     }
   }
@@ -209,13 +230,15 @@ public final class EpochHistory {
    * Removes the expired epochs of the head, and returns whether all later epochs are retained. The
    * subscriber of a renewed epoch needs the following ones too, so those expire later.
    */
-  private boolean removeExpiredEpochs(long wallMicros) {
+  private boolean removeExpiredEpochs(long wallMicros, long floor, boolean hasSubscriber) {
     boolean followsRenewal = false;
     for (Iterator<PastEpoch> head = getHead().iterator(); head.hasNext(); ) {
       PastEpoch past = head.next();
       long retentionSeconds =
           followsRenewal ? RetainedEpochs.MAX_LAG_SECONDS : RetainedEpochs.HISTORY_SECONDS;
-      if (wallMicros - past.supersededMicros() > retentionSeconds * 1_000_000
+      boolean isExpired =
+          !hasSubscriber || wallMicros - past.supersededMicros() > retentionSeconds * 1_000_000;
+      if ((isExpired && past.epoch().epoch() < floor)
           || (getEpochCount() > RetainedEpochs.MAX_HISTORY_COUNT && !past.isRenewed())) {
         head.remove();
         recordRemoval(past.epoch().epoch());

@@ -197,7 +197,7 @@ public final class LogLayout {
 
   /** Assigns new partitions, and removes those of dropped tables. */
   void updateTables(RelationCatalog catalog) {
-    List<Relation.Table> current = catalog.listTables();
+    List<Relation.Table> current = catalog.listLogTables();
     tables.keySet().retainAll(current.stream().map(Relation.Table::id).collect(Collectors.toSet()));
     moves.removeIf(move -> !tables.containsKey(move.tableId()));
     positions.keySet().removeIf(group -> !storesPartitions(group));

@@ -354,7 +354,7 @@ public final class NodeTable {
       logLayout.loadImage(image.logLayout());
     } else if (!image.logServers().isEmpty()) {
       logLayout.setServers(image.logServers());
-      for (Relation.Table table : catalog.listTables()) {
+      for (Relation.Table table : catalog.listLogTables()) {
         int groupCount =
             image.earlierGroupCounts().stream()
                 .filter(earlier -> table.id() <= earlier.lastTableId())

@@ -9,7 +9,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The replicated record of the older epochs whose chunks are retained: those that dependent views
  * have pinned, the last good epochs of views with failing rows, and the recent history of views
- * that have had a subscriber.
+ * that have had a subscriber or have a change log.
  */
 public final class RetainedEpochs {
   public static final long HISTORY_SECONDS = 120;
@@ -60,12 +62,20 @@ public final class RetainedEpochs {
       @Added Map<Long, Handover> handovers,
       @Added Map<Long, Long> lostEpochs,
       @Added Map<Long, List<EpochBlock>> historyBlocks,
-      @Added Map<Long, Long> lastRemovedEpochs) {}
+      @Added Map<Long, Long> lastRemovedEpochs,
+      @Added List<Long> unsubscribedViewIds) {}
 
   /** By dependent view and epoch: the committed epoch and the open ones. */
   private final Map<Long, NavigableMap<Long, Pin>> pins = new TreeMap<>();
 
   private final Map<Long, EpochHistory> histories = new TreeMap<>();
+
+  /** The views that have a history only for their change logs. */
+  private final Set<Long> unsubscribedViewIds = new TreeSet<>();
+
+  /** By view id, the oldest epoch that a change log needs. It is derived, and not in an image. */
+  private Map<Long, Long> floors = Map.of();
+
   private final Map<Long, RowFailure> failures = new TreeMap<>();
   private final Map<Long, Handover> handovers = new TreeMap<>();
   private final Map<Long, Long> lostEpochs = new TreeMap<>();
@@ -120,6 +130,15 @@ public final class RetainedEpochs {
 
   public boolean hasHistory(long viewId) {
     return histories.containsKey(viewId);
+  }
+
+  public boolean hasSubscriber(long viewId) {
+    return hasHistory(viewId) && !unsubscribedViewIds.contains(viewId);
+  }
+
+  /** Returns the oldest epoch of the view that a change log needs, or the maximum. */
+  public long getFloor(long viewId) {
+    return floors.getOrDefault(viewId, Long.MAX_VALUE);
   }
 
   /** Returns the view's latest epoch or one of its history, or null. */
@@ -253,6 +272,19 @@ public final class RetainedEpochs {
 
   void startHistory(long viewId) {
     histories.putIfAbsent(viewId, new EpochHistory());
+    unsubscribedViewIds.remove(viewId);
+  }
+
+  /** Starts the histories that {@code newFloors} need, and ends those that nothing needs. */
+  void setFloors(Map<Long, Long> newFloors) {
+    floors = newFloors;
+    for (long viewId : floors.keySet()) {
+      if (histories.putIfAbsent(viewId, new EpochHistory()) == null) {
+        unsubscribedViewIds.add(viewId);
+      }
+    }
+    unsubscribedViewIds.stream().filter(id -> !floors.containsKey(id)).forEach(histories::remove);
+    unsubscribedViewIds.retainAll(floors.keySet());
   }
 
   /** {@code previous} is the view's record before the commit of an epoch at {@code timeMicros}. */
@@ -283,7 +315,10 @@ public final class RetainedEpochs {
     failures.remove(view.viewId());
     EpochHistory history = histories.get(view.viewId());
     if (history != null && served != null) {
-      history.appendEpoch(new PastEpoch(view.viewId(), served.epoch(), wallMicros, false));
+      history.appendEpoch(
+          new PastEpoch(view.viewId(), served.epoch(), wallMicros, false),
+          getFloor(view.viewId()),
+          hasSubscriber(view.viewId()));
     }
   }
 
@@ -294,9 +329,16 @@ public final class RetainedEpochs {
     return hasHistory(viewId);
   }
 
-  void removeView(long viewId) {
+  /** The history remains, with the served epoch, until {@link #setFloors} releases it. */
+  void removeView(ViewRecord view, long wallMicros) {
+    long viewId = view.viewId();
     pins.remove(viewId);
-    histories.remove(viewId);
+    if (floors.containsKey(viewId)) {
+      unsubscribedViewIds.add(viewId);
+      supersedeServedEpoch(view, wallMicros);
+    } else {
+      histories.remove(viewId);
+    }
     failures.remove(viewId);
     handovers.remove(viewId);
     lostEpochs.remove(viewId);
@@ -318,7 +360,8 @@ public final class RetainedEpochs {
         handovers,
         lostEpochs,
         blocks,
-        lastRemovedEpochs);
+        lastRemovedEpochs,
+        List.copyOf(unsubscribedViewIds));
   }
 
   void loadImage(Image image) {
@@ -329,6 +372,7 @@ public final class RetainedEpochs {
     handovers.putAll(image.handovers());
     lostEpochs.putAll(image.lostEpochs());
     image.subscribedViewIds().forEach(this::startHistory);
+    unsubscribedViewIds.addAll(image.unsubscribedViewIds());
     image.history().forEach(past -> getHistory(past.viewId()).putEpoch(past));
     image.historyBlocks().forEach((viewId, blocks) -> blocks.forEach(getHistory(viewId)::putBlock));
     // Earlier releases did not record removals, so any gap in their history can be one.

@@ -243,6 +243,7 @@ public final class ViewRegistry implements Membership.Listener {
           AttachKafkaSource _,
           CatalogMessage.PublishRestore _,
           CatalogMessage.InputChange _,
+          CatalogMessage.ChangeLogChange _,
           ReplacePlainView _,
           Rebalance _,
           CatalogMessage.AlterAccess _,

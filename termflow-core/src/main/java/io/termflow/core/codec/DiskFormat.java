@@ -29,6 +29,9 @@ public enum DiskFormat {
   CHECKPOINT_SEGMENT(1, 2),
   /** The header of a chunk, and the state tables of every operator. */
   CHECKPOINT_CHUNK(2, 4),
+  /** The frames and positions of a change log, which are rows and producers of the log. */
+  CHANGE_LOG(1, 1),
+
   BACKUP(2, 5);
 
   private final int oldestVersion;

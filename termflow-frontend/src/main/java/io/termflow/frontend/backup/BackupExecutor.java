@@ -22,6 +22,7 @@ import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
 import io.termflow.protocol.message.LogMessage.LogPositions;
 import io.termflow.protocol.message.LogMessage.ProducerPosition;
 import io.termflow.protocol.model.AccessCatalog;
+import io.termflow.protocol.model.ChangeLog;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.StateTable;
@@ -153,6 +154,12 @@ final class BackupExecutor {
         .listOtherEntries()
         .forEach(entry -> sendRecord(new BackupRecord.SavedAccessEntry(entry)));
     views.forEach(this::sendView);
+    for (ChangeLog log : snapshot.catalog().getChangeLogs()) {
+      Relation.View view = snapshot.catalog().getViewOf(log);
+      if (views.contains(view)) {
+        sendRecord(new BackupRecord.SavedChangeLog(view.id(), log.sink(), log.retentionMillis()));
+      }
+    }
     for (ViewEpoch epoch : snapshot.views()) {
       if (epoch.state() == ViewState.SUSPENDED) {
         warnings.add(

@@ -8,13 +8,15 @@ import io.termflow.protocol.model.AccessEntry;
 import io.termflow.protocol.model.InputBinding;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.RelationAccess;
+import io.termflow.protocol.model.Sink;
 import io.termflow.protocol.model.SqlRole;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One record of a backup. A backup has all tables, then their rows, their producers, the roles and
- * other access entries, the views in dependency order, the warnings and one {@link EndOfBackup}.
+ * other access entries, the views in dependency order, their change logs, the warnings and one
+ * {@link EndOfBackup}.
  */
 public sealed interface BackupRecord {
   @StoredName("SavedTable")
@@ -60,6 +62,14 @@ public sealed interface BackupRecord {
       @Added boolean hasUncertainZone,
       @Added long freshnessMillis,
       @Added @Nullable RelationAccess access)
+      implements BackupRecord {}
+
+  /**
+   * A sink without its position or, if {@code sink} is null, the option retain_changes. {@code
+   * viewId} is the id in the source cluster.
+   */
+  @StoredName("SavedChangeLog")
+  record SavedChangeLog(long viewId, @Nullable Sink sink, long retentionMillis)
       implements BackupRecord {}
 
   @StoredName("SavedRole")

@@ -157,6 +157,7 @@ final class RestoreExecutor {
         case BackupRecord.SavedProducers(List<ProducerPosition> producers) ->
             writeProducers(producers);
         case BackupRecord.SavedView view -> createView(view);
+        case BackupRecord.SavedChangeLog log -> createChangeLog(log);
         case BackupRecord.SavedRole(SqlRole role) -> access.addEntry(role);
         case BackupRecord.SavedAccessEntry(AccessEntry entry) -> access.addEntry(entry);
         case BackupRecord.SavedWarning(String message)
@@ -281,6 +282,23 @@ final class RestoreExecutor {
             .relationId();
     views.put(id, saved);
     newViewIds.put(saved.id(), id);
+  }
+
+  /** A rebuilt view does not continue the epochs that a target has, so its sinks stay stopped. */
+  private void createChangeLog(BackupRecord.SavedChangeLog saved) {
+    long viewId = getNewId(saved.viewId());
+    if (viewId == 0) {
+      return;
+    }
+    if (saved.sink() == null) {
+      cluster.changeCatalog(new CatalogMessage.RetainChanges(viewId, saved.retentionMillis()));
+    } else {
+      cluster.changeCatalog(new CatalogMessage.CreateSink(viewId, saved.sink().markRestored()));
+      sendWarning(
+          "sink "
+              + saved.sink().name()
+              + " is stopped; drop it and create it again to deliver a new snapshot");
+    }
   }
 
   private Relation bindView(BackupRecord.SavedView saved, CatalogVersion catalog) {

@@ -20,7 +20,8 @@ public final class CatalogCache {
 
   private final ClusterGateway cluster;
   private final AtomicReference<CatalogVersion> cached =
-      new AtomicReference<>(new CatalogVersion(-1, List.of(), AccessCatalog.create(List.of())));
+      new AtomicReference<>(
+          new CatalogVersion(-1, List.of(), AccessCatalog.create(List.of()), List.of()));
   private final Lock downloadLock = new ReentrantLock();
 
   public CatalogCache(ClusterGateway cluster) {
@@ -81,7 +82,8 @@ public final class CatalogCache {
           new CatalogVersion(
               version,
               Stream.concat(current.getRelations().stream(), Stream.of(relation)).toList(),
-              current.getAccess()));
+              current.getAccess(),
+              current.getChangeLogs()));
     }
   }
 }

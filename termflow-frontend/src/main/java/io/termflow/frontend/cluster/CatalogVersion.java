@@ -6,6 +6,7 @@ import io.termflow.frontend.privilege.Authority;
 import io.termflow.protocol.message.CatalogMessage.CatalogSnapshot;
 import io.termflow.protocol.model.AccessCatalog;
 import io.termflow.protocol.model.Acl;
+import io.termflow.protocol.model.ChangeLog;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.Schema;
 import io.termflow.protocol.model.SqlRole;
@@ -31,6 +32,7 @@ public final class CatalogVersion {
   private final @Nullable CatalogVersion committed;
 
   private final List<Relation> relations;
+  private final List<ChangeLog> changeLogs;
   private final Map<String, Relation> relationsByName = new HashMap<>();
   private final Map<Long, Relation> relationsById = new HashMap<>();
 
@@ -38,15 +40,18 @@ public final class CatalogVersion {
   private final Map<String, Authority> authorities = new ConcurrentHashMap<>();
   private final Set<Long> authorizedViewIds = ConcurrentHashMap.newKeySet();
 
-  public CatalogVersion(long version, List<Relation> relations, AccessCatalog access) {
-    this(version, relations, access, null);
+  public CatalogVersion(
+      long version, List<Relation> relations, AccessCatalog access, List<ChangeLog> changeLogs) {
+    this(version, relations, access, changeLogs, null);
   }
 
   private CatalogVersion(
       long version,
       List<Relation> relations,
       AccessCatalog access,
+      List<ChangeLog> changeLogs,
       @Nullable CatalogVersion committed) {
+    this.changeLogs = changeLogs;
     this.committed = committed;
     this.access = access;
     this.version = version;
@@ -71,17 +76,21 @@ public final class CatalogVersion {
               : relation);
     }
     return new CatalogVersion(
-        snapshot.version(), List.copyOf(shared), AccessCatalog.create(snapshot.accessEntries()));
+        snapshot.version(),
+        List.copyOf(shared),
+        AccessCatalog.create(snapshot.accessEntries()),
+        snapshot.changeLogs());
   }
 
   /** Returns this version as one transaction block sees it. */
   public CatalogVersion createProvisional(List<Relation> visibleRelations) {
-    return createProvisional(visibleRelations, access);
+    return createProvisional(visibleRelations, access, changeLogs);
   }
 
   public CatalogVersion createProvisional(
-      List<Relation> visibleRelations, AccessCatalog visibleAccess) {
-    return new CatalogVersion(version, visibleRelations, visibleAccess, getCommitted());
+      List<Relation> visibleRelations, AccessCatalog visibleAccess, List<ChangeLog> visibleLogs) {
+    return new CatalogVersion(
+        version, visibleRelations, visibleAccess, visibleLogs, getCommitted());
   }
 
   /** Returns this version without the changes of a transaction block. */
@@ -105,6 +114,35 @@ public final class CatalogVersion {
 
   public AccessCatalog getAccess() {
     return access;
+  }
+
+  public List<ChangeLog> getChangeLogs() {
+    return changeLogs;
+  }
+
+  public @Nullable ChangeLog findSink(String name) {
+    return changeLogs.stream()
+        .filter(log -> log.sink() != null && log.sink().name().equals(name))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns the log of the option retain_changes of {@code view}, or null. */
+  public @Nullable ChangeLog findRetainedChanges(Relation.View view) {
+    return changeLogs.stream()
+        .filter(log -> log.sink() == null && log.firstViewId() == view.getFirstViewId())
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns the view whose changes {@code log} stores. */
+  public Relation.View getViewOf(ChangeLog log) {
+    for (Relation relation : relations) {
+      if (relation instanceof Relation.View view && view.getFirstViewId() == log.firstViewId()) {
+        return view;
+      }
+    }
+    throw new IllegalArgumentException("change log " + log.id() + " has no view");
   }
 
   /** A role that does not exist has the privileges of PUBLIC. */

@@ -182,10 +182,15 @@ public final class ClusterGateway {
     return readRows(() -> viewReader.readTasks(read, maxWholeValueCount, memory), cancellation);
   }
 
+  /** Lets the readers of changes use {@code workers}, which are alive. */
+  public void addWorkers(List<WorkerEndpoint> workers) {
+    readLoop.execute(() -> viewReader.addWorkers(workers));
+  }
+
   /** {@code workers} are the live owners and holders of the step's epochs. */
   public ChangeReader createChangeReader(
       EpochStep step, List<WorkerEndpoint> workers, ScanSpec scan, MemoryPool.Reservation memory) {
-    readLoop.execute(() -> viewReader.addWorkers(workers));
+    addWorkers(workers);
     return new ChangeReader(viewReader, step, scan, _ -> true, memory);
   }
 

@@ -7,6 +7,7 @@ import io.termflow.core.TermflowException;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.model.AccessEntry;
+import io.termflow.protocol.model.ChangeLog;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.Relation.ColumnDefinition;
 import io.termflow.protocol.model.Schema;
@@ -31,6 +32,7 @@ public final class DeferredDrops {
   private final StagedDefinitions definitions;
 
   private final List<Long> relationIds = new ArrayList<>();
+  private final List<Long> changeLogIds = new ArrayList<>();
 
   /** The final definitions of the tables that were published with more columns or retention. */
   private final List<Relation.Table> tables = new ArrayList<>();
@@ -52,6 +54,7 @@ public final class DeferredDrops {
   /** Returns the catalog to publish instead of {@code catalog}. */
   CatalogVersion retainData(CatalogVersion catalog, Set<Long> replacedViewIds) {
     relationIds.clear();
+    changeLogIds.clear();
     tables.clear();
     descriptions.clear();
     Map<Long, Relation> published = new LinkedHashMap<>();
@@ -82,7 +85,40 @@ public final class DeferredDrops {
             .toList();
     entries.forEach(entry -> descriptions.add(entry.getKey()));
     return catalog.createProvisional(
-        List.copyOf(published.values()), catalog.getAccess().replaceEntries(List.of(), entries));
+        List.copyOf(published.values()),
+        catalog.getAccess().replaceEntries(List.of(), entries),
+        retainChangeLogs(catalog, published));
+  }
+
+  /** A sink cannot be renamed, and its columns need not be in a replacement of its view. */
+  private List<ChangeLog> retainChangeLogs(CatalogVersion catalog, Map<Long, Relation> published) {
+    List<ChangeLog> logs = new ArrayList<>(catalog.getChangeLogs());
+    for (ChangeLog old : catalog.getCommitted().getChangeLogs()) {
+      if (logs.stream().anyMatch(log -> log.id() == old.id())) {
+        continue;
+      }
+      Relation.View view = catalog.getCommitted().getViewOf(old);
+      String description =
+          old.sink() == null
+              ? "the retained changes of \"" + view.name() + "\""
+              : "sink \"" + old.sink().name() + "\"";
+      boolean hasSuccessor =
+          (old.sink() == null
+                  ? catalog.findRetainedChanges(view)
+                  : catalog.findSink(old.sink().name()))
+              != null;
+      if (hasSuccessor || !published.containsKey(view.id())) {
+        throw new TermflowException(
+            SqlState.ACTIVE_SQL_TRANSACTION,
+            "the statement needs the earlier definitions to commit, which would drop "
+                + description
+                + " before the rest of the batch has succeeded; commit first");
+      }
+      logs.add(old);
+      changeLogIds.add(old.id());
+      descriptions.add(description);
+    }
+    return logs;
   }
 
   private Relation retainRelation(Relation old, CatalogVersion committed, Set<String> names) {
@@ -147,6 +183,10 @@ public final class DeferredDrops {
 
   /** Follows the publication, which {@code committed} contains. */
   public void stageDrops(CatalogVersion committed) {
+    if (!changeLogIds.isEmpty()) {
+      definitions.addChange(
+          new CatalogMessage.DropChangeLogs(List.copyOf(changeLogIds)), List.of());
+    }
     if (!relationIds.isEmpty()) {
       definitions.addChange(
           new CatalogMessage.DropRelations(List.copyOf(relationIds), false), List.of());

@@ -12,6 +12,7 @@ import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.message.CatalogMessage.CatalogChange;
 import io.termflow.protocol.message.CatalogMessage.PublishDefinitions;
 import io.termflow.protocol.message.CatalogMessage.ReplaceViews;
+import io.termflow.protocol.model.ChangeLog;
 import io.termflow.protocol.model.Relation;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -191,9 +192,32 @@ public final class Publication {
     return ProvisionalIds.isProvisional(storedId) ? 0 : storedId;
   }
 
+  /** Returns the difference between the committed change logs and those of {@code catalog}. */
+  private List<CatalogChange> listChangeLogActions(CatalogVersion catalog) {
+    List<CatalogChange> actions = new ArrayList<>();
+    List<ChangeLog> committedLogs = catalog.getCommitted().getChangeLogs();
+    Set<Long> keptIds =
+        catalog.getChangeLogs().stream().map(ChangeLog::id).collect(Collectors.toSet());
+    List<Long> droppedIds =
+        committedLogs.stream().map(ChangeLog::id).filter(id -> !keptIds.contains(id)).toList();
+    if (!droppedIds.isEmpty()) {
+      actions.add(new CatalogMessage.DropChangeLogs(droppedIds));
+    }
+    for (ChangeLog log : catalog.getChangeLogs()) {
+      if (!committedLogs.contains(log)) {
+        long viewId = hidden.getStoredId(catalog.getViewOf(log).id());
+        actions.add(
+            log.sink() == null
+                ? new CatalogMessage.RetainChanges(viewId, log.retentionMillis())
+                : new CatalogMessage.CreateSink(viewId, log.sink()));
+      }
+    }
+    return actions;
+  }
+
   /** An action on a view applies to its successor, and is omitted if the view is dropped. */
   private List<CatalogChange> listActions(CatalogVersion catalog) {
-    List<CatalogChange> actions = new ArrayList<>();
+    List<CatalogChange> actions = listChangeLogActions(catalog);
     var accessChange =
         CatalogMessage.AlterAccess.fromDifference(
             catalog.getCommitted().getAccess(), catalog.getAccess(), List.of());

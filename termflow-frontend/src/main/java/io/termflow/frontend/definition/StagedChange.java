@@ -114,8 +114,8 @@ record StagedChange(
   }
 
   /**
-   * Returns whether it removes a committed relation, column, index, role or schema, or can expire
-   * rows.
+   * Returns whether it removes a committed relation, column, index, role, schema or sink, or can
+   * expire rows.
    */
   boolean isDestructive() {
     return !affectedIds.stream().allMatch(ProvisionalIds::isProvisional)
@@ -129,6 +129,7 @@ record StagedChange(
               !ProvisionalIds.isProvisional(retention.tableId())
                   && retention.retentionMillis() >= 0;
           case CatalogMessage.AlterAccess alter -> alter.removesEntry();
+          case CatalogMessage.DropChangeLogs _ -> true;
           default -> false;
         };
   }

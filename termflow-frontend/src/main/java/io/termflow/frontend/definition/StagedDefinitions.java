@@ -204,7 +204,9 @@ public final class StagedDefinitions implements TableResolver {
   private CatalogVersion rebaseChanges(CatalogVersion committed) {
     if (visible == null || visible.getVersion() < committed.getVersion()) {
       staged = applyChanges(changes, committed);
-      visible = committed.createProvisional(staged.listRelations(), staged.getAccess());
+      visible =
+          committed.createProvisional(
+              staged.listRelations(), staged.getAccess(), staged.listChangeLogs());
     }
     return visible;
   }
@@ -212,7 +214,10 @@ public final class StagedDefinitions implements TableResolver {
   private RelationCatalog applyChanges(List<StagedChange> sequence, CatalogVersion committed) {
     RelationCatalog rebased =
         RelationCatalog.create(
-            committed.getVersion(), hidden.listOtherRelations(committed), committed.getAccess());
+            committed.getVersion(),
+            hidden.listOtherRelations(committed),
+            committed.getAccess(),
+            committed.getChangeLogs());
     undoChanges.reversed().forEach(rebased::applyChange);
     sequence.forEach(change -> change.applyAgain(rebased));
     return rebased;
@@ -279,7 +284,9 @@ public final class StagedDefinitions implements TableResolver {
     CatalogVersion catalog = rebaseChanges(services.catalogCache().getCached());
     changes.add(StagedChange.applyFirst(staged, change, boundRelations, lastRelationId));
     lastRelationId = staged.getLastRelationId();
-    visible = catalog.createProvisional(staged.listRelations(), staged.getAccess());
+    visible =
+        catalog.createProvisional(
+            staged.listRelations(), staged.getAccess(), staged.listChangeLogs());
     return lastRelationId;
   }
 
@@ -448,7 +455,9 @@ public final class StagedDefinitions implements TableResolver {
     CatalogVersion committed = services.catalogCache().getCached();
     // Applying all changes again after each creation would take cubic time.
     if (committed.getVersion() == before.getVersion() + 1) {
-      visible = committed.createProvisional(before.getRelations(), before.getAccess());
+      visible =
+          committed.createProvisional(
+              before.getRelations(), before.getAccess(), before.getChangeLogs());
     }
   }
 

@@ -12,6 +12,7 @@ import io.termflow.dataflow.function.FunctionResolver;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.frontend.backup.BackupProcedures;
+import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.cluster.ClusterGateway;
 import io.termflow.frontend.cluster.GatewayContext;
@@ -108,6 +109,8 @@ final class CatalogExecutor {
       case BoundStatement.SetParallelism alter -> List.of(alter.view());
       case BoundStatement.SetErrorPolicy alter -> List.of(alter.view());
       case BoundStatement.ResetView reset -> List.of(reset.view());
+      case BoundStatement.CreateSink create -> List.of(create.view());
+      case BoundStatement.RetainChanges alter -> List.of(alter.view());
       default -> List.of();
     };
   }
@@ -186,6 +189,7 @@ final class CatalogExecutor {
     Relation.View replaced = create.replaced();
     if (replaced != null) {
       replaceView(create, replaced, view);
+      retainChanges(create);
       return Result.fromTag(CREATE_VIEW);
     }
     List<String> unboundedStates = Planner.findUnboundedState(plan, this::getRelation);
@@ -195,6 +199,7 @@ final class CatalogExecutor {
                 execution.plan.catalog().getRelations(), ThreadLocalRandom.current()));
     CatalogChanged created = createRelation(view, create.parallelism(), create.isIfNotExists());
     if (created != null) {
+      retainChanges(create);
       for (String state : unboundedStates) {
         session.client.sendNotice(
             "materialized view \""
@@ -213,6 +218,21 @@ final class CatalogExecutor {
       return createView(create);
     }
     return Result.fromTag(CREATE_VIEW);
+  }
+
+  /** Follows the creation or replacement of the view, before any epoch of it is reported. */
+  private void retainChanges(BoundStatement.CreateView create) {
+    if (create.retainedChangeMillis() > 0
+        && transaction
+                .getDefinitions()
+                .getCatalog(session.services.catalogCache().getCurrent(new Cancellation()))
+                .findRelation(create.name())
+            instanceof Relation.View view) {
+      changeCatalog(
+          CREATE_VIEW,
+          new CatalogMessage.RetainChanges(view.id(), create.retainedChangeMillis()),
+          List.of(view));
+    }
   }
 
   private void replaceView(

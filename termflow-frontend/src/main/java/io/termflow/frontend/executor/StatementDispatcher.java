@@ -52,6 +52,10 @@ public final class StatementDispatcher implements StatementExecutor {
                   "ALTER TABLE",
                   new CatalogMessage.SetInputSettings(
                       alter.table().id(), alter.settings(), alter.removedNames()));
+      case BoundStatement.CreateSink create -> new SinkExecutor(execution).createSink(create);
+      case BoundStatement.ResumeSink resume -> new SinkExecutor(execution).resumeSink(resume);
+      case BoundStatement.DropSinks drop -> new SinkExecutor(execution).dropSinks(drop);
+      case BoundStatement.RetainChanges alter -> new SinkExecutor(execution).retainChanges(alter);
       case BoundStatement.ResumeTable resume -> ConnectorExecutor.resumeTable(execution, resume);
       case BoundStatement.SetRetention alter ->
           new CatalogExecutor(execution)

@@ -14,6 +14,7 @@ import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.dataflow.result.NetChanges;
 import io.termflow.dataflow.state.Partitioner;
 import io.termflow.formats.CopyEncoder;
+import io.termflow.frontend.changelog.RetainedChanges;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.privilege.Authority;
 import io.termflow.frontend.replacement.ViewRepair;
@@ -25,7 +26,9 @@ import io.termflow.frontend.statement.Result;
 import io.termflow.protocol.message.ChangeMessage.AwaitNextEpoch;
 import io.termflow.protocol.message.ChangeMessage.EpochSteps;
 import io.termflow.protocol.message.ChangeMessage.RenewEpochs;
+import io.termflow.protocol.model.ChangeLog;
 import io.termflow.protocol.model.CommittedEpoch;
+import io.termflow.protocol.model.EpochCursor;
 import io.termflow.protocol.model.EpochStep;
 import io.termflow.protocol.model.Predecessor;
 import io.termflow.protocol.model.Relation;
@@ -65,6 +68,7 @@ final class SubscribeExecutor {
   private List<Long> neededEpochs = List.of();
 
   private long renewalMillis;
+  private boolean hasSentHeader;
 
   SubscribeExecutor(Execution execution, BoundStatement.Subscribe subscribe) {
     this.execution = execution;
@@ -106,19 +110,79 @@ final class SubscribeExecutor {
               + "\", which was replaced, restored or created since; subscribe without FROM EPOCH to receive a new snapshot");
     }
     execution.checkPlanDefects(subscribe.view());
-    EpochSteps next = awaitStep(sentEpoch, /* hasSentHeader= */ false);
-    execution.session.getTransaction().commitDeferredDrops();
-    client.beginCopyOut(
-        subscribe.options().format() == CopyOptions.Format.BINARY, 2 + viewTypes.size());
-    client.sendCopyData(encoder::writeHeader);
     while (true) {
+      EpochSteps next;
+      try {
+        next = awaitStep(sentEpoch);
+      } catch (TermflowException failure) {
+        sentEpoch = sendRetainedEpochs(sentEpoch, failure);
+        continue;
+      }
+      if (hasSentHeader) {
+        checkSkippedRows();
+      }
+      sendHeader();
       for (EpochStep step : next.steps()) {
         sentEpoch = sendStep(step, next.workers()) ? step.to().epoch() : sentEpoch;
       }
       client.flush();
-      next = awaitStep(sentEpoch, /* hasSentHeader= */ true);
-      checkSkippedRows();
     }
+  }
+
+  private void sendHeader() {
+    if (!hasSentHeader) {
+      hasSentHeader = true;
+      execution.session.getTransaction().commitDeferredDrops();
+      client.beginCopyOut(
+          subscribe.options().format() == CopyOptions.Format.BINARY, 2 + viewTypes.size());
+      client.sendCopyData(encoder::writeHeader);
+    }
+  }
+
+  /**
+   * Sends the epochs that have left the view's history from its stored changes, and returns the
+   * last one. Throws {@code failure} if it has another cause, or if those lack the next epoch too.
+   */
+  private long sendRetainedEpochs(long sentEpoch, TermflowException failure) {
+    if (failure.getSqlState() != SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE || sentEpoch == 0) {
+      throw failure;
+    }
+    CatalogVersion catalog =
+        execution.session.services.catalogCache().getCurrent(execution.cancellation);
+    ChangeLog log = catalog.findRetainedChanges(subscribe.view());
+    if (log == null) {
+      throw failure;
+    }
+    long epochOffset = subscribe.view().getEpochOffset();
+    neededEpochs = List.of();
+    long lastEpoch =
+        new RetainedChanges(execution.cluster, log, execution.cancellation)
+            .sendEpochs(
+                new EpochCursor(subscribe.view().id(), sentEpoch),
+                new RetainedChanges.Receiver() {
+                  private long checkedEpoch;
+
+                  @Override
+                  public void sendRows(long epoch, Batch rows) {
+                    if (epoch != checkedEpoch) {
+                      checkedEpoch = epoch;
+                      checkPrivileges();
+                    }
+                    sendHeader();
+                    sendBatch(epochOffset + epoch, rows);
+                  }
+
+                  @Override
+                  public void finishEpoch(long epoch) {
+                    sendHeader();
+                    sendEpochEnd(epochOffset + epoch);
+                  }
+                });
+    if (lastEpoch == sentEpoch) {
+      throw failure;
+    }
+    client.flush();
+    return lastEpoch;
   }
 
   /** A row that is skipped during the subscription can reveal a defect of a stored plan. */
@@ -143,7 +207,7 @@ final class SubscribeExecutor {
   }
 
   /** A subscription has no end, so its privileges are checked again before each step is sent. */
-  private EpochSteps awaitStep(long fromEpoch, boolean hasSentHeader) {
+  private EpochSteps awaitStep(long fromEpoch) {
     EpochSteps steps;
     try {
       steps =
@@ -166,6 +230,11 @@ final class SubscribeExecutor {
           ? createReplacedError()
           : failure;
     }
+    checkPrivileges();
+    return steps;
+  }
+
+  private void checkPrivileges() {
     CatalogVersion catalog =
         execution.session.services.catalogCache().getCurrent(execution.cancellation);
     Authority authority = Privileges.getAuthority(execution.session.getSettings(), catalog);
@@ -174,7 +243,6 @@ final class SubscribeExecutor {
         catalog,
         Objects.requireNonNullElse(
             catalog.findViewOrSuccessor(subscribe.view()), subscribe.view()));
-    return steps;
   }
 
   /** Returns false if nothing was sent, because no worker can serve the step now. */
@@ -197,10 +265,14 @@ final class SubscribeExecutor {
     } finally {
       execution.memory.releaseAll();
     }
+    sendEpochEnd(epoch);
+    return true;
+  }
+
+  private void sendEpochEnd(long epoch) {
     Batch nullRow =
         Batch.fromRows(viewTypes, List.of(Collections.nCopies(viewTypes.size(), Value.NULL)));
     sendRows(epoch, nullRow, new long[1]);
-    return true;
   }
 
   private void sendSnapshot(long epoch, ChangeReader reader) {
@@ -287,7 +359,8 @@ final class SubscribeExecutor {
 
   /** Keeps the step's epochs retained for as long as it takes to send it. */
   private void renewEpochs() {
-    if (execution.cluster.getMonotonicMillis() - renewalMillis >= RENEWAL_INTERVAL_MILLIS) {
+    if (!neededEpochs.isEmpty()
+        && execution.cluster.getMonotonicMillis() - renewalMillis >= RENEWAL_INTERVAL_MILLIS) {
       renewalMillis = execution.cluster.getMonotonicMillis();
       execution.cluster.callCoordinator(
           new RenewEpochs(subscribe.view().id(), neededEpochs), execution.cancellation);

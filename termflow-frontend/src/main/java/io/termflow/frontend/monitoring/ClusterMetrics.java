@@ -14,6 +14,7 @@ import io.termflow.protocol.message.ReadMessage.RefusalCount;
 import io.termflow.protocol.message.ReadMessage.RefusalReason;
 import io.termflow.protocol.message.ReadMessage.Refusals;
 import io.termflow.protocol.message.Request;
+import io.termflow.protocol.message.SinkMessage;
 import io.termflow.protocol.message.StatusMessage.ClusterProgress;
 import io.termflow.protocol.message.StatusMessage.DiskUsage;
 import io.termflow.protocol.message.StatusMessage.GetDiskUsage;
@@ -87,8 +88,33 @@ final class ClusterMetrics {
       addViewMetrics(
           metrics, current.status().views().get(index), current.views().get(index), tableEnds);
     }
+    if (findValue(probe::getSinks) instanceof List<SinkMessage.SinkStatus> sinks) {
+      sinks.forEach(sink -> addSinkMetrics(metrics, sink));
+    }
     addResetMetrics(metrics, current);
     addNodeMetrics(metrics, current.status());
+  }
+
+  private static void addSinkMetrics(MetricSet metrics, SinkMessage.SinkStatus sink) {
+    String[] labels = {"sink", sink.sinkName()};
+    metrics.addGauge(
+        "sink_state",
+        "1, with the sink's state as a label",
+        1,
+        "sink",
+        sink.sinkName(),
+        "state",
+        formatLabel(sink.state()));
+    metrics.addGauge(
+        "sink_lag_seconds",
+        "Time since the commit of the oldest epoch that the sink has not delivered",
+        sink.lagMillis() / 1e3,
+        labels);
+    metrics.addGauge(
+        "sink_backlog_bytes",
+        "Stored changes that the sink has not delivered",
+        (double) sink.backlogBytes(),
+        labels);
   }
 
   private static void addViewMetrics(

@@ -2,6 +2,7 @@ package io.termflow.frontend.monitoring;
 
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Request;
+import io.termflow.protocol.message.SinkMessage;
 import io.termflow.protocol.message.StatusMessage.ClusterProgress;
 import io.termflow.protocol.model.Address;
 import java.util.List;
@@ -23,6 +24,8 @@ interface ClusterProbe {
   void checkCoordinator();
 
   ClusterProgress getProgress();
+
+  List<SinkMessage.SinkStatus> getSinks();
 
   ViewDefinition getViewDefinition(long catalogVersion, long viewId);
 

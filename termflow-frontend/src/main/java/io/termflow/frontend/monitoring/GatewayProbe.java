@@ -9,10 +9,12 @@ import io.termflow.protocol.message.MembershipMessage.ClusterStatus;
 import io.termflow.protocol.message.MembershipMessage.ViewStatus;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Request;
+import io.termflow.protocol.message.SinkMessage;
 import io.termflow.protocol.message.StatusMessage.ClusterProgress;
 import io.termflow.protocol.message.StatusMessage.GetClusterProgress;
 import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.Relation;
+import io.termflow.sql.binder.ViewDefinition;
 import io.termflow.sql.planner.Planner;
 import java.util.HashMap;
 import java.util.List;
@@ -58,6 +60,11 @@ record GatewayProbe(
         new ClusterStatus(status.nodes(), views, status.resets(), status.version()),
         progress.views(),
         progress.history());
+  }
+
+  @Override
+  public List<SinkMessage.SinkStatus> getSinks() {
+    return cluster.callCoordinator(new SinkMessage.GetSinks(), createTimeout()).sinks();
   }
 
   @Override

@@ -100,7 +100,9 @@ public final class MonitoringServer implements AutoCloseable {
     overview =
         new CachedValue<>(
             STATUS_LIFETIME,
-            () -> encodeJson(Overview.create(progress.getValue(), probe.getSqlAddress())));
+            () ->
+                encodeJson(
+                    Overview.create(progress.getValue(), probe.getSinks(), probe.getSqlAddress())));
     ClusterMetrics clusterMetrics = new ClusterMetrics(probe, progress);
     metrics =
         new CachedValue<>(
@@ -229,6 +231,7 @@ public final class MonitoringServer implements AutoCloseable {
           "/navigation.js",
           "/requests.js",
           "/resets.js",
+          "/sinks.js",
           "/views.js" ->
           readAsset(path.substring(1), "text/javascript");
       case "/metrics" -> metrics.getValue();

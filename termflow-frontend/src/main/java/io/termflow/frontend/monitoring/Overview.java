@@ -4,6 +4,7 @@ import io.termflow.protocol.message.MembershipMessage.ClusterStatus;
 import io.termflow.protocol.message.MembershipMessage.NodeState;
 import io.termflow.protocol.message.MembershipMessage.NodeStatus;
 import io.termflow.protocol.message.MembershipMessage.ViewStatus;
+import io.termflow.protocol.message.SinkMessage;
 import io.termflow.protocol.message.StatusMessage.ClusterProgress;
 import io.termflow.protocol.message.StatusMessage.OpenBarrier;
 import io.termflow.protocol.message.StatusMessage.ViewProgress;
@@ -23,6 +24,7 @@ record Overview(
     long timeMillis,
     List<View> views,
     List<Node> nodes,
+    List<SinkMessage.SinkStatus> sinks,
     List<ResetTimeline.Group> resets,
     ResetTimeline.@Nullable Incident incident,
     @Nullable String logOutage,
@@ -55,7 +57,8 @@ record Overview(
       boolean isLeader,
       List<String> resetViewNames) {}
 
-  static Overview create(ClusterProgress progress, Address sqlAddress) {
+  static Overview create(
+      ClusterProgress progress, List<SinkMessage.SinkStatus> sinks, Address sqlAddress) {
     ClusterStatus status = progress.status();
     String logOutage = describeLogOutage(status.nodes());
     Map<String, String> resetCauses = new HashMap<>();
@@ -100,6 +103,7 @@ record Overview(
                             ? timeline.listViewsResetByDeath(node.node().nodeId())
                             : List.of()))
             .toList(),
+        sinks,
         timeline.listGroups(),
         timeline.findLatestIncident(),
         logOutage,

@@ -137,6 +137,7 @@ public final class Privileges {
       case BoundStatement.ResumeTable resume -> authority.checkOwner(resume.table());
       case BoundStatement.SetParallelism alter -> authority.checkOwner(alter.view());
       case BoundStatement.SetErrorPolicy alter -> authority.checkOwner(alter.view());
+      case BoundStatement.RetainChanges alter -> authority.checkOwner(alter.view());
       case BoundStatement.ResetView reset -> authority.checkOwner(reset.view());
       default -> authority.checkAdministrator("to run this statement");
     }

@@ -123,7 +123,8 @@ final class CommitPoints {
   /** Returns whether {@code statement} changes the cluster in a way that cannot be staged. */
   static boolean hasImmediateEffect(BoundStatement statement) {
     return statement instanceof BoundStatement.CallProcedure
-        || statement instanceof BoundStatement.ResumeTable;
+        || statement instanceof BoundStatement.ResumeTable
+        || statement instanceof BoundStatement.ResumeSink;
   }
 
   /**

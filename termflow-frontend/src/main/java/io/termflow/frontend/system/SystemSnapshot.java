@@ -15,6 +15,7 @@ import io.termflow.protocol.message.MembershipMessage.NodeInfo;
 import io.termflow.protocol.message.MembershipMessage.NodeStatus;
 import io.termflow.protocol.message.MembershipMessage.ViewStatus;
 import io.termflow.protocol.message.ReadMessage.RefusalCount;
+import io.termflow.protocol.message.SinkMessage;
 import io.termflow.protocol.message.StatusMessage.ClusterProgress;
 import io.termflow.protocol.message.StatusMessage.GetClusterProgress;
 import io.termflow.protocol.message.StatusMessage.GetProcessUsage;
@@ -155,6 +156,13 @@ public final class SystemSnapshot {
                     || (catalog.findRelation(reader.table().id()) instanceof Relation table
                         && authority.canRead(table)))
         .toList();
+  }
+
+  /** A sink's error can quote its view's rows and name its brokers. */
+  List<SinkMessage.SinkStatus> getSinks() {
+    return authority.readsAllData()
+        ? cluster.callCoordinator(new SinkMessage.GetSinks(), cancellation).sinks()
+        : List.of();
   }
 
   BatchSource openKafkaErrors(Relation.Table table) {

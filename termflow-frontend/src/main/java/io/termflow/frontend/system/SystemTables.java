@@ -15,7 +15,8 @@ public final class SystemTables {
               ClusterTables.TABLES,
               KafkaSystemTables.TABLES,
               CatalogTables.TABLES,
-              AccessTables.TABLES)
+              AccessTables.TABLES,
+              SinkSystemTables.TABLES)
           .flatMap(List::stream)
           .toList();
   private static final List<Relation> RELATIONS =

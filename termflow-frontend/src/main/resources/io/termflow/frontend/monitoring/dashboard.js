@@ -7,6 +7,7 @@ import {
 import {formatLink, formatSelectionLink, getParameter} from './navigation.js';
 import {describeSilence, fetchJson} from './requests.js';
 import {renderIncident, renderTimeline} from './resets.js';
+import {renderSinks} from './sinks.js';
 import {getViewTone, renderViews} from './views.js';
 
 const POLL_INTERVAL_MILLIS = 1000;
@@ -23,6 +24,8 @@ function renderSummary() {
     ['stale', countViews('stale'), 'stale'],
     ['recovering', countViews('recovering'), 'resetting or starting'],
     ['failed', countViews('failed'), 'suspended'],
+    ...overview.sinks.length ? [['failed', overview.sinks.filter((sink) => sink.lastError).length,
+      `failing or stopped of ${formatCount(overview.sinks.length, 'sink')}`]] : [],
     ['failed', overview.nodes.filter((node) => node.state === 'DEAD').length,
       `dead of ${formatCount(overview.nodes.length, 'node')}`],
   ];
@@ -63,7 +66,7 @@ function renderPage() {
   if (!overview) return;
   // Elements are reused by index, so the focused one may show another item afterwards.
   const focusedId = document.activeElement.id;
-  [renderSummary, renderLogOutage, renderIncident, renderViews, renderTimeline, renderHosts, renderDetail]
+  [renderSummary, renderLogOutage, renderIncident, renderViews, renderSinks, renderTimeline, renderHosts, renderDetail]
       .forEach((render) => render(overview));
   if (focusedId && document.activeElement.id !== focusedId) {
     (getElement(focusedId) ?? getElement('views')).focus({preventScroll: true});

@@ -14,6 +14,7 @@ import io.termflow.protocol.message.ReadMessage.RefusalCount;
 import io.termflow.protocol.message.ReadMessage.RefusalReason;
 import io.termflow.protocol.message.ReadMessage.Refusals;
 import io.termflow.protocol.message.Request;
+import io.termflow.protocol.message.SinkMessage;
 import io.termflow.protocol.message.StatusMessage.AwaitedExchange;
 import io.termflow.protocol.message.StatusMessage.ClusterHistory;
 import io.termflow.protocol.message.StatusMessage.ClusterProgress;
@@ -57,6 +58,22 @@ final class StormProbe implements ClusterProbe {
   volatile String inputError;
   volatile int firstViewId = 1;
   volatile CompletableFuture<Void> responseGate = CompletableFuture.completedFuture(null);
+
+  @Override
+  public List<SinkMessage.SinkStatus> getSinks() {
+    return List.of(
+        new SinkMessage.SinkStatus(
+            "<b>alerts</b>",
+            "too_warm",
+            "kafka",
+            SinkMessage.SinkState.FAILING,
+            41,
+            2500,
+            "no broker answers",
+            4096,
+            "frontend-0",
+            1));
+  }
 
   @Override
   public Address getSqlAddress() {

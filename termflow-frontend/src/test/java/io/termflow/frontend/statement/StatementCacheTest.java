@@ -26,7 +26,7 @@ class StatementCacheTest {
     cache.storePlan(
         statement,
         new StatementPlan(
-            new CatalogVersion(catalogVersion, List.of(), AccessCatalog.INITIAL),
+            new CatalogVersion(catalogVersion, List.of(), AccessCatalog.INITIAL, List.of()),
             List.of(),
             ZoneOffset.UTC,
             new Binding(

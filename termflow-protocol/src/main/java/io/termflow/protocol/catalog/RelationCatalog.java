@@ -9,6 +9,7 @@ import io.termflow.protocol.message.CatalogMessage.ReplaceViews;
 import io.termflow.protocol.message.CatalogMessage.ViewProperty;
 import io.termflow.protocol.model.AccessCatalog;
 import io.termflow.protocol.model.AccessEntry;
+import io.termflow.protocol.model.ChangeLog;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.InputBinding;
 import io.termflow.protocol.model.KafkaSource;
@@ -16,6 +17,7 @@ import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Predecessor;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.Schema;
+import io.termflow.protocol.model.Sink;
 import io.termflow.protocol.model.SqlRole;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -45,7 +47,8 @@ public final class RelationCatalog {
       List<SqlRole> roles,
       @Added Map<Long, ReplacedPlan> replacedPlans,
       @Added Map<Long, Long> changeVersions,
-      @Added List<AccessEntry> otherAccessEntries) {}
+      @Added List<AccessEntry> otherAccessEntries,
+      @Added List<ChangeLog> changeLogs) {}
 
   /** Workers need it to load a pinned epoch of a replaced view from its checkpoint. */
   public record ReplacedPlan(DataflowPlan plan, long expiryMicros) {}
@@ -53,6 +56,7 @@ public final class RelationCatalog {
   private final Map<Long, Relation> relations = new TreeMap<>();
   private final Map<Long, ReplacedPlan> replacedPlans = new TreeMap<>();
   private AccessCatalog access = AccessCatalog.INITIAL;
+  private final ChangeLogTable changeLogs = new ChangeLogTable();
   private long version = 1;
 
   /** The version of which {@link #hasStoppedTable} was computed. */
@@ -66,11 +70,12 @@ public final class RelationCatalog {
 
   /** Returns a catalog with the given content, on which a transaction stages its definitions. */
   public static RelationCatalog create(
-      long version, List<Relation> relations, AccessCatalog access) {
+      long version, List<Relation> relations, AccessCatalog access, List<ChangeLog> changeLogs) {
     RelationCatalog catalog = new RelationCatalog();
     relations.forEach(relation -> catalog.relations.put(relation.id(), relation));
     catalog.version = version;
     catalog.access = access;
+    catalog.changeLogs.loadLogs(changeLogs);
     return catalog;
   }
 
@@ -101,6 +106,20 @@ public final class RelationCatalog {
 
   public List<Relation.Table> listTables() {
     return selectTables(relations.values().stream());
+  }
+
+  /** Returns what the log servers store: the tables, and one for each change log. */
+  public List<Relation.Table> listLogTables() {
+    return Stream.concat(listTables().stream(), listChangeLogs().stream().map(ChangeLog::toTable))
+        .toList();
+  }
+
+  public List<ChangeLog> listChangeLogs() {
+    return changeLogs.listLogs();
+  }
+
+  public @Nullable ChangeLog findChangeLog(long logId) {
+    return changeLogs.findLog(logId);
   }
 
   public Map<Long, Relation.View> getViewsById() {
@@ -243,6 +262,7 @@ public final class RelationCatalog {
       case CatalogMessage.PublishRestore restore -> publishRestore(restore);
       case CatalogMessage.RoleChange roleChange -> changeRoles(roleChange);
       case CatalogMessage.AlterAccess alteration -> alterAccess(alteration);
+      case CatalogMessage.ChangeLogChange logChange -> alterChangeLogs(logChange);
       case CatalogMessage.SetParallelism(long viewId, _) -> getView(viewId);
       case CatalogMessage.ResetView(long viewId) -> getView(viewId);
       case CatalogMessage.SetDraining _, CatalogMessage.Rebalance _ -> {}
@@ -258,6 +278,9 @@ public final class RelationCatalog {
     }
     if (!change.name().equals(relation.name())) {
       checkNameIsFree(change.name());
+    }
+    if (relation instanceof Relation.View view) {
+      changeLogs.checkColumns(view, applySchema(view, change.name(), change));
     }
     Set<Long> droppedIds = dropRelations(change.droppedViewIds(), true);
     bindDependents(relation);
@@ -377,6 +400,13 @@ public final class RelationCatalog {
     replacementIds.forEach((replacedId, id) -> checkOwner(replacedId, getRelation(id)));
     replacementIds.forEach(
         (replacedId, replacementId) -> {
+          if (getRelation(replacedId) instanceof Relation.View view) {
+            changeLogs.checkColumns(
+                view, inheritProperties(view, getRelation(replacementId), change));
+          }
+        });
+    replacementIds.forEach(
+        (replacedId, replacementId) -> {
           Relation successor =
               inheritProperties(getRelation(replacedId), getRelation(replacementId), change)
                   .inheritAccess(getRelation(replacedId));
@@ -422,7 +452,7 @@ public final class RelationCatalog {
           SqlState.STALE_CATALOG,
           "could not serialize access, because a concurrent statement has changed a relation of this transaction");
     }
-    RelationCatalog copy = create(version, listRelations(), access);
+    RelationCatalog copy = create(version, listRelations(), access, listChangeLogs());
     copy.lastRelationId = lastRelationId;
     copy.publishDefinitions(change, view -> new Predecessor(view.id(), 0, 0, List.of()), 0);
     change.actions().forEach(copy::applyChange);
@@ -674,6 +704,16 @@ public final class RelationCatalog {
         }
       }
     }
+    List<Relation.View> droppedViews =
+        droppedIds.stream()
+            .map(relations::get)
+            .filter(Relation.View.class::isInstance)
+            .map(Relation.View.class::cast)
+            .toList();
+    if (!isCascade) {
+      droppedViews.forEach(changeLogs::checkHasNoSink);
+    }
+    droppedViews.forEach(changeLogs::dropLogsOf);
     relations.keySet().removeAll(droppedIds);
     version++;
     return droppedIds;
@@ -689,6 +729,25 @@ public final class RelationCatalog {
     version++;
   }
 
+  /** A new change log counts as a change of its view, and so conflicts with a concurrent drop. */
+  private void alterChangeLogs(CatalogMessage.ChangeLogChange change) {
+    switch (change) {
+      case CatalogMessage.CreateSink(long viewId, Sink sink) -> {
+        changeLogs.createSink(getView(viewId), sink, () -> ++lastRelationId);
+        putRelation(getView(viewId));
+      }
+      case CatalogMessage.RetainChanges(long viewId, long retentionMillis) -> {
+        changeLogs.retainChanges(getView(viewId), retentionMillis, () -> ++lastRelationId);
+        putRelation(getView(viewId));
+      }
+      case CatalogMessage.DropChangeLogs(List<Long> logIds) -> {
+        changeLogs.dropLogs(logIds);
+        version++;
+      }
+      case CatalogMessage.ResumeSink(long logId) -> changeLogs.checkExists(logId);
+    }
+  }
+
   public Image createImage() {
     changeVersions.keySet().retainAll(relations.keySet());
     return new Image(
@@ -698,13 +757,15 @@ public final class RelationCatalog {
         access.listRoles(),
         replacedPlans,
         changeVersions,
-        access.listOtherEntries());
+        access.listOtherEntries(),
+        listChangeLogs());
   }
 
   public void loadImage(Image image) {
     image.relations().forEach(relation -> relations.put(relation.id(), relation));
     changeVersions.putAll(image.changeVersions());
     access = AccessCatalog.fromStored(image.roles(), image.otherAccessEntries());
+    changeLogs.loadLogs(image.changeLogs());
     replacedPlans.putAll(image.replacedPlans());
     version = image.version();
     stopCheckVersion = -1;

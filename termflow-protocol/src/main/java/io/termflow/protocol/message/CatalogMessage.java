@@ -8,6 +8,7 @@ import io.termflow.protocol.message.Message.Done;
 import io.termflow.protocol.model.AccessCatalog;
 import io.termflow.protocol.model.AccessEntry;
 import io.termflow.protocol.model.AccessLevel;
+import io.termflow.protocol.model.ChangeLog;
 import io.termflow.protocol.model.Comment;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.InputBinding;
@@ -17,6 +18,7 @@ import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Password;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.RelationAccess;
+import io.termflow.protocol.model.Sink;
 import io.termflow.protocol.model.ViewState;
 import io.termflow.protocol.model.WorkerEndpoint;
 import java.util.List;
@@ -30,8 +32,12 @@ import org.jspecify.annotations.Nullable;
 public sealed interface CatalogMessage extends Message {
   record GetCatalog() implements CatalogMessage, Request<CatalogSnapshot> {}
 
-  /** The version rises with every change of the relations or access entries. */
-  record CatalogSnapshot(long version, List<Relation> relations, List<AccessEntry> accessEntries)
+  /** The version rises with every change of the relations, access entries or change logs. */
+  record CatalogSnapshot(
+      long version,
+      List<Relation> relations,
+      List<AccessEntry> accessEntries,
+      List<ChangeLog> changeLogs)
       implements CatalogMessage {}
 
   /**
@@ -132,6 +138,22 @@ public sealed interface CatalogMessage extends Message {
    */
   record RelationAccessChange(
       long relationId, RelationAccess oldAccess, RelationAccess newAccess) {}
+
+  sealed interface ChangeLogChange extends CatalogChange {}
+
+  @StoredName("CreateSink")
+  record CreateSink(long viewId, Sink sink) implements ChangeLogChange {}
+
+  /** Sets how long the view's changes are stored for subscribers; {@code retentionMillis} > 0. */
+  @StoredName("RetainChanges")
+  record RetainChanges(long viewId, long retentionMillis) implements ChangeLogChange {}
+
+  @StoredName("DropChangeLogs")
+  record DropChangeLogs(List<Long> logIds) implements ChangeLogChange {}
+
+  /** Continues the delivery of a stopped sink. */
+  @StoredName("ResumeSink")
+  record ResumeSink(long logId) implements ChangeLogChange {}
 
   /** Only the logs of earlier releases contain these; {@link AlterAccess} has replaced them. */
   sealed interface RoleChange extends CatalogChange {}

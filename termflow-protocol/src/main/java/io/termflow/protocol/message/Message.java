@@ -16,6 +16,7 @@ public sealed interface Message
         ReconfigurationMessage,
         ChannelMessage,
         KafkaMessage,
+        SinkMessage,
         StatusMessage,
         CheckpointMessage {
   Done DONE = new Done();

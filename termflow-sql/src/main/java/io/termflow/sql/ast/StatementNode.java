@@ -15,6 +15,9 @@ public sealed interface StatementNode
         StatementNode.CreatePlainView,
         StatementNode.AlterRelation,
         StatementNode.ResumeTable,
+        StatementNode.CreateSink,
+        StatementNode.ResumeSink,
+        StatementNode.DropSinks,
         StatementNode.AlterSchema,
         StatementNode.DropIndex,
         StatementNode.Comment,
@@ -31,6 +34,14 @@ public sealed interface StatementNode
   }
 
   record Query(QueryNode query) implements StatementNode {}
+
+  record CreateSink(
+      String name, boolean isIfNotExists, QualifiedName viewName, List<Option> options)
+      implements StatementNode {}
+
+  record ResumeSink(String name, boolean isIfExists) implements StatementNode {}
+
+  record DropSinks(List<String> names, boolean isIfExists) implements StatementNode {}
 
   /** {@code source} is null for DEFAULT VALUES. */
   record Insert(

@@ -102,6 +102,11 @@ public final class Binder {
       case StatementNode.CreatePlainView create ->
           new DefinitionBinder(context).bindCreatePlainView(create);
       case StatementNode.AlterRelation alter -> new DefinitionBinder(context).bindAlter(alter);
+      case StatementNode.CreateSink create -> SinkBinder.bindCreateSink(context, create);
+      case StatementNode.ResumeSink resume ->
+          new BoundStatement.ResumeSink(resume.name(), resume.isIfExists());
+      case StatementNode.DropSinks drop ->
+          new BoundStatement.DropSinks(drop.names(), drop.isIfExists());
       case StatementNode.ResumeTable resume -> KafkaOptions.bindResume(context, resume);
       case StatementNode.AlterSchema alter -> new SchemaBinder(context).bindAlter(alter);
       case StatementNode.Comment comment -> new SchemaBinder(context).bindComment(comment);

@@ -68,6 +68,7 @@ public sealed interface BoundStatement {
       List<Long> dependencyIds,
       Relation.@Nullable View replaced,
       boolean allowsRemovedRows,
+      long retainedChangeMillis,
       boolean hasStrictInput,
       List<InputBinding> inputBindings,
       RelationAccess access)
@@ -129,6 +130,26 @@ public sealed interface BoundStatement {
       implements BoundStatement {}
 
   record SetComment(Comment comment) implements BoundStatement {}
+
+  /** The connector checks {@code options}, which lack those that the other components stand for. */
+  record CreateSink(
+      String name,
+      boolean isIfNotExists,
+      Relation.View view,
+      String connector,
+      List<Integer> keyPositions,
+      boolean hasSnapshot,
+      Map<String, String> options)
+      implements BoundStatement {}
+
+  /** The caller resolves the name. */
+  record ResumeSink(String name, boolean isIfExists) implements BoundStatement {}
+
+  /** The caller resolves the names. */
+  record DropSinks(List<String> names, boolean isIfExists) implements BoundStatement {}
+
+  /** {@code retentionMillis} is 0 to store no changes. */
+  record RetainChanges(Relation.View view, long retentionMillis) implements BoundStatement {}
 
   record SetErrorPolicy(Relation.View view, boolean skipsFailingRows) implements BoundStatement {}
 

@@ -113,6 +113,7 @@ final class DefinitionBinder {
     long stateLimitBytes = options.takeSize("state_limit");
     long freshnessMillis = parseFreshness(options.takeText("freshness"));
     boolean allowsRemovedRows = options.takeBoolean("allow_removed_rows");
+    long retainedChangeMillis = SinkBinder.takeRetention(options, context.getZone());
     if (create.isReplace() && create.isIfNotExists()) {
       throw createSyntaxError("OR REPLACE cannot be combined with IF NOT EXISTS");
     }
@@ -135,6 +136,7 @@ final class DefinitionBinder {
             ? null
             : (Relation.View) checkKind(existing, create.name(), RelationKind.MATERIALIZED_VIEW),
         allowsRemovedRows,
+        retainedChangeMillis,
         context.hasStrictInput(),
         context.listInitialBindings(),
         context.addInputs(existing == null ? access : existing.getAccess()));
@@ -228,6 +230,11 @@ final class DefinitionBinder {
           view.withAcceptedPlannerVersion(isAllowed ? DataflowPlan.PLANNER_VERSION : 0),
           List.of(),
           List.of());
+    }
+    if (relation instanceof Relation.View view
+        && hasOnlyOption(alter.options(), "retain_changes")) {
+      return new BoundStatement.RetainChanges(
+          view, alter.isReset() ? 0 : SinkBinder.takeRetention(options, context.getZone()));
     }
     if (relation instanceof Relation.View view && hasOnlyOption(alter.options(), "on_error")) {
       return new BoundStatement.SetErrorPolicy(

@@ -5,6 +5,7 @@ import io.termflow.core.TermflowException;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.value.Utf8;
 import io.termflow.dataflow.value.ValueFormat;
+import io.termflow.protocol.model.KafkaOptionFormat;
 import io.termflow.protocol.model.KafkaSource;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.TimestampUnit;
@@ -22,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 final class KafkaOptions {
   private static final int DEFAULT_READER_COUNT = 2;
   private static final int MAX_READER_COUNT = 64;
-  private static final String SERVER = "[\\w.\\[\\]:-]+:\\d{1,5}";
 
   private static final List<String> BOOLEAN_VALUES = List.of("true", "false");
 
@@ -141,16 +141,9 @@ final class KafkaOptions {
     if (columns.stream().anyMatch(column -> column.defaultValue() != null)) {
       throw TermflowException.createUnsupported("a column DEFAULT on a Kafka table");
     }
-    String topic = takeMatching(options, "topic", "[\\w.-]{1,249}", "a Kafka topic name");
-    String servers =
-        takeMatching(
-            options,
-            "bootstrap_servers",
-            SERVER + "(, ?" + SERVER + "){0,99}",
-            "HOST:PORT, separated by commas");
-    String connection =
-        takeMatching(
-            options, "connection", "[\\w-]{1,100}", "a name of letters, digits, \"_\" and \"-\"");
+    String topic = KafkaOptionFormat.TOPIC.takeValue(options::takeText);
+    String servers = KafkaOptionFormat.BOOTSTRAP_SERVERS.takeValue(options::takeText);
+    String connection = KafkaOptionFormat.CONNECTION.takeValue(options::takeText);
     String format = takeMatching(options, "format", "(?i)json|csv|avro", "json, csv or avro");
     boolean isCsv = "csv".equalsIgnoreCase(format);
     String delimiter =
@@ -177,13 +170,7 @@ final class KafkaOptions {
     // A connection file names its own registry, so that no statement can redirect its password.
     boolean needsRegistry = format.equalsIgnoreCase("avro") && connection == null;
     String registryUrl =
-        needsRegistry
-            ? takeMatching(
-                options,
-                "schema_registry_url",
-                "https?://[\\w.\\[\\]:/-]{1,500}",
-                "an HTTP URL without credentials")
-            : null;
+        needsRegistry ? KafkaOptionFormat.SCHEMA_REGISTRY_URL.takeValue(options::takeText) : null;
     if (needsRegistry && registryUrl == null) {
       throw new TermflowException(
           SqlState.INVALID_PARAMETER_VALUE, "format avro needs the option \"schema_registry_url\"");
@@ -306,15 +293,8 @@ final class KafkaOptions {
         0);
   }
 
-  /** The error omits the value, which could be a misplaced secret. */
   private static @Nullable String takeMatching(
       Options options, String name, String pattern, String expected) {
-    String text = options.takeText(name);
-    if (text != null && !text.matches(pattern)) {
-      throw new TermflowException(
-          SqlState.INVALID_PARAMETER_VALUE,
-          "invalid value for option \"" + name + "\": expected " + expected);
-    }
-    return text;
+    return KafkaOptionFormat.checkValue(name, options.takeText(name), pattern, expected);
   }
 }

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The options of one statement. Reading an option consumes it, so that unknown ones remain. */
@@ -80,6 +81,13 @@ final class Options {
           throw createError(
               errorState, "option " + quoteName(name) + " requires a Boolean value, not " + list);
     };
+  }
+
+  /** Takes all options that remain; each must have one value. */
+  Map<String, String> takeRemaining() {
+    Map<String, String> remaining = new TreeMap<>();
+    List.copyOf(values.keySet()).forEach(name -> remaining.put(name, takeText(name)));
+    return remaining;
   }
 
   void checkAllTaken() {

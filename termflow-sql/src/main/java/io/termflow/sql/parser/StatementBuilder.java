@@ -159,6 +159,17 @@ final class StatementBuilder {
               alter.ifExists() != null,
               alter.isReset != null,
               OptionBuilder.buildOptions(alter.optionList()));
+      case PostgresParser.CreateSinkContext create ->
+          new StatementNode.CreateSink(
+              NameBuilder.buildName(create.identifier()),
+              create.ifNotExists() != null,
+              buildQualifiedName(create.qualifiedName()),
+              OptionBuilder.buildOptions(create.optionList()));
+      case PostgresParser.ResumeSinkContext resume ->
+          new StatementNode.ResumeSink(
+              NameBuilder.buildName(resume.identifier()), resume.ifExists() != null);
+      case PostgresParser.DropSinksContext drop ->
+          new StatementNode.DropSinks(buildNames(drop.identifier()), drop.ifExists() != null);
       case PostgresParser.ResumeTableContext resume ->
           new StatementNode.ResumeTable(
               buildQualifiedName(resume.qualifiedName()),

@@ -4,6 +4,8 @@ import io.termflow.connector.kafka.PartitionPosition;
 import io.termflow.coordinator.state.Change;
 import io.termflow.coordinator.state.ClusterState;
 import io.termflow.frontend.backup.BackupRecord;
+import io.termflow.frontend.changelog.ChangeFrame;
+import io.termflow.frontend.changelog.RecorderPosition;
 import io.termflow.log.merge.StateEntry;
 import io.termflow.log.state.LogCommand;
 import io.termflow.log.state.LogState;
@@ -23,6 +25,8 @@ final class StoredRoots {
   static Map<String, Class<?>> listRoots() throws ClassNotFoundException {
     return Map.ofEntries(
         Map.entry("backup-record", BackupRecord.class),
+        Map.entry("change-frame", ChangeFrame.class),
+        Map.entry("change-position", RecorderPosition.class),
         Map.entry("cluster-identity", ClusterVersion.class),
         Map.entry("coordinator-change", Change.class),
         Map.entry("coordinator-position", MembershipMessage.CoordinatorPosition.class),

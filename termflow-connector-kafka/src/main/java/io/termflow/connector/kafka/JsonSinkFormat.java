@@ -1,0 +1,78 @@
+package io.termflow.connector.kafka;
+
+import io.termflow.connector.sink.RowChanges;
+import io.termflow.connector.sink.SinkWriter;
+import io.termflow.core.batch.Batch;
+import io.termflow.core.codec.ByteWriter;
+import io.termflow.dataflow.value.Utf8;
+import io.termflow.formats.JsonRowWriter;
+import io.termflow.protocol.model.Relation;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The format {@code json}. */
+final class JsonSinkFormat implements SinkFormat {
+  private static final byte[] BEFORE = Utf8.encode("{\"before\":");
+  private static final byte[] AFTER = Utf8.encode(",\"after\":");
+  private static final byte[] NULL = Utf8.encode("null");
+
+  private final JsonRowWriter keyWriter;
+  private final JsonRowWriter rowWriter;
+  private final ByteWriter output = new ByteWriter(256);
+
+  /** What follows {@code after} in the events whose origin has {@link #suffixOffset}. */
+  private byte[] suffix = new byte[0];
+
+  private long suffixOffset = -1;
+
+  JsonSinkFormat(
+      List<Relation.ColumnDefinition> keyColumns, List<Relation.ColumnDefinition> columns) {
+    keyWriter = new JsonRowWriter(keyColumns);
+    rowWriter = new JsonRowWriter(columns);
+  }
+
+  @Override
+  public byte[] encodeKey(Batch keys, int row) {
+    output.truncate(0);
+    keyWriter.writeRow(keys, row, output);
+    return output.toByteArray();
+  }
+
+  @Override
+  public byte[] encodeRow(Batch rows, int row) {
+    output.truncate(0);
+    rowWriter.writeRow(rows, row, output);
+    return output.toByteArray();
+  }
+
+  @Override
+  public byte[] encodeEvent(
+      RowChanges changes, int row, String operation, SinkWriter.Origin origin) {
+    if (origin.offset() != suffixOffset) {
+      suffixOffset = origin.offset();
+      suffix =
+          Utf8.encode(
+              ",\"op\":\""
+                  + operation
+                  + "\",\"ts_ms\":"
+                  + origin.commitMicros() / 1000
+                  + ",\"source\":{\"epoch\":"
+                  + origin.epoch()
+                  + "}}");
+    }
+    output.truncate(0);
+    writeMember(BEFORE, changes.before(), row);
+    writeMember(AFTER, changes.after(), row);
+    output.writeRaw(suffix, 0, suffix.length);
+    return output.toByteArray();
+  }
+
+  private void writeMember(byte[] prefix, @Nullable Batch rows, int row) {
+    output.writeRaw(prefix, 0, prefix.length);
+    if (rows == null) {
+      output.writeRaw(NULL, 0, NULL.length);
+    } else {
+      rowWriter.writeRow(rows, row, output);
+    }
+  }
+}

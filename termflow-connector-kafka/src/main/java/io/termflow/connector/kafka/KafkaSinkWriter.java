@@ -1,0 +1,202 @@
+package io.termflow.connector.kafka;
+
+import io.termflow.connector.sink.RowChanges;
+import io.termflow.connector.sink.SinkContext;
+import io.termflow.connector.sink.SinkWriter;
+import io.termflow.core.budget.Reservation;
+import io.termflow.dataflow.value.Utf8;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.concurrent.atomic.AtomicReference;
+import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
+import org.apache.kafka.clients.producer.Callback;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
+
+/** Writes records and progress in the transactions of one producer epoch. */
+final class KafkaSinkWriter implements SinkWriter {
+  private static final String TRANSACTION_TIMEOUT = "transaction.timeout.ms";
+  private static final int MIN_TRANSACTION_TIMEOUT_MILLIS = 1000;
+  private static final int BUFFER_BYTES = 16 << 20;
+  private static final String EPOCH_HEADER = "termflow-epoch";
+
+  private static final Map<String, String> DEFAULTS =
+      Map.of(
+          TRANSACTION_TIMEOUT,
+          "600000",
+          "request.timeout.ms",
+          "10000",
+          "batch.size",
+          Integer.toString(256 << 10),
+          "send.buffer.bytes",
+          "-1",
+          "retry.backoff.ms",
+          "20",
+          "buffer.memory",
+          Integer.toString(BUFFER_BYTES),
+          "max.request.size",
+          Integer.toString(BUFFER_BYTES));
+
+  private final SinkTopic topic;
+  private final SinkRecordEncoder encoder;
+  private final KafkaProducer<byte[], byte[]> producer;
+
+  /** The producer keeps the buffers of its largest transaction. */
+  private final Reservation buffers;
+
+  /** A failed send otherwise shows only as the abort of later ones. */
+  private final AtomicReference<@Nullable Exception> sendFailure = new AtomicReference<>();
+
+  private final Callback callback = (_, failure) -> recordFailure(failure);
+  private int timeoutMillis;
+  private boolean isInTransaction;
+  private long transactionBytes;
+
+  KafkaSinkWriter(SinkContext context, SinkTopic topic) {
+    this.topic = topic;
+    // It reports unreachable brokers much sooner than the producer.
+    var _ = topic.findTopic();
+    encoder = new SinkRecordEncoder(context.sink(), topic);
+    producer = startProducer();
+    buffers = context.memoryBudget().createReservation("sink_buffers");
+  }
+
+  /**
+   * No request reports the longest transaction that the brokers allow, so this lowers it until they
+   * accept.
+   */
+  private KafkaProducer<byte[], byte[]> startProducer() {
+    Properties properties = topic.createProperties(DEFAULTS);
+    // Exactly-once delivery depends on these, so a file cannot override them.
+    properties.putAll(
+        Map.of(
+            "transactional.id",
+            topic.getTransactionalId(),
+            "enable.idempotence",
+            "true",
+            "acks",
+            "all"));
+    timeoutMillis = Integer.parseInt(properties.getProperty(TRANSACTION_TIMEOUT).strip());
+    while (true) {
+      properties.put(TRANSACTION_TIMEOUT, Integer.toString(timeoutMillis));
+      var started =
+          new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer());
+      try {
+        started.initTransactions();
+        return started;
+      } catch (RuntimeException failure) {
+        started.close(Duration.ZERO);
+        if (timeoutMillis <= MIN_TRANSACTION_TIMEOUT_MILLIS || !isTimeoutRefused(failure)) {
+          throw failure;
+        }
+        timeoutMillis = Math.max(MIN_TRANSACTION_TIMEOUT_MILLIS, timeoutMillis / 2);
+      }
+    }
+  }
+
+  /** The producer reports this error code only in the text of a general exception. */
+  private static boolean isTimeoutRefused(Throwable failure) {
+    return String.valueOf(failure.getMessage()).contains("transaction.max.timeout.ms")
+        || (failure.getCause() != null && isTimeoutRefused(failure.getCause()));
+  }
+
+  @Override
+  public boolean storesProgress() {
+    return true;
+  }
+
+  @Override
+  public @Nullable String readProgress() {
+    return topic.<@Nullable String>callBrokers(topic::readProgress);
+  }
+
+  @Override
+  public void writeChanges(RowChanges changes, Origin origin) {
+    List<Header> headers =
+        List.of(new RecordHeader(EPOCH_HEADER, Utf8.encode(Long.toString(origin.epoch()))));
+    Long timestampMillis = System.currentTimeMillis();
+    String name = topic.getOptions().topic();
+    runInTransaction(
+        () ->
+            encoder.encodeRecords(
+                changes,
+                origin,
+                (key, value) -> {
+                  Integer partition =
+                      key == null
+                          ? null
+                          : Utils.toPositive(Utils.murmur2(key)) % topic.getPartitionCount();
+                  var _ =
+                      producer.send(
+                          new ProducerRecord<>(
+                              name, partition, timestampMillis, key, value, headers),
+                          callback);
+                  transactionBytes +=
+                      (key == null ? 0 : key.length) + (value == null ? 0 : value.length);
+                }));
+    buffers.setReservedBytes(
+        Math.clamp(
+            transactionBytes, Math.min(buffers.getReservedBytes(), BUFFER_BYTES), BUFFER_BYTES));
+  }
+
+  @Override
+  public void commitProgress(String progress) {
+    runInTransaction(
+        () -> {
+          producer.sendOffsetsToTransaction(
+              topic.createOffsets(progress), new ConsumerGroupMetadata(topic.getGroupId()));
+          producer.commitTransaction();
+        });
+    isInTransaction = false;
+    transactionBytes = 0;
+  }
+
+  private void runInTransaction(Runnable call) {
+    topic.runOnBrokers(
+        () -> {
+          try {
+            if (!isInTransaction) {
+              topic.prepareTopic();
+              producer.beginTransaction();
+              isInTransaction = true;
+            }
+            call.run();
+          } catch (KafkaException | IllegalStateException failure) {
+            throw sendFailure.get() instanceof KafkaException first ? first : failure;
+          }
+        });
+  }
+
+  private void recordFailure(@Nullable Exception failure) {
+    if (failure != null) {
+      sendFailure.compareAndSet(null, failure);
+    }
+  }
+
+  /** The rest of the timeout is for the buffered records and the commit. */
+  @Override
+  public long getMaxTransactionMillis() {
+    return timeoutMillis / 3;
+  }
+
+  @Override
+  public void checkTarget() {
+    topic.runOnBrokers(topic::checkTopic);
+  }
+
+  @Override
+  public void close() {
+    buffers.close();
+    try (topic) {
+      topic.runOnBrokers(() -> producer.close(Duration.ZERO));
+    }
+  }
+}

@@ -1,0 +1,255 @@
+package io.termflow.connector.kafka;
+
+import io.termflow.connector.sink.SinkContext;
+import io.termflow.connector.sink.SinkStoppedException;
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Properties;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.InvalidRecordException;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.GroupIdNotFoundException;
+import org.apache.kafka.common.errors.InvalidTopicException;
+import org.apache.kafka.common.errors.RecordBatchTooLargeException;
+import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The topic of a sink, and the progress that is stored with it. The progress is the metadata of an
+ * offset in a consumer group of the sink's own. Unlike a shared progress topic, that needs no scan,
+ * and no other sink's open transaction hides it.
+ */
+final class SinkTopic implements AutoCloseable {
+  private static final int TIMEOUT_MILLIS = 5000;
+
+  /** A stored progress waits for the markers of the transaction that has written it. */
+  private static final int PROGRESS_TIMEOUT_MILLIS = 30_000;
+
+  private static final Pattern METADATA_FORMAT =
+      Pattern.compile("topic=(\\S+) partitions=([1-9]\\d{0,8}) (.*)");
+
+  private final SinkContext context;
+  private final SinkOptions options;
+  private final ClientSettings settings;
+  private final Admin admin;
+  private String topicId = "";
+
+  /** The count at the sink's start, so that added partitions move no key. */
+  private int partitionCount;
+
+  SinkTopic(SinkContext context) {
+    this.context = context;
+    options = SinkOptions.parseOptions(context.sink().options());
+    settings = options.loadSettings(context.node());
+    admin =
+        callBrokers(
+            () ->
+                Admin.create(
+                    createProperties(
+                        Map.of("request.timeout.ms", Integer.toString(TIMEOUT_MILLIS)))));
+  }
+
+  SinkOptions getOptions() {
+    return options;
+  }
+
+  SchemaRegistry createSchemaRegistry() {
+    return settings.createSchemaRegistry(options.schemaRegistryUrl(), options.topic());
+  }
+
+  int getPartitionCount() {
+    return partitionCount;
+  }
+
+  /** The connection file overrides {@code defaults}. */
+  Properties createProperties(Map<String, String> defaults) {
+    Properties properties = new Properties();
+    properties.putAll(
+        Map.of("client.id", "termflow-sink-" + context.sinkId(), "enable.metrics.push", "false"));
+    properties.putAll(defaults);
+    properties.putAll(settings.getProperties());
+    return properties;
+  }
+
+  /** A sink that is created again under its name thus fences the writers of the dropped one. */
+  String getTransactionalId() {
+    return "termflow-"
+        + HexFormat.of().toHexDigits(context.clusterId())
+        + "-"
+        + context.sink().name();
+  }
+
+  String getGroupId() {
+    return "termflow-"
+        + HexFormat.of().toHexDigits(context.clusterId())
+        + "-sink-"
+        + context.sinkId();
+  }
+
+  /** Returns null if the topic does not exist. */
+  @Nullable TopicDescription findTopic() {
+    try {
+      return await(
+              admin
+                  .describeTopics(
+                      List.of(options.topic()),
+                      new DescribeTopicsOptions().timeoutMs(TIMEOUT_MILLIS))
+                  .allTopicNames())
+          .get(options.topic());
+    } catch (UnknownTopicOrPartitionException _) {
+      return null;
+    }
+  }
+
+  /** Follows the fencing. Creates the topic for a sink without progress. */
+  @Nullable String readProgress() {
+    OffsetAndMetadata stored =
+        await(
+                admin
+                    .listConsumerGroupOffsets(
+                        getGroupId(),
+                        new ListConsumerGroupOffsetsOptions()
+                            .requireStable(true)
+                            .timeoutMs(PROGRESS_TIMEOUT_MILLIS))
+                    .partitionsToOffsetAndMetadata())
+            .get(new TopicPartition(options.topic(), 0));
+    if (stored == null) {
+      return null;
+    }
+    Matcher fields = METADATA_FORMAT.matcher(stored.metadata());
+    if (!fields.matches()) {
+      return stored.metadata();
+    }
+    topicId = fields.group(1);
+    partitionCount = Integer.parseInt(fields.group(2));
+    checkTopic();
+    return fields.group(3);
+  }
+
+  /** Creates the topic, unless it exists or the sink has a progress in it. */
+  void prepareTopic() {
+    if (partitionCount > 0) {
+      return;
+    }
+    TopicDescription topic = findTopic();
+    if (topic != null) {
+      topicId = topic.topicId().toString();
+      partitionCount = topic.partitions().size();
+      return;
+    }
+    var created =
+        admin.createTopics(
+            List.of(
+                new NewTopic(
+                        options.topic(),
+                        Optional.ofNullable(options.partitionCount()),
+                        Optional.empty())
+                    .configs(
+                        options.envelope() == SinkOptions.Envelope.UPSERT
+                            ? Map.of("cleanup.policy", "compact")
+                            : Map.of())));
+    topicId = await(created.topicId(options.topic())).toString();
+    partitionCount = await(created.numPartitions(options.topic()));
+  }
+
+  Map<TopicPartition, OffsetAndMetadata> createOffsets(String progress) {
+    return Map.of(
+        new TopicPartition(options.topic(), 0),
+        new OffsetAndMetadata(
+            0, "topic=" + topicId + " partitions=" + partitionCount + " " + progress));
+  }
+
+  /** A broker that has just started can lack a topic, so only another id stops the sink. */
+  void checkTopic() {
+    TopicDescription topic = findTopic();
+    if (topic == null) {
+      throw new KafkaException("the topic does not exist");
+    } else if (!topic.topicId().toString().equals(topicId)) {
+      throw new SinkStoppedException(
+          "topic \""
+              + options.topic()
+              + "\" was created again, and lacks the records that the sink had delivered; drop the sink and create it again");
+    }
+  }
+
+  void releaseSink() {
+    await(admin.fenceProducers(List.of(getTransactionalId())).all());
+    try {
+      await(admin.deleteConsumerGroups(List.of(getGroupId())).all());
+    } catch (GroupIdNotFoundException _) {
+      // The sink has never committed, or another frontend has deleted its group.
+    }
+  }
+
+  void runOnBrokers(Runnable call) {
+    callBrokers(
+        () -> {
+          call.run();
+          return true;
+        });
+  }
+
+  /** Converts the failure of {@code call} into one that names the topic and no secret. */
+  <T extends @Nullable Object> T callBrokers(Supplier<T> call) {
+    try {
+      return call.get();
+    } catch (SinkStoppedException stop) {
+      throw stop;
+    } catch (RuntimeException failure) {
+      String prefix = "cannot write to Kafka topic \"" + options.topic() + "\": ";
+      for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+        if (cause instanceof RecordTooLargeException
+            || cause instanceof RecordBatchTooLargeException) {
+          throw new SinkStoppedException(
+              prefix
+                  + "a record is too large ("
+                  + settings.describeFailure(cause)
+                  + "); raise the topic's max.message.bytes, and run ALTER SINK ... RESUME");
+        } else if (cause instanceof InvalidRecordException
+            || cause instanceof InvalidTopicException) {
+          throw new SinkStoppedException(
+              prefix
+                  + settings.describeFailure(cause)
+                  + "; correct the topic, and run ALTER SINK ... RESUME");
+        }
+      }
+      throw new TermflowException(
+          SqlState.CONNECTION_FAILURE, prefix + settings.describeFailure(failure));
+    }
+  }
+
+  private static <T extends @Nullable Object> T await(KafkaFuture<T> future) {
+    try {
+      return future.get();
+    } catch (ExecutionException failure) {
+      throw failure.getCause() instanceof KafkaException cause
+          ? cause
+          : new KafkaException(failure);
+    } catch (InterruptedException interruption) {
+      Thread.currentThread().interrupt();
+      throw new KafkaException(interruption);
+    }
+  }
+
+  @Override
+  public void close() {
+    admin.close(Duration.ZERO);
+  }
+}

@@ -1,0 +1,157 @@
+package io.termflow.coordinator.state;
+
+import static java.util.Objects.requireNonNull;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.protocol.catalog.RelationCatalog;
+import io.termflow.protocol.model.ChangeLog;
+import io.termflow.protocol.model.ChangeProgress;
+import io.termflow.protocol.model.EpochCursor;
+import io.termflow.protocol.model.Relation;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated tasks of the catalog's change logs. It keeps the epochs that they have not
+ * recorded in the views' histories, also those of a view that was replaced meanwhile.
+ */
+public final class ChangeTaskTable {
+  /** {@code successor} is the epoch that its replacement served at the switch. */
+  public record ReplacedView(Relation.View view, EpochCursor successor) {}
+
+  record Image(List<ChangeTask> tasks, List<ReplacedView> replacedViews) {}
+
+  private final RelationCatalog catalog;
+  private final RetainedEpochs retained;
+  private final Map<Long, ChangeTask> tasks = new TreeMap<>();
+  private final Map<Long, ReplacedView> replacedViews = new TreeMap<>();
+
+  ChangeTaskTable(RelationCatalog catalog, RetainedEpochs retained) {
+    this.catalog = catalog;
+    this.retained = retained;
+  }
+
+  public Collection<ChangeTask> getTasks() {
+    return Collections.unmodifiableCollection(tasks.values());
+  }
+
+  public @Nullable ChangeTask findTask(long logId) {
+    return tasks.get(logId);
+  }
+
+  /** Returns null unless a task has yet to record epochs of that replaced view. */
+  public @Nullable ReplacedView findReplacedView(long viewId) {
+    return replacedViews.get(viewId);
+  }
+
+  boolean assignTask(Change.AssignChangeTask assignment) {
+    ChangeTask task = tasks.get(assignment.logId());
+    if (task == null || task.term() != assignment.currentTerm()) {
+      return false;
+    }
+    tasks.put(task.logId(), task.assignTo(assignment.owner()));
+    return true;
+  }
+
+  boolean recordProgress(Change.RecordChangeProgress change) {
+    change
+        .reports()
+        .forEach(
+            report ->
+                tasks.computeIfPresent(
+                    report.logId(),
+                    (_, task) ->
+                        task.term() == report.term()
+                            ? task.withProgress(task.progress().mergeWith(report.progress()))
+                            : task));
+    updateFloors();
+    return true;
+  }
+
+  /** Has no effect on a sink that is not stopped, and fails for one that cannot continue. */
+  void resumeSink(long logId) {
+    ChangeTask task = requireNonNull(tasks.get(logId));
+    ChangeProgress progress = task.progress();
+    if (progress.deliveryError() != null && !progress.isDiscarded()) {
+      tasks.put(logId, task.resumeDelivery());
+    } else if (progress.recordingError() != null) {
+      throw new TermflowException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "the sink cannot be resumed: " + progress.recordingError());
+    }
+  }
+
+  /**
+   * Follows a change of the catalog.
+   *
+   * @param oldViews the materialized views before the change, by id
+   * @param getServedEpoch by view id
+   */
+  void handleCatalogChange(Map<Long, Relation.View> oldViews, LongUnaryOperator getServedEpoch) {
+    List<ChangeLog> logs = catalog.listChangeLogs();
+    if (logs.isEmpty() && tasks.isEmpty()) {
+      return;
+    }
+    Map<Long, EpochCursor> servedEpochs = new HashMap<>();
+    catalog
+        .getViewsById()
+        .forEach(
+            (id, view) ->
+                servedEpochs.put(
+                    view.getFirstViewId(), new EpochCursor(id, getServedEpoch.applyAsLong(id))));
+    for (Relation.View view : oldViews.values()) {
+      if (catalog.findRelationById(view.id()) == null
+          && servedEpochs.get(view.getFirstViewId()) instanceof EpochCursor successor) {
+        replacedViews.put(view.id(), new ReplacedView(view, successor));
+      }
+    }
+    tasks.keySet().removeIf(logId -> catalog.findChangeLog(logId) == null);
+    for (ChangeLog log : logs) {
+      tasks.computeIfAbsent(
+          log.id(), _ -> createTask(log, requireNonNull(servedEpochs.get(log.firstViewId()))));
+    }
+    updateFloors();
+  }
+
+  private static ChangeTask createTask(ChangeLog log, EpochCursor start) {
+    ChangeProgress progress = ChangeProgress.createInitial(start);
+    if (log.sink() != null && log.sink().isRestored()) {
+      progress =
+          progress.markDiscarded(
+              "the sink was restored from a backup, whose rebuilt view does not continue the epochs that the target has; drop the sink and create it again");
+    }
+    return new ChangeTask(log.id(), 0, null, start, progress, -1);
+  }
+
+  private void updateFloors() {
+    Map<Long, Long> floors = new TreeMap<>();
+    for (ChangeTask task : tasks.values()) {
+      EpochCursor cursor =
+          task.progress().recordingError() == null ? task.progress().recorded() : null;
+      while (cursor != null) {
+        floors.merge(cursor.viewId(), cursor.epoch(), Math::min);
+        ReplacedView replaced = replacedViews.get(cursor.viewId());
+        cursor = replaced == null ? null : replaced.successor();
+      }
+    }
+    replacedViews.keySet().retainAll(floors.keySet());
+    retained.setFloors(floors);
+  }
+
+  Image createImage() {
+    return new Image(List.copyOf(tasks.values()), List.copyOf(replacedViews.values()));
+  }
+
+  void loadImage(Image image) {
+    image.tasks().forEach(task -> tasks.put(task.logId(), task));
+    image.replacedViews().forEach(replaced -> replacedViews.put(replaced.view().id(), replaced));
+    updateFloors();
+  }
+}

@@ -1,0 +1,179 @@
+package io.termflow.frontend.changelog;
+
+import static java.util.Objects.requireNonNull;
+
+import io.termflow.connector.sink.RowChanges;
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.frontend.cluster.Cancellation;
+import io.termflow.frontend.cluster.ClusterGateway;
+import io.termflow.frontend.memory.MemoryPool;
+import io.termflow.protocol.message.SinkMessage.SourceEpoch;
+import io.termflow.protocol.model.ChangeLog;
+import io.termflow.protocol.model.EpochCursor;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Appends every epoch of a view to a change log, until its task ends. It needs a thread. */
+public final class ChangeRecorder {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ChangeRecorder.class);
+  private static final String REMEDY = "; drop the sink and create it again";
+
+  private final ClusterGateway cluster;
+  private final MemoryPool memoryPool;
+  private final ChangeTaskState task;
+  private final Cancellation cancellation;
+  private final ChangeLog log;
+
+  public ChangeRecorder(ClusterGateway cluster, MemoryPool memoryPool, ChangeTaskState task) {
+    this.cluster = cluster;
+    this.memoryPool = memoryPool;
+    this.task = task;
+    cancellation = task.createCancellation();
+    log = task.getLog();
+  }
+
+  public void recordChanges() {
+    while (!task.isEnded() && task.getProgress().recordingError() == null) {
+      try (MemoryPool.Reservation memory = memoryPool.createReservation()) {
+        new Session(new EpochSource(cluster, task, cancellation, memory)).recordEpochs();
+      } catch (EpochsLostException _) {
+        task.stopRecording(
+            "the view no longer has an epoch whose changes were not stored yet: all of its copies are lost, or no frontend could store changes for 10,000 epochs"
+                + REMEDY);
+      } catch (RuntimeException | OutOfMemoryError failure) {
+        TermflowException error = TermflowException.from(failure);
+        if (error.getSqlState() == SqlState.INTERNAL_ERROR) {
+          LOGGER.warn("cannot record {}", log.toTable().name(), error);
+        }
+        task.reportRecordingFailure("cannot store the view's changes: " + error.getMessage());
+        task.awaitRetry();
+      }
+    }
+  }
+
+  /** The state between two failures. */
+  private final class Session {
+    private final EpochSource source;
+    private final ChangeLogWriter writer;
+
+    /** The log has the changes up to this epoch. */
+    private EpochCursor recorded;
+
+    /** The epoch of {@link #recorded}; null before the snapshot and the view's first epoch. */
+    private @Nullable SourceEpoch recordedEpoch;
+
+    private boolean needsSnapshot;
+
+    Session(EpochSource source) {
+      this.source = source;
+      writer =
+          new ChangeLogWriter(
+              cluster, log, new ChangeLogReader(cluster, log, cancellation).readBounds());
+      EpochCursor lastStep = writer.getPosition().lastStep();
+      recorded = task.getProgress().recorded();
+      recorded = lastStep == null ? recorded : recorded.advanceTo(lastStep);
+      needsSnapshot = lastStep == null && log.sink() != null && log.sink().hasSnapshot();
+      task.publishPosition(writer.getPosition());
+    }
+
+    void recordEpochs() {
+      try (UniqueKeyCheck keys =
+          log.sink() != null && log.getMode().needsUniqueKey()
+              ? new UniqueKeyCheck(log.sink(), source, cluster.getMemoryBudget())
+              : null) {
+        SourceEpoch latest = null;
+        while (!task.isEnded() && task.getProgress().recordingError() == null) {
+          for (SourceEpoch epoch :
+              source.awaitEpochs(latest == null ? recorded : latest.getCursor(), latest == null)) {
+            latest = epoch;
+            handleEpoch(epoch, keys);
+          }
+          if (!writer.getPosition().hasConflict()) {
+            task.clearRecordingFailure();
+          }
+        }
+      }
+    }
+
+    private void handleEpoch(SourceEpoch epoch, @Nullable UniqueKeyCheck keys) {
+      if (!needsSnapshot && epoch.getCursor().equals(recorded)) {
+        recordedEpoch = epoch;
+        task.finishEpoch(writer.getPosition(), epoch);
+        // Without a snapshot, the first epoch can have duplicates, and then no change is exact.
+        if (keys != null && keys.hasDuplicate(epoch)) {
+          task.stopRecording(keys.describeDuplicate() + REMEDY);
+        }
+        return;
+      }
+      task.beginEpoch(epoch);
+      boolean isSameView = recorded.viewId() == epoch.viewId();
+      ChangeStep step =
+          new ChangeStep(
+              isSameView && !needsSnapshot ? recorded.epoch() : 0,
+              epoch.getCursor(),
+              Objects.requireNonNullElse(writer.getPosition().lastStep(), recorded),
+              epoch.clientEpoch(),
+              epoch.commitMicros(),
+              needsSnapshot);
+      if (keys != null && keys.hasDuplicate(epoch)) {
+        recordConflict(step, keys);
+        return;
+      }
+      // A subscriber cannot resume across a replacement, whose columns can also differ.
+      if (log.sink() != null || (isSameView && recordedEpoch != null)) {
+        addChanges(step, epoch);
+      }
+      if (writer.hasOpenStep()
+          || writer.getPosition().hasConflict()
+          || step.fromEpoch() == 0
+          || step.fromEpoch() + 1 != step.to().epoch()) {
+        writer.finishStep(step);
+      }
+      needsSnapshot = false;
+      recorded = epoch.getCursor();
+      recordedEpoch = epoch;
+      task.finishEpoch(writer.getPosition(), epoch);
+    }
+
+    /** The next epoch with unique keys is recorded as one step from the last such epoch. */
+    private void recordConflict(ChangeStep step, UniqueKeyCheck keys) {
+      if (!writer.getPosition().hasConflict()) {
+        writer.writeConflict(
+            step,
+            keys.describeDuplicate()
+                + "; remove one, and run ALTER SINK ... RESUME to continue at the next epoch with unique keys");
+        task.publishPosition(writer.getPosition());
+      }
+      task.reportRecordingFailure(
+          "the key is not unique: epoch " + step.clientEpoch() + " has duplicate rows");
+    }
+
+    private void addChanges(ChangeStep step, SourceEpoch epoch) {
+      List<Integer> allIndexes = EpochSource.listAllIndexes(epoch);
+      if (recordedEpoch == null) {
+        source.readChanges(
+            null,
+            epoch,
+            allIndexes,
+            rows -> {
+              writer.addChanges(step, new RowChanges(null, rows));
+              return true;
+            });
+        return;
+      }
+      List<Integer> keyIndexes =
+          log.getMode().needsUniqueKey() ? requireNonNull(log.sink()).keyIndexes() : allIndexes;
+      ChangeArranger arranger =
+          new ChangeArranger(
+              log.getMode(),
+              epoch.types(),
+              keyIndexes,
+              changes -> writer.addChanges(step, changes));
+      source.readNetChanges(recordedEpoch, epoch, keyIndexes, arranger::emitChanges);
+    }
+  }
+}

@@ -1,0 +1,18 @@
+package io.termflow.frontend.changelog;
+
+import io.termflow.protocol.model.EpochCursor;
+
+/**
+ * The two epochs between which some frames have the changes. Epochs without changes have no step.
+ *
+ * @param fromEpoch of the same view as {@code to}; 0 for the first step of a view
+ * @param previous the end of the previous step, or the start of the log
+ * @param clientEpoch {@code to} as clients see it
+ */
+public record ChangeStep(
+    long fromEpoch,
+    EpochCursor to,
+    EpochCursor previous,
+    long clientEpoch,
+    long commitMicros,
+    boolean isSnapshot) {}

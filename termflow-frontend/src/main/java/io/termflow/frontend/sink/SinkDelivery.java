@@ -1,0 +1,210 @@
+package io.termflow.frontend.sink;
+
+import io.termflow.connector.sink.RowChanges;
+import io.termflow.connector.sink.SinkContext;
+import io.termflow.connector.sink.SinkStoppedException;
+import io.termflow.connector.sink.SinkWriter;
+import io.termflow.core.TermflowException;
+import io.termflow.frontend.changelog.ChangeFrame;
+import io.termflow.frontend.changelog.ChangeLogReader;
+import io.termflow.frontend.changelog.ChangeStep;
+import io.termflow.frontend.changelog.ChangeTaskState;
+import io.termflow.frontend.changelog.RecorderPosition;
+import io.termflow.frontend.cluster.Cancellation;
+import io.termflow.frontend.cluster.ClusterGateway;
+import io.termflow.protocol.message.SinkMessage.ConfirmChangeTask;
+import io.termflow.protocol.model.ChangeProgress;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Copies a change log to its sink's target, until its task ends. It needs a thread. */
+final class SinkDelivery {
+  private static final long CHECK_INTERVAL_MILLIS = 2000;
+
+  /** While the sink catches up, a transaction takes further whole epochs for this long. */
+  private static final long BATCH_MILLIS = 100;
+
+  /** Targets can expire a progress that is not written again. */
+  private static final long REFRESH_INTERVAL_MILLIS = 60_000;
+
+  private static final String REMEDY = "; drop the sink and create it again";
+
+  private final ClusterGateway cluster;
+  private final ChangeTaskState task;
+  private final SinkContext context;
+  private final Cancellation cancellation;
+  private final ChangeLogReader reader;
+
+  SinkDelivery(ClusterGateway cluster, ChangeTaskState task, SinkContext context) {
+    this.cluster = cluster;
+    this.task = task;
+    this.context = context;
+    cancellation = task.createCancellation();
+    reader = new ChangeLogReader(cluster, task.getLog(), cancellation);
+  }
+
+  void deliverChanges() {
+    while (!task.isEnded() && !task.getProgress().isDiscarded()) {
+      try {
+        checkBacklog();
+        if (task.getProgress().deliveryError() == null && !task.getProgress().isDiscarded()) {
+          runWriter();
+        } else {
+          task.awaitFrames(Long.MAX_VALUE, CHECK_INTERVAL_MILLIS);
+        }
+      } catch (SinkStoppedException stop) {
+        task.stopDelivery(stop.getMessage());
+      } catch (RuntimeException | OutOfMemoryError failure) {
+        task.reportDeliveryFailure(TermflowException.from(failure).getMessage());
+        task.awaitRetry();
+      }
+    }
+  }
+
+  /** Reports the age and size of the backlog, also while the target is down. */
+  private void checkBacklog() {
+    ChangeLogReader.Bounds bounds = reader.readBounds();
+    task.publishPosition(bounds.position());
+    long offset = task.getProgress().deliveredOffset();
+    if (bounds.startOffset() > offset) {
+      task.discardBacklog(
+          "the log's disk ran short, so the changes that the sink had not delivered were removed"
+              + REMEDY);
+    } else if (reader.readFrame(offset, bounds.position())
+        instanceof ChangeLogReader.StoredFrame next) {
+      task.reportBacklog(next.frame());
+    }
+    reader.clearBuffer();
+  }
+
+  private void runWriter() {
+    // An old task must not fence its successor again and again.
+    confirmTerm();
+    try (SinkWriter writer =
+        callTarget(
+            () -> SinkConnectors.getConnector(context.sink().connector()).openWriter(context))) {
+      // If the term is current after the fencing, every later writer fences this one.
+      confirmTerm();
+      DeliveryProgress committed = findStart(writer);
+      commitProgress(writer, committed);
+      long commitMillis = cluster.getMonotonicMillis();
+      long checkMillis = commitMillis;
+      while (!task.isEnded()) {
+        task.awaitFrames(committed.offset(), CHECK_INTERVAL_MILLIS);
+        long nowMillis = cluster.getMonotonicMillis();
+        if (nowMillis - checkMillis >= CHECK_INTERVAL_MILLIS) {
+          runOnTarget(writer::checkTarget);
+          checkMillis = nowMillis;
+        }
+        if (task.hasBacklog() || nowMillis - commitMillis >= REFRESH_INTERVAL_MILLIS) {
+          committed = writeFrames(writer, committed);
+          commitProgress(writer, committed);
+          commitMillis = nowMillis;
+        }
+        if (!task.hasBacklog()) {
+          reader.clearBuffer();
+        }
+      }
+    }
+  }
+
+  private void confirmTerm() {
+    cluster.callCoordinator(
+        new ConfirmChangeTask(task.getLog().id(), task.getTerm()), cancellation);
+  }
+
+  /**
+   * Returns the target's progress, if this cluster has written it, and the target has lost none.
+   */
+  private DeliveryProgress findStart(SinkWriter writer) {
+    ChangeProgress known = task.getProgress();
+    if (!writer.storesProgress()) {
+      return new DeliveryProgress(
+          task.getTerm(), known.deliveredOffset(), 0, known.deliveredEpoch());
+    }
+    String text = callTarget(writer::readProgress);
+    DeliveryProgress stored =
+        text == null ? new DeliveryProgress(0, 0, 0, 0) : DeliveryProgress.parseText(text);
+    if (stored.offset() < known.deliveredOffset()) {
+      throw new SinkStoppedException(
+          "the target has lost "
+              + (text == null ? "the sink's progress" : "transactions that it had committed")
+              + ", so it is unknown which changes it has"
+              + REMEDY);
+    }
+    ChangeLogReader.Bounds bounds = reader.readBounds();
+    task.publishPosition(bounds.position());
+    if (stored.term() > task.getTerm()
+        || (stored.offset() > 0
+            && !(reader.readFrame(stored.offset() - 1, bounds.position())
+                    instanceof ChangeLogReader.StoredFrame last
+                && last.frame().recorderId() == stored.recorderId()))) {
+      throw new SinkStoppedException(
+          "the target has changes that this cluster lacks, as after a start from an older copy of its directories"
+              + REMEDY);
+    }
+    return new DeliveryProgress(
+        task.getTerm(), stored.offset(), stored.recorderId(), stored.epoch());
+  }
+
+  /** Writes whole epochs, or a part of the snapshot. Returns the progress to commit with them. */
+  private DeliveryProgress writeFrames(SinkWriter writer, DeliveryProgress committed) {
+    long startMillis = cluster.getMonotonicMillis();
+    RecorderPosition position = task.getPosition();
+    DeliveryProgress written = committed;
+    while (reader.readFrame(written.offset(), position)
+        instanceof ChangeLogReader.StoredFrame(long offset, ChangeFrame frame)) {
+      cancellation.throwIfRequested();
+      ChangeStep step = frame.step();
+      boolean isFirst = written.offset() == committed.offset();
+      if (isFirst) {
+        task.reportBacklog(frame);
+      }
+      if (frame.conflict() != null && !isFirst) {
+        break;
+      } else if (frame.conflict() != null && committed.offset() != task.getResumedOffset()) {
+        throw new SinkStoppedException(frame.conflict());
+      } else if (frame.changes() instanceof RowChanges changes) {
+        var origin =
+            new SinkWriter.Origin(
+                step.clientEpoch(), step.commitMicros(), step.isSnapshot(), offset);
+        runOnTarget(() -> writer.writeChanges(changes, origin));
+      }
+      written =
+          new DeliveryProgress(
+              task.getTerm(),
+              offset + 1,
+              frame.recorderId(),
+              frame.isStepEnd() && frame.conflict() == null ? step.clientEpoch() : written.epoch());
+      long openMillis = cluster.getMonotonicMillis() - startMillis;
+      if (frame.isStepEnd()
+          ? openMillis >= BATCH_MILLIS
+          : step.isSnapshot() && openMillis >= writer.getMaxTransactionMillis()) {
+        break;
+      }
+    }
+    return written;
+  }
+
+  private void commitProgress(SinkWriter writer, DeliveryProgress progress) {
+    runOnTarget(() -> writer.commitProgress(progress.formatText()));
+    task.reportDelivery(progress.offset(), progress.epoch());
+  }
+
+  private void runOnTarget(Runnable call) {
+    callTarget(
+        () -> {
+          call.run();
+          return true;
+        });
+  }
+
+  private <T extends @Nullable Object> T callTarget(Supplier<T> call) {
+    task.beginTargetCall();
+    try {
+      return call.get();
+    } finally {
+      task.endTargetCall();
+    }
+  }
+}
