@@ -102,6 +102,22 @@ def test_backlog_yields_to_tables_on_a_short_disk(start_cluster: StartCluster, r
     assert str(cluster.try_sql(f"ALTER SINK {sink.name} RESUME")).startswith("ERROR 55000")
 
 
+def test_duplicate_key_is_resumed_after_a_restart_and_a_replacement(
+    start_cluster: StartCluster, kafka: KafkaBroker, reader: TopicReader
+) -> None:
+    cluster = start_cluster()
+    create_view(cluster, "SELECT id % 10 AS id, amount FROM t")
+    sink = create_sink(cluster, kafka, reader, "key = 'id'")
+    run_epochs(cluster, "INSERT INTO t VALUES (1, 10), (2, 20)", "INSERT INTO t VALUES (11, 11)")
+    sink.wait_for_stop()
+    run_epochs(cluster, "DELETE FROM t WHERE id = 2")
+    sink.wait_for_status("lag_ms > 4000")
+    cluster.restart()
+    run_epochs(cluster, "CREATE OR REPLACE MATERIALIZED VIEW v AS TABLE t", f"ALTER SINK {sink.name} RESUME")
+    pairs = [(record.parse_key(), record.parse_value()) for record in sink.read_records(lambda records: len(records) > 3)]
+    assert pairs[2:] == [create_upsert(2, None), create_upsert(11, 11)]
+
+
 def test_restored_sink_is_stopped(
     start_cluster: StartCluster, cluster: LocalCluster, kafka: KafkaBroker, reader: TopicReader, tmp_path: Path
 ) -> None:

@@ -3,6 +3,7 @@ package io.termflow.coordinator;
 import io.termflow.coordinator.state.Change;
 import io.termflow.coordinator.state.ClusterState;
 import io.termflow.coordinator.state.EpochHistory;
+import io.termflow.coordinator.state.NeededEpochs;
 import io.termflow.coordinator.state.Proposer;
 import io.termflow.coordinator.state.ViewRecord;
 import java.util.ArrayList;
@@ -42,10 +43,10 @@ final class HistoryLimiter {
           Math.max(
               ChangeRequests.MAX_SEPARATE_EPOCH_COUNT,
               epochCount * shareBytes / history.byteCount());
-      long floor = state.getRetainedEpochs().getFloor(history.viewId());
+      NeededEpochs needed = state.getRetainedEpochs().getNeededEpochs(history.viewId());
       List<Long> epochs =
           history.epochs().listUnusedEpochs(Math.max(0, epochCount - keptCount)).stream()
-              .filter(epoch -> epoch < floor)
+              .filter(epoch -> !needed.containsEpoch(epoch))
               .toList();
       if (!epochs.isEmpty()) {
         proposer.proposeChange(new Change.RemoveFromHistory(history.viewId(), epochs), _ -> {});

@@ -91,7 +91,7 @@ final class KafkaBenchmark {
     sql.execute("DROP TABLE events");
   }
 
-  private static double getCpuSeconds(LocalCluster cluster, String nodeId) {
+  static double getCpuSeconds(LocalCluster cluster, String nodeId) {
     return ProcessHandle.of(cluster.findProcess(nodeId).orElseThrow().id())
             .orElseThrow()
             .info()

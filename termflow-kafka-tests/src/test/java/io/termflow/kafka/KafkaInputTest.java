@@ -455,6 +455,30 @@ final class KafkaInputTest {
   }
 
   @Test
+  void sinkRecoversFromAWrongPasswordWithoutRevealingIt() throws Exception {
+    writeConnectionFiles(broker.createSecureSettings("password=\"wrong-horse\""));
+    sql.execute(
+        """
+        CREATE TABLE parcels (id integer PRIMARY KEY);
+        INSERT INTO parcels VALUES (7);
+        CREATE MATERIALIZED VIEW open_parcels AS TABLE parcels;
+        CREATE SINK parcels FROM open_parcels WITH (connector = 'kafka', connection = 'secure', topic = 'parcels', key = 'id')
+        """);
+    sql.waitForResult(
+        "SELECT state, last_error LIKE '%Authentication failed%' FROM termflow.sinks", "FAILING|t");
+    assertFalse(sql.execute("TABLE termflow.sinks").contains("horse"));
+    writeConnectionFiles(broker.createSecureSettings("password=\"" + TestBroker.PASSWORD + "\""));
+    sql.waitForResult("SELECT state, delivered_epoch > 0 FROM termflow.sinks", "RUNNING|t");
+    sql.execute(
+        "CREATE TABLE parcels_copy (id integer) WITH (connector = 'kafka', connection = 'secure', topic = 'parcels', format = 'json')");
+    sql.waitForResult("TABLE parcels_copy", "7");
+    for (String frontend : FRONTENDS) {
+      assertFalse(Files.readString(cluster.getLogFile(frontend)).contains("horse"));
+    }
+    sql.execute("DROP TABLE parcels, parcels_copy CASCADE");
+  }
+
+  @Test
   void deletedLostAndReplacedRecordsAreReported() throws Exception {
     String errors =
         "SELECT kind, first_offset, end_offset FROM termflow.kafka_errors WHERE table_name = 'gaps' ORDER BY detected_at";

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param term rises with each assignment
  * @param owner a frontend; null while the task waits for one
- * @param start the epoch at which the log was created
+ * @param start the epoch after which the log has all changes
  * @param resumedOffset where the sink stood at its latest RESUME, or -1
  */
 public record ChangeTask(
@@ -36,5 +36,11 @@ public record ChangeTask(
         start,
         progress.withDeliveryError(null),
         progress.deliveredOffset());
+  }
+
+  /** After a lost epoch, the changes for subscribers begin again. */
+  ChangeTask restartAt(EpochCursor newStart) {
+    return new ChangeTask(
+        logId, term + 1, owner, newStart, ChangeProgress.createInitial(newStart), resumedOffset);
   }
 }

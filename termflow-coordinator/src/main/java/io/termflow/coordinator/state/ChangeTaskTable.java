@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -30,10 +31,14 @@ public final class ChangeTaskTable {
 
   private final RelationCatalog catalog;
   private final RetainedEpochs retained;
+  private final LongUnaryOperator getServedEpoch;
   private final Map<Long, ChangeTask> tasks = new TreeMap<>();
   private final Map<Long, ReplacedView> replacedViews = new TreeMap<>();
 
-  ChangeTaskTable(RelationCatalog catalog, RetainedEpochs retained) {
+  /** {@code getServedEpoch} takes a view id. */
+  ChangeTaskTable(
+      RelationCatalog catalog, RetainedEpochs retained, LongUnaryOperator getServedEpoch) {
+    this.getServedEpoch = getServedEpoch;
     this.catalog = catalog;
     this.retained = retained;
   }
@@ -61,18 +66,32 @@ public final class ChangeTaskTable {
   }
 
   boolean recordProgress(Change.RecordChangeProgress change) {
-    change
-        .reports()
-        .forEach(
-            report ->
-                tasks.computeIfPresent(
-                    report.logId(),
-                    (_, task) ->
-                        task.term() == report.term()
-                            ? task.withProgress(task.progress().mergeWith(report.progress()))
-                            : task));
-    updateFloors();
+    for (Change.RecordChangeProgress.TaskProgress report : change.reports()) {
+      ChangeTask task = tasks.get(report.logId());
+      if (task == null || task.term() != report.term()) {
+        continue;
+      }
+      ChangeLog log = requireNonNull(catalog.findChangeLog(task.logId()));
+      tasks.put(
+          task.logId(),
+          log.sink() == null && report.progress().recordingError() != null
+              ? task.restartAt(requireNonNull(listServedEpochs().get(log.firstViewId())))
+              : task.withProgress(task.progress().mergeWith(report.progress())));
+    }
+    updateNeededEpochs();
     return true;
+  }
+
+  /** Returns the served epoch of each view, by {@link Relation.View#getFirstViewId}. */
+  private Map<Long, EpochCursor> listServedEpochs() {
+    Map<Long, EpochCursor> servedEpochs = new HashMap<>();
+    catalog
+        .getViewsById()
+        .forEach(
+            (id, view) ->
+                servedEpochs.put(
+                    view.getFirstViewId(), new EpochCursor(id, getServedEpoch.applyAsLong(id))));
+    return servedEpochs;
   }
 
   /** Has no effect on a sink that is not stopped, and fails for one that cannot continue. */
@@ -92,20 +111,13 @@ public final class ChangeTaskTable {
    * Follows a change of the catalog.
    *
    * @param oldViews the materialized views before the change, by id
-   * @param getServedEpoch by view id
    */
-  void handleCatalogChange(Map<Long, Relation.View> oldViews, LongUnaryOperator getServedEpoch) {
+  void handleCatalogChange(Map<Long, Relation.View> oldViews) {
     List<ChangeLog> logs = catalog.listChangeLogs();
     if (logs.isEmpty() && tasks.isEmpty()) {
       return;
     }
-    Map<Long, EpochCursor> servedEpochs = new HashMap<>();
-    catalog
-        .getViewsById()
-        .forEach(
-            (id, view) ->
-                servedEpochs.put(
-                    view.getFirstViewId(), new EpochCursor(id, getServedEpoch.applyAsLong(id))));
+    Map<Long, EpochCursor> servedEpochs = listServedEpochs();
     for (Relation.View view : oldViews.values()) {
       if (catalog.findRelationById(view.id()) == null
           && servedEpochs.get(view.getFirstViewId()) instanceof EpochCursor successor) {
@@ -117,7 +129,7 @@ public final class ChangeTaskTable {
       tasks.computeIfAbsent(
           log.id(), _ -> createTask(log, requireNonNull(servedEpochs.get(log.firstViewId()))));
     }
-    updateFloors();
+    updateNeededEpochs();
   }
 
   private static ChangeTask createTask(ChangeLog log, EpochCursor start) {
@@ -130,19 +142,26 @@ public final class ChangeTaskTable {
     return new ChangeTask(log.id(), 0, null, start, progress, -1);
   }
 
-  private void updateFloors() {
-    Map<Long, Long> floors = new TreeMap<>();
+  private void updateNeededEpochs() {
+    Map<Long, NeededEpochs> needed = new TreeMap<>();
     for (ChangeTask task : tasks.values()) {
-      EpochCursor cursor =
-          task.progress().recordingError() == null ? task.progress().recorded() : null;
-      while (cursor != null) {
-        floors.merge(cursor.viewId(), cursor.epoch(), Math::min);
+      if (task.progress().recordingError() != null) {
+        continue;
+      }
+      EpochCursor recorded = task.progress().recorded();
+      needed.merge(
+          recorded.viewId(),
+          new NeededEpochs(Long.MAX_VALUE, Set.of(recorded.epoch())),
+          NeededEpochs::mergeWith);
+      for (EpochCursor cursor = task.progress().checked(); cursor != null; ) {
+        needed.merge(
+            cursor.viewId(), new NeededEpochs(cursor.epoch(), Set.of()), NeededEpochs::mergeWith);
         ReplacedView replaced = replacedViews.get(cursor.viewId());
         cursor = replaced == null ? null : replaced.successor();
       }
     }
-    replacedViews.keySet().retainAll(floors.keySet());
-    retained.setFloors(floors);
+    replacedViews.keySet().retainAll(needed.keySet());
+    retained.setNeededEpochs(needed);
   }
 
   Image createImage() {
@@ -152,6 +171,6 @@ public final class ChangeTaskTable {
   void loadImage(Image image) {
     image.tasks().forEach(task -> tasks.put(task.logId(), task));
     image.replacedViews().forEach(replaced -> replacedViews.put(replaced.view().id(), replaced));
-    updateFloors();
+    updateNeededEpochs();
   }
 }

@@ -79,7 +79,9 @@ public final class ClusterState {
   private final VersionState versions = new VersionState(nodes);
   private final ResetHistory resets = new ResetHistory();
   private final RetainedEpochs retainedEpochs = new RetainedEpochs();
-  private final ChangeTaskTable changeTasks = new ChangeTaskTable(catalog, retainedEpochs);
+  private final ChangeTaskTable changeTasks =
+      new ChangeTaskTable(
+          catalog, retainedEpochs, id -> retainedEpochs.getServedEpoch(getView(id)));
   private final LeaderHistory leaders = new LeaderHistory();
   private final FormerViewNames formerNames = new FormerViewNames();
 
@@ -450,7 +452,7 @@ public final class ClusterState {
     if (request.tracksViewNames()) {
       formerNames.handleChange(oldViews, subscribedIds, catalog);
     }
-    changeTasks.handleCatalogChange(oldViews, id -> retainedEpochs.getServedEpoch(getView(id)));
+    changeTasks.handleCatalogChange(oldViews);
     nodes.getLogLayout().updateTables(catalog);
     recentResponses.put(request.requestId(), new CatalogChanged(catalog.getVersion(), relationId));
     if (recentResponses.size() > MAX_RECENT_COUNT) {

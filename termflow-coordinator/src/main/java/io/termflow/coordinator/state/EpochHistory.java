@@ -132,14 +132,14 @@ public final class EpochHistory {
   }
 
   /**
-   * Adds the latest epoch, and removes those that have expired when it was superseded. The epochs
-   * from {@code floor} on expire only by their count. Without {@code hasSubscriber}, the earlier
-   * ones expire at once.
+   * Adds the latest epoch, and removes those that have expired when it was superseded. Those that
+   * are {@code needed} expire only by their count. Without {@code hasSubscriber}, the others expire
+   * at once.
    */
-  void appendEpoch(PastEpoch past, long floor, boolean hasSubscriber) {
+  void appendEpoch(PastEpoch past, NeededEpochs needed, boolean hasSubscriber) {
     putEpoch(past);
     compressTail();
-    while (!removeExpiredEpochs(past.supersededMicros(), floor, hasSubscriber)
+    while (!removeExpiredEpochs(past.supersededMicros(), needed, hasSubscriber)
         && !blocks.isEmpty()) {
       removeBlock(blocks.firstEntry().getValue()).forEach(this::putEpoch);
     }
@@ -230,7 +230,7 @@ public final class EpochHistory {
    * Removes the expired epochs of the head, and returns whether all later epochs are retained. The
    * subscriber of a renewed epoch needs the following ones too, so those expire later.
    */
-  private boolean removeExpiredEpochs(long wallMicros, long floor, boolean hasSubscriber) {
+  private boolean removeExpiredEpochs(long wallMicros, NeededEpochs needed, boolean hasSubscriber) {
     boolean followsRenewal = false;
     for (Iterator<PastEpoch> head = getHead().iterator(); head.hasNext(); ) {
       PastEpoch past = head.next();
@@ -238,7 +238,10 @@ public final class EpochHistory {
           followsRenewal ? RetainedEpochs.MAX_LAG_SECONDS : RetainedEpochs.HISTORY_SECONDS;
       boolean isExpired =
           !hasSubscriber || wallMicros - past.supersededMicros() > retentionSeconds * 1_000_000;
-      if ((isExpired && past.epoch().epoch() < floor)
+      if (past.epoch().epoch() < needed.floor() && needed.containsEpoch(past.epoch().epoch())) {
+        continue;
+      }
+      if ((isExpired && past.epoch().epoch() < needed.floor())
           || (getEpochCount() > RetainedEpochs.MAX_HISTORY_COUNT && !past.isRenewed())) {
         head.remove();
         recordRemoval(past.epoch().epoch());

@@ -73,8 +73,8 @@ public final class RetainedEpochs {
   /** The views that have a history only for their change logs. */
   private final Set<Long> unsubscribedViewIds = new TreeSet<>();
 
-  /** By view id, the oldest epoch that a change log needs. It is derived, and not in an image. */
-  private Map<Long, Long> floors = Map.of();
+  /** By view id. It is derived, and not in an image. */
+  private Map<Long, NeededEpochs> neededEpochs = Map.of();
 
   private final Map<Long, RowFailure> failures = new TreeMap<>();
   private final Map<Long, Handover> handovers = new TreeMap<>();
@@ -136,9 +136,8 @@ public final class RetainedEpochs {
     return hasHistory(viewId) && !unsubscribedViewIds.contains(viewId);
   }
 
-  /** Returns the oldest epoch of the view that a change log needs, or the maximum. */
-  public long getFloor(long viewId) {
-    return floors.getOrDefault(viewId, Long.MAX_VALUE);
+  public NeededEpochs getNeededEpochs(long viewId) {
+    return neededEpochs.getOrDefault(viewId, NeededEpochs.NONE);
   }
 
   /** Returns the view's latest epoch or one of its history, or null. */
@@ -275,16 +274,18 @@ public final class RetainedEpochs {
     unsubscribedViewIds.remove(viewId);
   }
 
-  /** Starts the histories that {@code newFloors} need, and ends those that nothing needs. */
-  void setFloors(Map<Long, Long> newFloors) {
-    floors = newFloors;
-    for (long viewId : floors.keySet()) {
+  /** Starts the histories that {@code needed} need, and ends those that nothing needs. */
+  void setNeededEpochs(Map<Long, NeededEpochs> needed) {
+    neededEpochs = needed;
+    for (long viewId : neededEpochs.keySet()) {
       if (histories.putIfAbsent(viewId, new EpochHistory()) == null) {
         unsubscribedViewIds.add(viewId);
       }
     }
-    unsubscribedViewIds.stream().filter(id -> !floors.containsKey(id)).forEach(histories::remove);
-    unsubscribedViewIds.retainAll(floors.keySet());
+    unsubscribedViewIds.stream()
+        .filter(id -> !neededEpochs.containsKey(id))
+        .forEach(histories::remove);
+    unsubscribedViewIds.retainAll(neededEpochs.keySet());
   }
 
   /** {@code previous} is the view's record before the commit of an epoch at {@code timeMicros}. */
@@ -317,7 +318,7 @@ public final class RetainedEpochs {
     if (history != null && served != null) {
       history.appendEpoch(
           new PastEpoch(view.viewId(), served.epoch(), wallMicros, false),
-          getFloor(view.viewId()),
+          getNeededEpochs(view.viewId()),
           hasSubscriber(view.viewId()));
     }
   }
@@ -329,11 +330,11 @@ public final class RetainedEpochs {
     return hasHistory(viewId);
   }
 
-  /** The history remains, with the served epoch, until {@link #setFloors} releases it. */
+  /** The history remains, with the served epoch, until {@link #setNeededEpochs} releases it. */
   void removeView(ViewRecord view, long wallMicros) {
     long viewId = view.viewId();
     pins.remove(viewId);
-    if (floors.containsKey(viewId)) {
+    if (neededEpochs.containsKey(viewId)) {
       unsubscribedViewIds.add(viewId);
       supersedeServedEpoch(view, wallMicros);
     } else {

@@ -32,7 +32,8 @@ final class EpochHistoryTest {
   @Test
   void fullHistoryIsCompressed() {
     EpochHistory history = new EpochHistory();
-    LongStream.rangeClosed(1, 12_000).forEach(n -> history.appendEpoch(createEpoch(n, n * 9973)));
+    LongStream.rangeClosed(1, 12_000)
+        .forEach(n -> history.appendEpoch(createEpoch(n, n * 9973), NeededEpochs.NONE, true));
     assertEquals(RetainedEpochs.MAX_HISTORY_COUNT, history.getEpochCount());
     assertEquals(createEpoch(2001, 0).epoch(), history.findFirstEpoch(0));
     long epochBytes = history.estimateCompressedBytes() / history.getEpochCount();
@@ -48,7 +49,7 @@ final class EpochHistoryTest {
     for (long epoch = 1; epoch < 6000; epoch += 1 + random.nextInt(2)) {
       timeMicros += random.nextInt(300) == 0 ? random.nextInt(150_000_000) : 300_000;
       long nowMicros = timeMicros;
-      history.appendEpoch(createEpoch(epoch, nowMicros));
+      history.appendEpoch(createEpoch(epoch, nowMicros), NeededEpochs.NONE, true);
       expected.put(epoch, createEpoch(epoch, nowMicros));
       // The epochs that follow an unexpired, renewed one are kept for ten minutes.
       long retentionMicros = 120_000_000;

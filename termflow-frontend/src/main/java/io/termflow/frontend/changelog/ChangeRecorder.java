@@ -12,7 +12,6 @@ import io.termflow.protocol.message.SinkMessage.SourceEpoch;
 import io.termflow.protocol.model.ChangeLog;
 import io.termflow.protocol.model.EpochCursor;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,7 +19,6 @@ import org.slf4j.LoggerFactory;
 /** Appends every epoch of a view to a change log, until its task ends. It needs a thread. */
 public final class ChangeRecorder {
   private static final Logger LOGGER = LoggerFactory.getLogger(ChangeRecorder.class);
-  private static final String REMEDY = "; drop the sink and create it again";
 
   private final ClusterGateway cluster;
   private final MemoryPool memoryPool;
@@ -40,10 +38,8 @@ public final class ChangeRecorder {
     while (!task.isEnded() && task.getProgress().recordingError() == null) {
       try (MemoryPool.Reservation memory = memoryPool.createReservation()) {
         new Session(new EpochSource(cluster, task, cancellation, memory)).recordEpochs();
-      } catch (EpochsLostException _) {
-        task.stopRecording(
-            "the view no longer has an epoch whose changes were not stored yet: all of its copies are lost, or no frontend could store changes for 10,000 epochs"
-                + REMEDY);
+      } catch (RecordingStoppedException stop) {
+        task.stopRecording(stop.getMessage() + "; drop the sink and create it again");
       } catch (RuntimeException | OutOfMemoryError failure) {
         TermflowException error = TermflowException.from(failure);
         if (error.getSqlState() == SqlState.INTERNAL_ERROR) {
@@ -85,16 +81,18 @@ public final class ChangeRecorder {
           log.sink() != null && log.getMode().needsUniqueKey()
               ? new UniqueKeyCheck(log.sink(), source, cluster.getMemoryBudget())
               : null) {
-        SourceEpoch latest = null;
-        while (!task.isEnded() && task.getProgress().recordingError() == null) {
-          for (SourceEpoch epoch :
-              source.awaitEpochs(latest == null ? recorded : latest.getCursor(), latest == null)) {
-            latest = epoch;
+        EpochCursor cursor = recorded.advanceTo(task.getProgress().checked());
+        if (!cursor.equals(recorded) && recorded.epoch() > 0 && !needsSnapshot) {
+          recordedEpoch = source.awaitEpochs(recorded, true).getFirst();
+        }
+        boolean includesCursor = true;
+        while (!task.isEnded()) {
+          for (SourceEpoch epoch : source.awaitEpochs(cursor, includesCursor)) {
+            cursor = epoch.getCursor();
+            includesCursor = false;
             handleEpoch(epoch, keys);
           }
-          if (!writer.getPosition().hasConflict()) {
-            task.clearRecordingFailure();
-          }
+          task.clearRecordingFailure();
         }
       }
     }
@@ -105,7 +103,7 @@ public final class ChangeRecorder {
         task.finishEpoch(writer.getPosition(), epoch);
         // Without a snapshot, the first epoch can have duplicates, and then no change is exact.
         if (keys != null && keys.hasDuplicate(epoch)) {
-          task.stopRecording(keys.describeDuplicate() + REMEDY);
+          throw new RecordingStoppedException(keys.describeDuplicate());
         }
         return;
       }
@@ -115,7 +113,7 @@ public final class ChangeRecorder {
           new ChangeStep(
               isSameView && !needsSnapshot ? recorded.epoch() : 0,
               epoch.getCursor(),
-              Objects.requireNonNullElse(writer.getPosition().lastStep(), recorded),
+              writer.getPosition().lastStep(),
               epoch.clientEpoch(),
               epoch.commitMicros(),
               needsSnapshot);
@@ -148,8 +146,8 @@ public final class ChangeRecorder {
                 + "; remove one, and run ALTER SINK ... RESUME to continue at the next epoch with unique keys");
         task.publishPosition(writer.getPosition());
       }
-      task.reportRecordingFailure(
-          "the key is not unique: epoch " + step.clientEpoch() + " has duplicate rows");
+      task.skipEpoch(
+          step.to(), "the key is not unique: epoch " + step.clientEpoch() + " has duplicate rows");
     }
 
     private void addChanges(ChangeStep step, SourceEpoch epoch) {

@@ -7,6 +7,7 @@ import io.termflow.protocol.message.SinkMessage.ChangeTaskReport;
 import io.termflow.protocol.message.SinkMessage.SourceEpoch;
 import io.termflow.protocol.model.ChangeLog;
 import io.termflow.protocol.model.ChangeProgress;
+import io.termflow.protocol.model.EpochCursor;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -125,6 +126,12 @@ public final class ChangeTaskState {
       undeliveredMicros = unrecordedMicros;
     }
     unrecordedMicros = 0;
+  }
+
+  /** The view need not keep the epochs between the recorded one and {@code cursor}. */
+  synchronized void skipEpoch(EpochCursor cursor, String failure) {
+    progress = progress.withChecked(cursor);
+    recordingFailure = failure;
   }
 
   synchronized void reportRecordingFailure(String failure) {

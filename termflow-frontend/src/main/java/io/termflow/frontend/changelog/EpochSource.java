@@ -59,7 +59,8 @@ final class EpochSource {
                 new AwaitSourceEpochs(task.getLog().id(), task.getTerm(), cursor, includesCursor),
                 cancellation);
         if (response.isLost()) {
-          throw new EpochsLostException();
+          throw new RecordingStoppedException(
+              "the view no longer has an epoch whose changes were not stored yet: all of its copies are lost, or no frontend could store changes for 10,000 epochs");
         }
         workers = response.workers();
         cluster.addWorkers(workers);

@@ -50,7 +50,8 @@ public final class RetainedChanges {
         next == null
             ? position.lastStep() != null && from.isBefore(position.lastStep())
             : next.frame().index() > 0
-                || (next.offset() > 0 && from.isBefore(next.frame().step().previous()));
+                || (next.frame().step().previous() instanceof EpochCursor previous
+                    && from.isBefore(previous));
     if (hasGap) {
       return from.epoch();
     }

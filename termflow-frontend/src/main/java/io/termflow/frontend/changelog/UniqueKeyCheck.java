@@ -2,8 +2,6 @@ package io.termflow.frontend.changelog;
 
 import static java.util.Objects.requireNonNull;
 
-import io.termflow.core.SqlState;
-import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Value;
 import io.termflow.core.budget.Budget;
 import io.termflow.core.budget.Reservation;
@@ -67,12 +65,11 @@ final class UniqueKeyCheck implements AutoCloseable {
   }
 
   private void reserveMemory(long byteCount) {
-    if (byteCount > budget.getCapacityBytes() / 2
-        || !reservation.tryReserveBytes(byteCount - reservation.getReservedBytes())) {
-      throw new TermflowException(
-          SqlState.OUT_OF_MEMORY,
-          "the frontend has no memory to check that the sink's key is unique; raise its --memory, or make the key the view's GROUP BY or DISTINCT ON columns");
+    if (byteCount > budget.getCapacityBytes() / 2) {
+      throw new RecordingStoppedException(
+          "the check that the key is unique needs over half of the frontend's memory; raise its --memory, or make the key the view's GROUP BY or DISTINCT ON columns");
     }
+    reservation.reserveBytes(byteCount - reservation.getReservedBytes());
   }
 
   /** Follows a call of {@link #hasDuplicate} that has returned true. */

@@ -35,6 +35,9 @@ final class SinkDelivery {
   private final Cancellation cancellation;
   private final ChangeLogReader reader;
 
+  /** The offset whose frame {@link #checkBacklog} has last reported. */
+  private long checkedOffset = -1;
+
   SinkDelivery(ClusterGateway cluster, ChangeTaskState task, SinkContext context) {
     this.cluster = cluster;
     this.task = task;
@@ -66,13 +69,15 @@ final class SinkDelivery {
     ChangeLogReader.Bounds bounds = reader.readBounds();
     task.publishPosition(bounds.position());
     long offset = task.getProgress().deliveredOffset();
-    if (bounds.startOffset() > offset) {
+    if (bounds.startOffset() > Math.max(0, offset - 1)) {
       task.discardBacklog(
           "the log's disk ran short, so the changes that the sink had not delivered were removed"
               + REMEDY);
-    } else if (reader.readFrame(offset, bounds.position())
-        instanceof ChangeLogReader.StoredFrame next) {
+    } else if (offset != checkedOffset
+        && reader.readFrame(offset, bounds.position())
+            instanceof ChangeLogReader.StoredFrame next) {
       task.reportBacklog(next.frame());
+      checkedOffset = offset;
     }
     reader.clearBuffer();
   }
