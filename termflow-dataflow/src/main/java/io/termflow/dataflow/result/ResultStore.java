@@ -65,6 +65,12 @@ public interface ResultStore {
   /** Like {@link #extendRetention}, but for good, and for as many epochs as a resume can need. */
   void retainForSubscribers();
 
+  /**
+   * Retains the epochs from {@code epoch} on, while their old rows need at most {@code maxBytes}. A
+   * change log may skip no epoch, and could not catch up if it had to read each from a checkpoint.
+   */
+  void retainUnrecordedEpochs(long epoch, long maxBytes);
+
   /** Permits discarding the versions before {@code epoch}. */
   void releaseEpochsBefore(long epoch);
 }

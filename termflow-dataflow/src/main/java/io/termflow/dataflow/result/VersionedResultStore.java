@@ -45,6 +45,8 @@ public final class VersionedResultStore implements ResultStore {
   private long extensionEndEpoch;
 
   private boolean hasSubscribers;
+  private long unrecordedEpoch = Long.MAX_VALUE;
+  private long maxUnrecordedBytes;
 
   public VersionedResultStore(ResultTable result, StateStore state) {
     this.state = state;
@@ -164,10 +166,17 @@ public final class VersionedResultStore implements ResultStore {
   }
 
   @Override
+  public void retainUnrecordedEpochs(long epoch, long maxBytes) {
+    unrecordedEpoch = epoch;
+    maxUnrecordedBytes = maxBytes;
+  }
+
+  @Override
   public void releaseEpochsBefore(long epoch) {
     while (versionsByEpoch.size() > 1
         && versionsByEpoch.firstKey() < epoch
-        && !isOldestEpochUseful()) {
+        && !isOldestEpochUseful()
+        && !isOldestEpochUnrecorded()) {
       versionsByEpoch.pollFirstEntry();
     }
     if (!versionsByEpoch.isEmpty()) {
@@ -185,6 +194,12 @@ public final class VersionedResultStore implements ResultStore {
                 .getUndoLog()
                 .getImageCapacityAfter(versionsByEpoch.firstEntry().getValue())
             <= Math.max(MIN_EXTRA_IMAGE_COUNT, result.table().getRowCount());
+  }
+
+  private boolean isOldestEpochUnrecorded() {
+    return versionsByEpoch.firstKey() >= unrecordedEpoch
+        && result.table().getUndoLog().estimateBytesAfter(versionsByEpoch.firstEntry().getValue())
+            <= maxUnrecordedBytes;
   }
 
   private long getVersion(long epoch) {

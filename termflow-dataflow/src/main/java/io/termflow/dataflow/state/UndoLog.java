@@ -20,6 +20,7 @@ public final class UndoLog {
   /** The result of {@link #findVersion} if the row id was unused. */
   public static final int ABSENT = -2;
 
+  private static final int VALUE_SAMPLE_COUNT = 32;
   private static final long SEQUENCE_MASK = 0xFFFF_FFFFL;
 
   /** The changes of one epoch. */
@@ -34,6 +35,9 @@ public final class UndoLog {
     final PagedIntStack deletedValueIds;
 
     int changeCount;
+
+    /** An estimate of the variable-length values of its images; -1 until it is needed. */
+    long valueBytes = -1;
 
     Segment(long sequence, PagedIntStack.Storage keyStorage) {
       deletedKeys = new PagedIntStack(keyStorage);
@@ -182,6 +186,36 @@ public final class UndoLog {
       pageCount += segment.sequence > version ? segment.pages.size() : 0;
     }
     return pageCount << RowStore.PAGE_BITS;
+  }
+
+  /**
+   * Returns about how much memory the images that {@code version} needs take, with their values.
+   */
+  public long estimateBytesAfter(long version) {
+    long byteCount = getImageCapacityAfter(version) * images.stride * Long.BYTES;
+    for (Segment segment : retainedSegments) {
+      if (segment.sequence > version) {
+        segment.valueBytes =
+            segment.valueBytes < 0 ? sampleValueBytes(segment) : segment.valueBytes;
+        byteCount += segment.valueBytes;
+      }
+    }
+    return byteCount;
+  }
+
+  private long sampleValueBytes(Segment segment) {
+    int step = Math.ceilDiv(segment.changeCount, VALUE_SAMPLE_COUNT);
+    long byteCount = 0;
+    for (int index = 0; index < segment.changeCount; index += step) {
+      int image = getImage(segment, index);
+      for (int column : images.bytesColumns) {
+        byteCount +=
+            isLive(image) && !images.isNull(image, column)
+                ? table.pool.getLength(images.getWord(image, column))
+                : 0;
+      }
+    }
+    return byteCount * step;
   }
 
   /** Discards the images that only versions before {@code version} need. */

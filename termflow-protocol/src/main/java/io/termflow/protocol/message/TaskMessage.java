@@ -148,6 +148,7 @@ public sealed interface TaskMessage extends Message {
    *
    * @param minRowLimit the task's row limit for this epoch is at least this
    * @param hasSubscribers whether the task should keep the recent changes of its result
+   * @param unrecordedEpoch no change log reads an earlier epoch
    * @param freshness applies to the task from this barrier on
    * @param mayBeLast whether the view can become idle after this epoch, so that no barrier follows
    */
@@ -158,20 +159,19 @@ public sealed interface TaskMessage extends Message {
       long committedEpoch,
       EpochInput input,
       long minRowLimit,
-      boolean hasSubscribers,
-      Freshness freshness,
+      boolean hasSubscribers, long unrecordedEpoch, Freshness freshness,
       boolean mayBeLast)
       implements TaskMessage {
     public Barrier(
         TaskId task, long epoch, long timeMicros, long committedEpoch, EpochInput input) {
-      this(task, epoch, timeMicros, committedEpoch, input, 0, false, Freshness.DEFAULT, false);
+      this(task, epoch, timeMicros, committedEpoch, input, 0, false, Long.MAX_VALUE, Freshness.DEFAULT, false);
     }
 
     /** Adds what is no part of the epoch's plan, and can differ when the barrier is repeated. */
     public Barrier withSettings(
         Map<Long, Integer> partitionCounts,
         long rowCount,
-        boolean isSubscribed,
+        boolean isSubscribed, long oldestEpoch,
         Freshness newFreshness,
         boolean canBeLast) {
       return new Barrier(
@@ -181,7 +181,7 @@ public sealed interface TaskMessage extends Message {
           committedEpoch,
           partitionCounts.isEmpty() ? input : input.withPartitionCounts(partitionCounts),
           rowCount,
-          isSubscribed,
+          isSubscribed, oldestEpoch,
           newFreshness,
           canBeLast);
     }

@@ -110,6 +110,11 @@ public final class WorkerMemory {
     return MemoryShares.getAdmissionLimitBytes(memoryBytes);
   }
 
+  /** Returns how much of its result's old rows a task keeps for a change log that lags. */
+  public long getUnrecordedLimitBytes() {
+    return getBudget().getCapacityBytes() / 4;
+  }
+
   public Reservation createFetchReservation() {
     return budget.createReservation(FETCH_CONSUMER);
   }

@@ -500,6 +500,11 @@ final class Task implements Scheduler.Job {
     if (barrier.hasSubscribers()) {
       state.getProgram().getResult().retainForSubscribers();
     }
+    state
+        .getProgram()
+        .getResult()
+        .retainUnrecordedEpochs(
+            barrier.unrecordedEpoch(), services.memory().getUnrecordedLimitBytes());
     state.releaseOldEpochs(committedEpoch);
     state.getProgram().beginEpoch(barrier.epoch(), barrier.timeMicros());
     return true;
