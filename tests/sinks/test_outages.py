@@ -88,6 +88,18 @@ def test_epoch_exceeds_the_memory(start_cluster: StartCluster, kafka: KafkaBroke
     assert records[-1].offset - records[0].offset == row_count - 1
 
 
+@pytest.mark.cpu_load(4)
+def test_many_sinks_share_a_small_frontend(start_cluster: StartCluster, kafka: KafkaBroker, reader: TopicReader) -> None:
+    cluster = start_cluster(heap_options={"FRONTEND": "-Xmx256m"})
+    cluster.run_sql("CREATE TABLE t (id int, note text); CREATE MATERIALIZED VIEW v AS TABLE t")
+    sinks = [create_sink(cluster, kafka, reader, "envelope = 'append', key = 'id', partitions = 6") for _ in range(30)]
+    for start in range(0, 80_000, 20_000):
+        cluster.run_sql(f"INSERT INTO t SELECT i, repeat(md5(i::text), 6) FROM generate_series({start}, {start + 19_999}) i")
+    for sink in sinks:
+        sink.wait_for_delivery()
+    assert len(sinks[-1].read_records(lambda records: len(records) >= 80_000)) == 80_000
+
+
 @pytest.mark.disk_heavy(gigabytes=1)
 def test_backlog_yields_to_tables_on_a_short_disk(start_cluster: StartCluster, reader: TopicReader) -> None:
     cluster = start_cluster(arguments=["--disk", "log=1GB"])

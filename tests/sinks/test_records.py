@@ -76,6 +76,13 @@ def test_swapped_keys_are_updates(cluster: LocalCluster, kafka: KafkaBroker, rea
     assert {record.partition for record in records} == {0, 1, 2}
 
 
+def test_null_and_json_null_are_different_keys(cluster: LocalCluster, kafka: KafkaBroker, reader: TopicReader) -> None:
+    cluster.run_sql("CREATE TABLE t (k jsonb); CREATE MATERIALIZED VIEW v AS SELECT k, count(*) FROM t GROUP BY k")
+    sink = create_sink(cluster, kafka, reader, "key = 'k'")
+    run_epochs(cluster, "INSERT INTO t VALUES ('null')", "INSERT INTO t VALUES (NULL)")
+    sink.check_pairs([({"k": None}, {"k": None, "count": 1}), ({}, {"k": None, "count": 1})])
+
+
 def create_rows_of_all_types(cluster: LocalCluster) -> None:
     cluster.run_sql(f"CREATE TABLE t ({COLUMNS}); CREATE MATERIALIZED VIEW v AS TABLE t")
     run_epochs(cluster, f"INSERT INTO t VALUES {ROWS}", "INSERT INTO t (id) VALUES (2)")

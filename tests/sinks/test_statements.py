@@ -166,3 +166,28 @@ def test_sink_of_a_view_in_a_schema(cluster: LocalCluster, kafka: KafkaBroker, r
         assert analyst.execute("TABLE termflow.sinks").fetchall() == []
     cluster.run_sql("DROP SCHEMA fleet CASCADE")
     assert list_sinks(cluster) == []
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "{sink}; INSERT INTO t VALUES (1, 1)",
+        "DROP TABLE other; {sink}; INSERT INTO t VALUES (1, 1); FLUSH",
+        "DROP TABLE t CASCADE; CREATE TABLE t (id int, amount int); CREATE MATERIALIZED VIEW v AS TABLE t; {sink};"
+        " INSERT INTO t VALUES (1, 1)",
+        "{sink}; CREATE OR REPLACE MATERIALIZED VIEW v AS TABLE t UNION ALL SELECT 1, 1",
+    ],
+    ids=["write", "flush_after_drop", "new_view", "replacement"],
+)
+def test_sink_without_snapshot_receives_the_rest_of_its_query(
+    cluster: LocalCluster, kafka: KafkaBroker, reader: TopicReader, query: str
+) -> None:
+    create_view(cluster)
+    run_epochs(cluster, "CREATE TABLE other (id int)", "INSERT INTO t VALUES (0, 0)")
+    sink = Sink(cluster, create_name(), reader)
+    query = query.format(sink=format_definition(sink.name, kafka, "envelope = 'append', snapshot = false"))
+    check_error(cluster, f"{query}; TABLE missing", "42P01")
+    check_error(cluster, f"BEGIN; {query}; COMMIT", "25001")
+    assert list_sinks(cluster) == []
+    cluster.run_sql(query)
+    sink.check_pairs([(None, {"id": 1, "amount": 1})])

@@ -6,6 +6,7 @@ import io.termflow.core.batch.Vector;
 import io.termflow.core.batch.VectorBuilder;
 import io.termflow.core.codec.ByteWriter;
 import io.termflow.core.type.DataType;
+import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.value.ArrayValue;
 import io.termflow.dataflow.value.Utf8;
 import io.termflow.dataflow.value.ValueFormat;
@@ -28,28 +29,48 @@ public final class JsonRowWriter {
   private final byte[][] prefixes;
 
   private final ValueWriter[] writers;
+  private final boolean[] omitsNull;
   private final ByteWriter scratch = new ByteWriter(64);
 
-  public JsonRowWriter(List<Relation.ColumnDefinition> columns) {
+  /**
+   * With {@code isKey}, rows that differ have different texts: a json column that is NULL is
+   * omitted.
+   */
+  public JsonRowWriter(List<Relation.ColumnDefinition> columns, boolean isKey) {
+    omitsNull = new boolean[columns.size()];
     prefixes = new byte[columns.size()][];
     writers = new ValueWriter[columns.size()];
     for (int index = 0; index < columns.size(); index++) {
       ByteWriter prefix = new ByteWriter(32);
       byte[] name = Utf8.encode(columns.get(index).name());
-      prefix.writeByte(index == 0 ? '{' : ',');
+
       writeString(name, 0, name.length, prefix);
       prefix.writeByte(':');
       prefixes[index] = prefix.toByteArray();
+      omitsNull[index] = isKey && isJson(columns.get(index).type().kind());
       writers[index] = createWriter(columns.get(index).type());
     }
   }
 
   public void writeRow(Batch batch, int row, ByteWriter output) {
+    output.writeByte('{');
+    int firstPosition = output.getLength();
     for (int column = 0; column < writers.length; column++) {
+      if (omitsNull[column] && batch.getColumn(column).isNull(row)) {
+        continue;
+      }
+      if (output.getLength() > firstPosition) {
+        output.writeByte(',');
+      }
       writeAll(prefixes[column], output);
       writeNullable(writers[column], batch.getColumn(column), row, output);
     }
     output.writeByte('}');
+  }
+
+  /** Returns whether {@code kind} has a value that is written like NULL. */
+  public static boolean isJson(TypeKind kind) {
+    return kind == TypeKind.JSON || kind == TypeKind.JSONB;
   }
 
   private ValueWriter createWriter(DataType type) {

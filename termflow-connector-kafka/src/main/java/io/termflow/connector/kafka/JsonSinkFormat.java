@@ -27,8 +27,8 @@ final class JsonSinkFormat implements SinkFormat {
 
   JsonSinkFormat(
       List<Relation.ColumnDefinition> keyColumns, List<Relation.ColumnDefinition> columns) {
-    keyWriter = new JsonRowWriter(keyColumns);
-    rowWriter = new JsonRowWriter(columns);
+    keyWriter = new JsonRowWriter(keyColumns, /* isKey= */ true);
+    rowWriter = new JsonRowWriter(columns, /* isKey= */ false);
   }
 
   @Override

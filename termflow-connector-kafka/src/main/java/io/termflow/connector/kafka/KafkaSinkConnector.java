@@ -3,6 +3,9 @@ package io.termflow.connector.kafka;
 import io.termflow.connector.sink.SinkConnector;
 import io.termflow.connector.sink.SinkContext;
 import io.termflow.connector.sink.SinkWriter;
+import io.termflow.core.TermflowException;
+import io.termflow.core.type.TypeKind;
+import io.termflow.formats.JsonRowWriter;
 import io.termflow.protocol.model.ChangeMode;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.runtime.NodeConfig;
@@ -18,12 +21,25 @@ public final class KafkaSinkConnector implements SinkConnector {
 
   @Override
   public ChangeMode checkDefinition(
-      Map<String, String> options, List<Relation.ColumnDefinition> columns, NodeConfig node) {
+      Map<String, String> options,
+      List<Relation.ColumnDefinition> columns,
+      List<Integer> keyIndexes,
+      NodeConfig node) {
     SinkOptions parsed = SinkOptions.parseOptions(options);
     ClientSettings settings = parsed.loadSettings(node);
     if (parsed.isAvro()) {
       settings.createSchemaRegistry(parsed.schemaRegistryUrl(), parsed.topic());
       AvroRowWriter.checkNames(columns);
+    } else {
+      for (int index : keyIndexes) {
+        TypeKind kind = columns.get(index).type().kind();
+        if (kind.isArray() && JsonRowWriter.isJson(kind.getElementKind())) {
+          throw TermflowException.createUnsupported(
+              "a key of type "
+                  + kind.getSqlName()
+                  + " in format json, in which NULL and JSON's null are equal,");
+        }
+      }
     }
     return switch (parsed.envelope()) {
       case UPSERT -> ChangeMode.UPSERTS;

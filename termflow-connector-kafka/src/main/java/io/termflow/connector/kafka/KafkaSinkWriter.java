@@ -3,13 +3,14 @@ package io.termflow.connector.kafka;
 import io.termflow.connector.sink.RowChanges;
 import io.termflow.connector.sink.SinkContext;
 import io.termflow.connector.sink.SinkWriter;
-import io.termflow.core.budget.Reservation;
 import io.termflow.dataflow.value.Utf8;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Properties;
 import java.util.concurrent.atomic.AtomicReference;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -34,8 +35,6 @@ final class KafkaSinkWriter implements SinkWriter {
           "600000",
           "request.timeout.ms",
           "10000",
-          "batch.size",
-          Integer.toString(256 << 10),
           "send.buffer.bytes",
           "-1",
           "retry.backoff.ms",
@@ -49,8 +48,7 @@ final class KafkaSinkWriter implements SinkWriter {
   private final SinkRecordEncoder encoder;
   private final KafkaProducer<byte[], byte[]> producer;
 
-  /** The producer keeps the buffers of its largest transaction. */
-  private final Reservation buffers;
+  private final ProducerMemory memory;
 
   /** A failed send otherwise shows only as the abort of later ones. */
   private final AtomicReference<@Nullable Exception> sendFailure = new AtomicReference<>();
@@ -58,15 +56,24 @@ final class KafkaSinkWriter implements SinkWriter {
   private final Callback callback = (_, failure) -> recordFailure(failure);
   private int timeoutMillis;
   private boolean isInTransaction;
-  private long transactionBytes;
 
   KafkaSinkWriter(SinkContext context, SinkTopic topic) {
     this.topic = topic;
     // It reports unreachable brokers much sooner than the producer.
-    var _ = topic.findTopic();
+    TopicDescription existing = topic.findTopic();
     encoder = new SinkRecordEncoder(context.sink(), topic);
-    producer = startProducer();
-    buffers = context.memoryBudget().createReservation("sink_buffers");
+    memory =
+        new ProducerMemory(
+            context.memoryBudget(),
+            existing == null
+                ? Objects.requireNonNullElse(topic.getOptions().partitionCount(), 1)
+                : existing.partitions().size());
+    try {
+      producer = startProducer();
+    } catch (RuntimeException | Error failure) {
+      memory.close();
+      throw failure;
+    }
   }
 
   /**
@@ -75,6 +82,7 @@ final class KafkaSinkWriter implements SinkWriter {
    */
   private KafkaProducer<byte[], byte[]> startProducer() {
     Properties properties = topic.createProperties(DEFAULTS);
+    properties.putIfAbsent("batch.size", Integer.toString(memory.getBatchBytes()));
     // Exactly-once delivery depends on these, so a file cannot override them.
     properties.putAll(
         Map.of(
@@ -139,12 +147,12 @@ final class KafkaSinkWriter implements SinkWriter {
                           new ProducerRecord<>(
                               name, partition, timestampMillis, key, value, headers),
                           callback);
-                  transactionBytes +=
-                      (key == null ? 0 : key.length) + (value == null ? 0 : value.length);
+                  if (!memory.tryAddRecord(
+                      (key == null ? 0 : key.length) + (value == null ? 0 : value.length))) {
+                    producer.flush();
+                    memory.recordFlush();
+                  }
                 }));
-    buffers.setReservedBytes(
-        Math.clamp(
-            transactionBytes, Math.min(buffers.getReservedBytes(), BUFFER_BYTES), BUFFER_BYTES));
   }
 
   @Override
@@ -156,7 +164,7 @@ final class KafkaSinkWriter implements SinkWriter {
           producer.commitTransaction();
         });
     isInTransaction = false;
-    transactionBytes = 0;
+    memory.recordFlush();
   }
 
   private void runInTransaction(Runnable call) {
@@ -194,7 +202,7 @@ final class KafkaSinkWriter implements SinkWriter {
 
   @Override
   public void close() {
-    buffers.close();
+    memory.close();
     try (topic) {
       topic.runOnBrokers(() -> producer.close(Duration.ZERO));
     }

@@ -15,4 +15,16 @@ public record RowChanges(@Nullable Batch before, @Nullable Batch after) {
   public Batch getLatestRows() {
     return requireNonNull(after == null ? before : after);
   }
+
+  public long estimateBytes() {
+    return (before == null ? 0 : before.estimateBytes())
+        + (after == null ? 0 : after.estimateBytes());
+  }
+
+  /** Returns the changes {@code [startRow, endRow)}. */
+  public RowChanges sliceRows(int startRow, int endRow) {
+    return new RowChanges(
+        before == null ? null : before.slice(startRow, endRow),
+        after == null ? null : after.slice(startRow, endRow));
+  }
 }

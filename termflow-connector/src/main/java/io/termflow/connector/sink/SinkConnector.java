@@ -19,7 +19,10 @@ public interface SinkConnector {
    *     snapshot}
    */
   ChangeMode checkDefinition(
-      Map<String, String> options, List<Relation.ColumnDefinition> columns, NodeConfig node);
+      Map<String, String> options,
+      List<Relation.ColumnDefinition> columns,
+      List<Integer> keyIndexes,
+      NodeConfig node);
 
   /**
    * Fences the sink's earlier writers. Like every method of the result, it blocks until the target

@@ -55,7 +55,7 @@ public final class ChangeLogReader {
 
   /**
    * Returns the first frame from {@code minOffset} on that is not abandoned, or null if {@code
-   * position} has none. Consecutive calls share their fetches.
+   * position} has none. It fetches one write at a time.
    */
   public @Nullable StoredFrame readFrame(long minOffset, RecorderPosition position) {
     long offset = position.skipAbandoned(minOffset);
@@ -69,7 +69,14 @@ public final class ChangeLogReader {
     while (buffer.isEmpty()) {
       PartitionData data =
           cluster.fetch(
-              new PartitionRead(table.id(), 0, offset, position.completeOffset(), List.of(SCAN)),
+              new PartitionRead(
+                  table.id(),
+                  0,
+                  offset,
+                  position.completeOffset(),
+                  List.of(SCAN),
+                  List.of(),
+                  /* targetRowCount= */ 1),
               cancellation);
       for (Batch batch : data.batches().getFirst()) {
         for (int row = 0; row < batch.rowCount(); row++) {

@@ -22,17 +22,19 @@ import org.jspecify.annotations.Nullable;
 /** Appends steps to a change log. After an exception, it must be replaced by a new one. */
 final class ChangeLogWriter {
   private static final String PRODUCER = "recorder";
-  private static final long WRITE_BYTES = 2 << 20;
 
   private final ClusterGateway cluster;
   private final Relation.Table table;
+  private final long writeBytes;
   private final long recorderId = ThreadLocalRandom.current().nextLong();
   private final List<List<Value>> pendingRows = new ArrayList<>();
   private long pendingBytes;
   private int frameIndex;
   private RecorderPosition position;
 
-  ChangeLogWriter(ClusterGateway cluster, ChangeLog log, ChangeLogReader.Bounds bounds) {
+  ChangeLogWriter(
+      ClusterGateway cluster, ChangeLog log, ChangeLogReader.Bounds bounds, long writeBytes) {
+    this.writeBytes = writeBytes;
     this.cluster = cluster;
     table = log.toTable();
     position = bounds.position().abandonIncompleteStep(bounds.startOffset());
@@ -47,8 +49,14 @@ final class ChangeLogWriter {
   }
 
   void addChanges(ChangeStep step, RowChanges changes) {
+    int rowCount = changes.getLatestRows().rowCount();
+    if (rowCount > 1 && changes.estimateBytes() > writeBytes) {
+      addChanges(step, changes.sliceRows(0, rowCount / 2));
+      addChanges(step, changes.sliceRows(rowCount / 2, rowCount));
+      return;
+    }
     addFrame(step, changes, null);
-    if (pendingBytes >= WRITE_BYTES) {
+    if (pendingBytes >= writeBytes) {
       writeFrames(position.lastStep(), position.completeOffset(), position.hasConflict());
     }
   }
@@ -76,7 +84,7 @@ final class ChangeLogWriter {
                 frameIndex++,
                 changes,
                 conflict),
-            changes == null ? 128 : (int) changes.getLatestRows().estimateBytes());
+            changes == null ? 128 : (int) changes.estimateBytes());
     pendingRows.add(List.of(Value.of(frame)));
     pendingBytes += frame.length;
   }

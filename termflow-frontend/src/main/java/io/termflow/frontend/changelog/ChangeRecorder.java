@@ -7,7 +7,6 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.cluster.ClusterGateway;
-import io.termflow.frontend.memory.MemoryPool;
 import io.termflow.protocol.message.SinkMessage.SourceEpoch;
 import io.termflow.protocol.model.ChangeLog;
 import io.termflow.protocol.model.EpochCursor;
@@ -21,14 +20,15 @@ public final class ChangeRecorder {
   private static final Logger LOGGER = LoggerFactory.getLogger(ChangeRecorder.class);
 
   private final ClusterGateway cluster;
-  private final MemoryPool memoryPool;
+  private final ChangeLogMemory sharedMemory;
   private final ChangeTaskState task;
   private final Cancellation cancellation;
   private final ChangeLog log;
 
-  public ChangeRecorder(ClusterGateway cluster, MemoryPool memoryPool, ChangeTaskState task) {
+  public ChangeRecorder(
+      ClusterGateway cluster, ChangeLogMemory sharedMemory, ChangeTaskState task) {
     this.cluster = cluster;
-    this.memoryPool = memoryPool;
+    this.sharedMemory = sharedMemory;
     this.task = task;
     cancellation = task.createCancellation();
     log = task.getLog();
@@ -36,7 +36,7 @@ public final class ChangeRecorder {
 
   public void recordChanges() {
     while (!task.isEnded() && task.getProgress().recordingError() == null) {
-      try (MemoryPool.Reservation memory = memoryPool.createReservation()) {
+      try (RecorderMemory memory = new RecorderMemory(sharedMemory, cluster.getReadLoop())) {
         new Session(new EpochSource(cluster, task, cancellation, memory)).recordEpochs();
       } catch (RecordingStoppedException stop) {
         task.stopRecording(stop.getMessage() + "; drop the sink and create it again");
@@ -68,7 +68,10 @@ public final class ChangeRecorder {
       this.source = source;
       writer =
           new ChangeLogWriter(
-              cluster, log, new ChangeLogReader(cluster, log, cancellation).readBounds());
+              cluster,
+              log,
+              new ChangeLogReader(cluster, log, cancellation).readBounds(),
+              sharedMemory.getWriteBytes());
       EpochCursor lastStep = writer.getPosition().lastStep();
       recorded = task.getProgress().recorded();
       recorded = lastStep == null ? recorded : recorded.advanceTo(lastStep);

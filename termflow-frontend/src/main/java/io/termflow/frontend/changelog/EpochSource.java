@@ -1,6 +1,7 @@
 package io.termflow.frontend.changelog;
 
 import io.termflow.client.read.ChangeReader;
+import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.dataflow.plan.ScanSpec;
@@ -8,7 +9,6 @@ import io.termflow.dataflow.result.NetChanges;
 import io.termflow.dataflow.state.Partitioner;
 import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.cluster.ClusterGateway;
-import io.termflow.frontend.memory.MemoryPool;
 import io.termflow.protocol.message.SinkMessage.AwaitSourceEpochs;
 import io.termflow.protocol.message.SinkMessage.SourceEpoch;
 import io.termflow.protocol.message.SinkMessage.SourceEpochs;
@@ -25,9 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the epochs of a change log's view, and their differences, on one thread. */
 final class EpochSource {
-  /** Arranging the net changes of a pass copies them twice. */
-  private static final int PASS_MEMORY_DIVISOR = 6;
-
   private static final int PASS_SPLIT_COUNT = 4;
 
   /** Changes that still exceed their share are a few huge rows. */
@@ -36,14 +33,14 @@ final class EpochSource {
   private final ClusterGateway cluster;
   private final ChangeTaskState task;
   private final Cancellation cancellation;
-  private final MemoryPool.Reservation memory;
+  private final RecorderMemory memory;
   private List<WorkerEndpoint> workers = List.of();
 
   EpochSource(
       ClusterGateway cluster,
       ChangeTaskState task,
       Cancellation cancellation,
-      MemoryPool.Reservation memory) {
+      RecorderMemory memory) {
     this.cluster = cluster;
     this.task = task;
     this.cancellation = cancellation;
@@ -126,7 +123,7 @@ final class EpochSource {
       int shareCount,
       Consumer<NetChanges> consumer) {
     NetChanges changes = new NetChanges(to.types());
-    try (var reservation = cluster.getMemoryBudget().createReservation("change_logs")) {
+    try {
       boolean fitsMemory =
           readChanges(
               from,
@@ -136,15 +133,26 @@ final class EpochSource {
                 changes.addBatch(
                     shareCount == 1 ? batch : selectShare(batch, keyIndexes, share, shareCount));
                 changes.collectGarbage();
-                reservation.setReservedBytes(changes.getMemoryBytes());
+                reserveChanges(changes.getMemoryBytes());
                 return shareCount >= MAX_PASS_COUNT
-                    || changes.getMemoryBytes() <= memory.getLimitBytes() / PASS_MEMORY_DIVISOR;
+                    || changes.getMemoryBytes() <= memory.getMaxShareBytes();
               });
       if (fitsMemory) {
-        reservation.setReservedBytes(3 * changes.getMemoryBytes());
+        reserveChanges(3 * changes.getMemoryBytes());
         consumer.accept(changes);
       }
       return fitsMemory;
+    } finally {
+      memory.finishChanges();
+    }
+  }
+
+  private void reserveChanges(long byteCount) {
+    while (!memory.tryReserveChanges(byteCount, cancellation)) {
+      awaitRetry(
+          new TermflowException(
+              SqlState.OUT_OF_MEMORY,
+              "the frontend has no memory free for the changes of an epoch"));
     }
   }
 
@@ -171,12 +179,12 @@ final class EpochSource {
     ChangeReader reader = createReader(from, to, indexes);
     try {
       while (!reader.isFinished()) {
-        memory.releaseAll();
+        memory.finishPart();
         List<Batch> batches;
         try {
           batches = cluster.readChanges(reader, cancellation);
         } catch (TermflowException failure) {
-          memory.releaseAll();
+          memory.finishPart();
           awaitRetry(failure);
           Stream.of(from, to)
               .filter(Objects::nonNull)
@@ -192,7 +200,7 @@ final class EpochSource {
       }
       return true;
     } finally {
-      memory.releaseAll();
+      memory.finishPart();
     }
   }
 

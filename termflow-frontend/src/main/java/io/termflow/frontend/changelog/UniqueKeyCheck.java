@@ -2,6 +2,8 @@ package io.termflow.frontend.changelog;
 
 import static java.util.Objects.requireNonNull;
 
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Value;
 import io.termflow.core.budget.Budget;
 import io.termflow.core.budget.Reservation;
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * deletion of one of two rows with a key would delete the other in the target.
  */
 final class UniqueKeyCheck implements AutoCloseable {
+  private static final String CONSUMER = "sink_keys";
   private static final int MAX_VALUE_LENGTH = 100;
 
   private final Sink sink;
@@ -35,7 +38,7 @@ final class UniqueKeyCheck implements AutoCloseable {
     this.sink = sink;
     this.source = source;
     this.budget = budget;
-    reservation = budget.createReservation("sink_keys");
+    reservation = budget.createReservation(CONSUMER);
   }
 
   /** Epochs must ascend. */
@@ -69,7 +72,13 @@ final class UniqueKeyCheck implements AutoCloseable {
       throw new RecordingStoppedException(
           "the check that the key is unique needs over half of the frontend's memory; raise its --memory, or make the key the view's GROUP BY or DISTINCT ON columns");
     }
-    reservation.reserveBytes(byteCount - reservation.getReservedBytes());
+    long addedBytes = byteCount - reservation.getReservedBytes();
+    if (addedBytes > 0
+        && budget.getUsedBytes(CONSUMER) + addedBytes > budget.getCapacityBytes() / 2) {
+      throw new TermflowException(
+          SqlState.OUT_OF_MEMORY, "the keys of other sinks take half of the frontend's memory");
+    }
+    reservation.reserveBytes(addedBytes);
   }
 
   /** Follows a call of {@link #hasDuplicate} that has returned true. */

@@ -4,6 +4,7 @@ import io.termflow.client.node.CoordinatorClient;
 import io.termflow.client.node.LeaderClient;
 import io.termflow.client.read.ChangeReader;
 import io.termflow.client.read.EpochClient;
+import io.termflow.client.read.PartMemory;
 import io.termflow.client.read.ViewReader;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
@@ -48,6 +49,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
@@ -182,6 +184,11 @@ public final class ClusterGateway {
     return readRows(() -> viewReader.readTasks(read, maxWholeValueCount, memory), cancellation);
   }
 
+  /** Returns the loop on which a {@link ChangeReader} runs. */
+  public Executor getReadLoop() {
+    return readLoop;
+  }
+
   /** Lets the readers of changes use {@code workers}, which are alive. */
   public void addWorkers(List<WorkerEndpoint> workers) {
     readLoop.execute(() -> viewReader.addWorkers(workers));
@@ -189,7 +196,7 @@ public final class ClusterGateway {
 
   /** {@code workers} are the live owners and holders of the step's epochs. */
   public ChangeReader createChangeReader(
-      EpochStep step, List<WorkerEndpoint> workers, ScanSpec scan, MemoryPool.Reservation memory) {
+      EpochStep step, List<WorkerEndpoint> workers, ScanSpec scan, PartMemory memory) {
     addWorkers(workers);
     return new ChangeReader(viewReader, step, scan, _ -> true, memory);
   }

@@ -38,7 +38,11 @@ final class SinkExecutor {
     checkNotReplacement(view);
     ChangeMode mode =
         SinkConnectors.getConnector(create.connector())
-            .checkDefinition(create.options(), view.columns(), execution.cluster.getConfig());
+            .checkDefinition(
+                create.options(),
+                view.columns(),
+                create.keyPositions(),
+                execution.cluster.getConfig());
     if (mode.needsUniqueKey() && create.keyPositions().isEmpty()) {
       throw new TermflowException(
           SqlState.INVALID_PARAMETER_VALUE,

@@ -3,6 +3,7 @@ package io.termflow.frontend.executor;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.client.read.ChangeReader;
+import io.termflow.client.read.PartMemory;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
@@ -255,7 +256,9 @@ final class SubscribeExecutor {
             .toList();
     renewalMillis = execution.cluster.getMonotonicMillis();
     Supplier<ChangeReader> readers =
-        () -> execution.cluster.createChangeReader(step, workers, scan, execution.memory);
+        () ->
+            execution.cluster.createChangeReader(
+                step, workers, scan, PartMemory.fromAccount(execution.memory));
     try {
       if (step.from() == null) {
         sendSnapshot(epoch, readers.get());

@@ -1,5 +1,7 @@
 package io.termflow.frontend.session;
 
+import static java.util.Objects.requireNonNull;
+
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.frontend.cluster.CatalogVersion;
@@ -10,6 +12,7 @@ import io.termflow.frontend.definition.ViewBuilder;
 import io.termflow.frontend.statement.StatementPlan;
 import io.termflow.frontend.system.SystemTables;
 import io.termflow.frontend.write.PendingWrites;
+import io.termflow.protocol.model.ChangeLog;
 import io.termflow.protocol.model.Relation;
 import io.termflow.sql.ast.UtilityStatement;
 import io.termflow.sql.binder.BoundStatement;
@@ -202,7 +205,9 @@ final class CommitPoints {
       transaction.buildViews();
       return NextStep.BIND_TO_RUNNING_VIEWS;
     }
-    return tryPublishRenames(listObservedRelations(execution)) || tryPublishColumnDrops(statement)
+    return tryPublishRenames(listObservedRelations(execution))
+            || tryPublishColumnDrops(statement)
+            || tryPublishSinks(execution)
         ? NextStep.BIND_AGAIN
         : prepareViews(execution, allowsEvaluation);
   }
@@ -237,6 +242,43 @@ final class CommitPoints {
     }
     publishRenames(relations);
     return true;
+  }
+
+  /**
+   * A sink starts at its publication, which follows the transaction's writes and replacements.
+   * Without a snapshot it would omit their changes, so it is published before such a statement.
+   */
+  private boolean tryPublishSinks(Execution execution) {
+    Relation changed =
+        switch (execution.plan.binding().statement()) {
+          case BoundStatement.Insert insert -> insert.table();
+          case BoundStatement.Update update -> update.table();
+          case BoundStatement.Delete delete -> delete.table();
+          case BoundStatement.CopyFrom copy -> copy.table();
+          case BoundStatement.CreateView create -> create.replaced();
+          case BoundStatement.SetErrorPolicy alter -> alter.view();
+          default -> null;
+        };
+    CatalogVersion catalog = execution.plan.catalog();
+    for (ChangeLog log : changed == null ? List.<ChangeLog>of() : catalog.getChangeLogs()) {
+      if (log.sink() == null
+          || log.sink().hasSnapshot()
+          || !ProvisionalIds.isProvisional(log.id())) {
+        continue;
+      }
+      Relation.View view = catalog.getViewOf(log);
+      long changedId = requireNonNull(changed).id();
+      if (Stream.concat(Stream.of(view), catalog.listUpstream(view).stream())
+          .anyMatch(relation -> relation.id() == changedId)) {
+        if (speculation.trySkipPublication()) {
+          return false;
+        }
+        publishDefinitions(
+            "sink \"" + log.sink().name() + "\" has no snapshot, and receives no changes");
+        return true;
+      }
+    }
+    return false;
   }
 
   private void publishRenames(List<Relation> relations) {

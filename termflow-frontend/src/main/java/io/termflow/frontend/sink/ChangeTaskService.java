@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.termflow.connector.sink.SinkContext;
 import io.termflow.core.TermflowException;
+import io.termflow.frontend.changelog.ChangeLogMemory;
 import io.termflow.frontend.changelog.ChangeRecorder;
 import io.termflow.frontend.changelog.ChangeTaskState;
 import io.termflow.frontend.cluster.Cancellation;
@@ -38,6 +39,7 @@ public final class ChangeTaskService {
 
   private final Services services;
   private final ClusterGateway cluster;
+  private final ChangeLogMemory memory;
   private final Map<Long, RunningTask> tasks = new HashMap<>();
 
   /** By id, the sinks of the whole cluster. */
@@ -46,6 +48,7 @@ public final class ChangeTaskService {
   private ChangeTaskService(Services services) {
     this.services = services;
     cluster = services.cluster();
+    memory = new ChangeLogMemory(cluster.getMemoryBudget());
   }
 
   public static void startThread(Services services) {
@@ -91,16 +94,15 @@ public final class ChangeTaskService {
     ChangeLog log = assignment.log();
     LOGGER.info("starting term {} of the {}", assignment.term(), log.toTable().name());
     ChangeTaskState state = new ChangeTaskState(assignment, cluster);
-    startDaemon(
-        "recorder-" + log.id(),
-        new ChangeRecorder(cluster, services.memoryPool(), state)::recordChanges);
+    startDaemon("recorder-" + log.id(), new ChangeRecorder(cluster, memory, state)::recordChanges);
     Thread delivery = null;
     if (log.sink() != null) {
       knownSinks.put(log.id(), log.sink());
       SinkContext context = createContext(clusterId, log.id(), log.sink());
       delivery =
           startDaemon(
-              "sink-" + log.id(), new SinkDelivery(cluster, state, context)::deliverChanges);
+              "sink-" + log.id(),
+              new SinkDelivery(cluster, memory, state, context)::deliverChanges);
     }
     tasks.put(log.id(), new RunningTask(state, delivery));
   }

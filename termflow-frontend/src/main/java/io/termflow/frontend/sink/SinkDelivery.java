@@ -5,7 +5,9 @@ import io.termflow.connector.sink.SinkContext;
 import io.termflow.connector.sink.SinkStoppedException;
 import io.termflow.connector.sink.SinkWriter;
 import io.termflow.core.TermflowException;
+import io.termflow.core.budget.Reservation;
 import io.termflow.frontend.changelog.ChangeFrame;
+import io.termflow.frontend.changelog.ChangeLogMemory;
 import io.termflow.frontend.changelog.ChangeLogReader;
 import io.termflow.frontend.changelog.ChangeStep;
 import io.termflow.frontend.changelog.ChangeTaskState;
@@ -27,9 +29,13 @@ final class SinkDelivery {
   /** Targets can expire a progress that is not written again. */
   private static final long REFRESH_INTERVAL_MILLIS = 60_000;
 
+  /** A fetch is held as a response and as frames, and one frame also as rows. */
+  private static final int FETCH_COPY_COUNT = 3;
+
   private static final String REMEDY = "; drop the sink and create it again";
 
   private final ClusterGateway cluster;
+  private final ChangeLogMemory memory;
   private final ChangeTaskState task;
   private final SinkContext context;
   private final Cancellation cancellation;
@@ -38,7 +44,9 @@ final class SinkDelivery {
   /** The offset whose frame {@link #checkBacklog} has last reported. */
   private long checkedOffset = -1;
 
-  SinkDelivery(ClusterGateway cluster, ChangeTaskState task, SinkContext context) {
+  SinkDelivery(
+      ClusterGateway cluster, ChangeLogMemory memory, ChangeTaskState task, SinkContext context) {
+    this.memory = memory;
     this.cluster = cluster;
     this.task = task;
     this.context = context;
@@ -91,6 +99,7 @@ final class SinkDelivery {
       // If the term is current after the fencing, every later writer fences this one.
       confirmTerm();
       DeliveryProgress committed = findStart(writer);
+      reader.clearBuffer();
       commitProgress(writer, committed);
       long commitMillis = cluster.getMonotonicMillis();
       long checkMillis = commitMillis;
@@ -102,12 +111,17 @@ final class SinkDelivery {
           checkMillis = nowMillis;
         }
         if (task.hasBacklog() || nowMillis - commitMillis >= REFRESH_INTERVAL_MILLIS) {
-          committed = writeFrames(writer, committed);
+          try (Reservation frames = memory.createReservation()) {
+            while (!frames.tryReserveBytes(FETCH_COPY_COUNT * memory.getWriteBytes())) {
+              cancellation.throwIfRequested();
+              task.awaitRetry();
+            }
+            committed = writeFrames(writer, committed);
+          } finally {
+            reader.clearBuffer();
+          }
           commitProgress(writer, committed);
           commitMillis = nowMillis;
-        }
-        if (!task.hasBacklog()) {
-          reader.clearBuffer();
         }
       }
     }
