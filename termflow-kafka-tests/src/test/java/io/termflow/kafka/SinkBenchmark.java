@@ -47,7 +47,7 @@ import org.postgresql.PGConnection;
 final class SinkBenchmark {
   private static final int RATE = Integer.getInteger("rate", 500_000);
   private static final int SECONDS = Integer.getInteger("seconds", 40);
-  private static final int WARM_UP_SECONDS = Integer.getInteger("warmup", 30);
+  private static final int WARM_UP_SECONDS = Integer.getInteger("warmup", 60);
   private static final int WORKER_COUNT = Integer.getInteger("workers", 4);
   private static final String ENVELOPE = System.getProperty("envelope", "upsert");
   private static final int KEY_COUNT = 1_000_000;
@@ -63,6 +63,7 @@ final class SinkBenchmark {
   private final NavigableMap<Long, Long> receiptMillis = new TreeMap<>();
 
   private final Map<Long, Long> recordCounts = new HashMap<>();
+  private long eventCount;
   private volatile boolean isFinished;
 
   @Test
@@ -93,10 +94,12 @@ final class SinkBenchmark {
         sql.waitForResult("SELECT state FROM termflow.sinks", "RUNNING");
         Future<?> poller = threads.submit(() -> pollEpochs(port));
         Future<Long> consumer = threads.submit(() -> consumeRecords(broker));
-        writeEvents(port, 0, WARM_UP_SECONDS);
+        for (int second = 1; second <= WARM_UP_SECONDS; second++) {
+          writeEvents(port, (int) Math.min(RATE, 3L * RATE * second / 2 / WARM_UP_SECONDS), 1);
+        }
         long startMillis = System.currentTimeMillis();
         Map<String, Double> startSeconds = measureCpuSeconds(cluster);
-        writeEvents(port, WARM_UP_SECONDS, SECONDS);
+        writeEvents(port, RATE, SECONDS);
         long endMillis = System.currentTimeMillis();
         measureCpuSeconds(cluster)
             .forEach(
@@ -114,7 +117,7 @@ final class SinkBenchmark {
             "t");
         isFinished = true;
         poller.get();
-        assertEquals((long) RATE * (WARM_UP_SECONDS + SECONDS), consumer.get());
+        assertEquals(eventCount, consumer.get());
         printDelays(startMillis, endMillis);
       } finally {
         isFinished = true;
@@ -144,13 +147,14 @@ final class SinkBenchmark {
   }
 
   /** The keys are a permutation, so no two events of an epoch cancel. */
-  private static void writeEvents(int port, int firstSecond, int seconds) throws Exception {
-    int stepCount = RATE / (1000 / STEP_MILLIS);
+  private void writeEvents(int port, int rate, int seconds) throws Exception {
+    int stepCount = rate / (1000 / STEP_MILLIS);
     long startMillis = System.currentTimeMillis();
     try (Connection connection = openConnection(port)) {
       for (int step = 0; step < seconds * 1000 / STEP_MILLIS; step++) {
         StringBuilder text = new StringBuilder();
-        long firstId = (long) firstSecond * RATE + (long) step * stepCount;
+        long firstId = eventCount;
+        eventCount += stepCount;
         for (long id = firstId; id < firstId + stepCount; id++) {
           text.append(id)
               .append('\t')

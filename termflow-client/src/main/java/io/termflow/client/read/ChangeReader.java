@@ -55,6 +55,11 @@ public final class ChangeReader {
   /** For this long after an owner's timeout, no other part or reader waits for it again. */
   private static final long SILENCE_MILLIS = 1500;
 
+  /** About how fast a holder loads a checkpoint. */
+  private static final long LOADED_BYTES_PER_MILLI = 32 << 10;
+
+  private static final long MAX_OWNER_TIMEOUT_MILLIS = 8000;
+
   private static final long RETRY_MILLIS = 3000;
   private static final long MIN_BULK_BYTES = 1 << 20;
 
@@ -80,6 +85,7 @@ public final class ChangeReader {
   private boolean hasOversizedSlices;
 
   private boolean hasUnchangedRows;
+  private boolean prefersUndoLog;
 
   /** Reads the tasks whose index satisfies {@code isSelected}. */
   public ChangeReader(
@@ -107,6 +113,15 @@ public final class ChangeReader {
   /** A view that cannot wait for the owner's timeout leaves an owner that answers no ping. */
   public void setFreshness(Freshness freshness) {
     probesOwner = freshness.getSilenceTimeoutMillis(OWNER_TIMEOUT_MILLIS) < OWNER_TIMEOUT_MILLIS;
+  }
+
+  /**
+   * For a reader that may skip no epoch. It asks for all changes of a task at once, and waits for
+   * the owner about as long as the checkpoints would take. Its memory must limit the size of a
+   * part.
+   */
+  public void preferUndoLog() {
+    prefersUndoLog = step.from() != null;
   }
 
   public boolean isFinished() {
@@ -137,7 +152,7 @@ public final class ChangeReader {
     if (slices.isEmpty()) {
       long stateBytes =
           Math.max(getStateBytes(step.from(), taskIndex), getStateBytes(step.to(), taskIndex));
-      addSlices(RowSlice.ALL, stateBytes / SLICE_STATE_BYTES);
+      addSlices(RowSlice.ALL, prefersUndoLog ? 0 : stateBytes / SLICE_STATE_BYTES);
     }
     PartRead read = new PartRead(taskIndex, slices.element(), canRetainPart);
     read.start();
@@ -305,7 +320,11 @@ public final class ChangeReader {
     }
 
     private void requestPage(String nodeId, Connection connection, Request<ResultPage> request) {
-      CompletableFuture<ResultPage> response = connection.call(request, OWNER_TIMEOUT_MILLIS);
+      long loadMillis =
+          prefersUndoLog ? 2 * getStateBytes(step.to(), taskIndex) / LOADED_BYTES_PER_MILLI : 0;
+      CompletableFuture<ResultPage> response =
+          connection.call(
+              request, Math.clamp(loadMillis, OWNER_TIMEOUT_MILLIS, MAX_OWNER_TIMEOUT_MILLIS));
       if (probesOwner) {
         views.probes.failCallOnSilence(nodeId, connection, response);
       }

@@ -379,7 +379,9 @@ final class TermDriver {
               barrier.withSettings(
                   getPartitionCounts(),
                   meter.getMinRowLimit(),
-                  context.state().getRetainedEpochs().hasSubscriber(initialView.viewId()), context.state().getRetainedEpochs().getNeededEpochs(initialView.viewId()).floor() - getView().getIdleEpochCount(),
+                  context.state().getRetainedEpochs().hasSubscriber(initialView.viewId()),
+                  context.state().getRetainedEpochs().getNeededEpochs(initialView.viewId()).floor()
+                      - getView().getIdleEpochCount(),
                   getFreshness(),
                   mayBarrierBeLast));
       case TermAction.DeployTask(int taskIndex) -> deployTask(taskIndex);

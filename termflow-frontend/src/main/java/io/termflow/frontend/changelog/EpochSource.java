@@ -177,6 +177,7 @@ final class EpochSource {
       List<Integer> indexes,
       Predicate<Batch> consumer) {
     ChangeReader reader = createReader(from, to, indexes);
+    reader.preferUndoLog();
     try {
       while (!reader.isFinished()) {
         memory.finishPart();

@@ -159,19 +159,32 @@ public sealed interface TaskMessage extends Message {
       long committedEpoch,
       EpochInput input,
       long minRowLimit,
-      boolean hasSubscribers, long unrecordedEpoch, Freshness freshness,
+      boolean hasSubscribers,
+      long unrecordedEpoch,
+      Freshness freshness,
       boolean mayBeLast)
       implements TaskMessage {
     public Barrier(
         TaskId task, long epoch, long timeMicros, long committedEpoch, EpochInput input) {
-      this(task, epoch, timeMicros, committedEpoch, input, 0, false, Long.MAX_VALUE, Freshness.DEFAULT, false);
+      this(
+          task,
+          epoch,
+          timeMicros,
+          committedEpoch,
+          input,
+          0,
+          false,
+          Long.MAX_VALUE,
+          Freshness.DEFAULT,
+          false);
     }
 
     /** Adds what is no part of the epoch's plan, and can differ when the barrier is repeated. */
     public Barrier withSettings(
         Map<Long, Integer> partitionCounts,
         long rowCount,
-        boolean isSubscribed, long oldestEpoch,
+        boolean isSubscribed,
+        long oldestEpoch,
         Freshness newFreshness,
         boolean canBeLast) {
       return new Barrier(
@@ -181,7 +194,8 @@ public sealed interface TaskMessage extends Message {
           committedEpoch,
           partitionCounts.isEmpty() ? input : input.withPartitionCounts(partitionCounts),
           rowCount,
-          isSubscribed, oldestEpoch,
+          isSubscribed,
+          oldestEpoch,
           newFreshness,
           canBeLast);
     }
