@@ -117,6 +117,7 @@ attempts. Its figures are those of the code at that time. [docs/](../docs) descr
 - [Credentials and roles](credentials-and-roles.md)
 - [Monitoring is computed on request](monitoring-on-demand.md)
 - [Logical backups](logical-backups.md)
+- [Sinks and stored changes](sinks.md)
 - [Growing and shrinking a cluster without a restore](growing-without-a-restore.md)
 
 ## Benchmarks
