@@ -51,5 +51,6 @@ ended in a loss after 10,000 epochs, and filled the workers' disks until then. I
   a quarter of its worker's budget. Beyond that the slow path remains. Applying the next epoch's chunks to a loaded result would remove it.
 - A read of changes gave up on the owner after 800 ms. On a busy worker that chose the slow path, which made the worker busier.
 - Memory was accounted for after its use. Thirty sinks then ended a frontend of 256 MB. Large reads now need one of two permits, and producers flush at a reserved window.
+- An epoch above the memory was read in one pass per share. With 600,000 updated rows and a frontend of 200 MB, that did not finish in 120 s. It is now read once, and spilled by key.
 - A sink without a snapshot started at its publication, after the writes of its own query, and omitted them.
 - SQL's NULL and JSON's `null` in a `jsonb` key had the same record key.

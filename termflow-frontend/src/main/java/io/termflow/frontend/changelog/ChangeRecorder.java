@@ -157,13 +157,7 @@ public final class ChangeRecorder {
       List<Integer> allIndexes = EpochSource.listAllIndexes(epoch);
       if (recordedEpoch == null) {
         source.readChanges(
-            null,
-            epoch,
-            allIndexes,
-            rows -> {
-              writer.addChanges(step, new RowChanges(null, rows));
-              return true;
-            });
+            null, epoch, allIndexes, rows -> writer.addChanges(step, new RowChanges(null, rows)));
         return;
       }
       List<Integer> keyIndexes =

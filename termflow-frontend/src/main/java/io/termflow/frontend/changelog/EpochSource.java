@@ -6,7 +6,6 @@ import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.dataflow.result.NetChanges;
-import io.termflow.dataflow.state.Partitioner;
 import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.cluster.ClusterGateway;
 import io.termflow.protocol.message.SinkMessage.AwaitSourceEpochs;
@@ -18,18 +17,12 @@ import io.termflow.protocol.model.WorkerEndpoint;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the epochs of a change log's view, and their differences, on one thread. */
 final class EpochSource {
-  private static final int PASS_SPLIT_COUNT = 4;
-
-  /** Changes that still exceed their share are a few huge rows. */
-  private static final int MAX_PASS_COUNT = 1 << 12;
-
   private final ClusterGateway cluster;
   private final ChangeTaskState task;
   private final Cancellation cancellation;
@@ -69,19 +62,17 @@ final class EpochSource {
   }
 
   /**
-   * Passes the columns {@code indexes} of the changed rows to {@code consumer}, until it returns
-   * false. A row can be both retracted and inserted. A null {@code from} is the empty result.
+   * Passes the columns {@code indexes} of the changed rows to {@code consumer}. A row can be both
+   * retracted and inserted. A null {@code from} is the empty result.
    */
-  boolean readChanges(
-      @Nullable SourceEpoch from,
-      SourceEpoch to,
-      List<Integer> indexes,
-      Predicate<Batch> consumer) {
+  void readChanges(
+      @Nullable SourceEpoch from, SourceEpoch to, List<Integer> indexes, Consumer<Batch> consumer) {
     if (from == null || from.viewId() == to.viewId()) {
-      return readParts(from, to, indexes, consumer);
+      readParts(from, to, indexes, consumer);
+    } else {
+      readParts(null, from, indexes, batch -> consumer.accept(batch.negateWeights()));
+      readParts(null, to, indexes, consumer);
     }
-    return readParts(null, from, indexes, batch -> consumer.test(batch.negateWeights()))
-        && readParts(null, to, indexes, consumer);
   }
 
   /**
@@ -90,58 +81,19 @@ final class EpochSource {
    */
   void readNetChanges(
       SourceEpoch from, SourceEpoch to, List<Integer> keyIndexes, Consumer<NetChanges> consumer) {
-    if (from.viewId() != to.viewId() || !createReader(from, to, List.of()).isFinished()) {
-      readShare(from, to, keyIndexes, 0, 1, consumer);
+    if (from.viewId() == to.viewId() && createReader(from, to, List.of()).isFinished()) {
+      return;
     }
-  }
-
-  private void readShare(
-      SourceEpoch from,
-      SourceEpoch to,
-      List<Integer> keyIndexes,
-      int share,
-      int shareCount,
-      Consumer<NetChanges> consumer) {
-    if (!tryReadShare(from, to, keyIndexes, share, shareCount, consumer)) {
-      for (int part = 0; part < PASS_SPLIT_COUNT; part++) {
-        readShare(
-            from,
-            to,
-            keyIndexes,
-            share + part * shareCount,
-            PASS_SPLIT_COUNT * shareCount,
-            consumer);
-      }
-    }
-  }
-
-  private boolean tryReadShare(
-      SourceEpoch from,
-      SourceEpoch to,
-      List<Integer> keyIndexes,
-      int share,
-      int shareCount,
-      Consumer<NetChanges> consumer) {
-    NetChanges changes = new NetChanges(to.types());
-    try {
-      boolean fitsMemory =
-          readChanges(
-              from,
-              to,
-              listAllIndexes(to),
-              batch -> {
-                changes.addBatch(
-                    shareCount == 1 ? batch : selectShare(batch, keyIndexes, share, shareCount));
-                changes.collectGarbage();
-                reserveChanges(changes.getMemoryBytes());
-                return shareCount >= MAX_PASS_COUNT
-                    || changes.getMemoryBytes() <= memory.getMaxShareBytes();
-              });
-      if (fitsMemory) {
-        reserveChanges(3 * changes.getMemoryBytes());
-        consumer.accept(changes);
-      }
-      return fitsMemory;
+    try (var changes =
+        new ChangeAccumulator(
+            new ChangeAccumulator.Settings(
+                to.types(),
+                keyIndexes,
+                cluster.getConfig().dataDirectory(),
+                memory.getMaxShareBytes(),
+                this::reserveChanges))) {
+      readChanges(from, to, listAllIndexes(to), changes::addBatch);
+      changes.emitShares(consumer);
     } finally {
       memory.finishChanges();
     }
@@ -160,22 +112,9 @@ final class EpochSource {
     return IntStream.range(0, epoch.types().size()).boxed().toList();
   }
 
-  private static Batch selectShare(
-      Batch batch, List<Integer> keyIndexes, int share, int shareCount) {
-    long[] hashes = Partitioner.hashRows(batch, keyIndexes);
-    int[] rows =
-        IntStream.range(0, batch.rowCount())
-            .filter(row -> Math.floorMod(hashes[row], shareCount) == share)
-            .toArray();
-    return batch.gather(rows, rows.length);
-  }
-
   /** A part that fails is read again, so that a reset does not restart a large snapshot. */
-  private boolean readParts(
-      @Nullable SourceEpoch from,
-      SourceEpoch to,
-      List<Integer> indexes,
-      Predicate<Batch> consumer) {
+  private void readParts(
+      @Nullable SourceEpoch from, SourceEpoch to, List<Integer> indexes, Consumer<Batch> consumer) {
     ChangeReader reader = createReader(from, to, indexes);
     reader.preferUndoLog();
     try {
@@ -193,13 +132,8 @@ final class EpochSource {
           continue;
         }
         task.clearRecordingFailure();
-        for (Batch batch : batches) {
-          if (batch.rowCount() > 0 && !consumer.test(batch)) {
-            return false;
-          }
-        }
+        batches.stream().filter(batch -> batch.rowCount() > 0).forEach(consumer);
       }
-      return true;
     } finally {
       memory.finishPart();
     }

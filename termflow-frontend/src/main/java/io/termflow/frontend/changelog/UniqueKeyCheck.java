@@ -60,7 +60,6 @@ final class UniqueKeyCheck implements AutoCloseable {
         keys -> {
           current.addKeys(keys);
           reserveMemory(current.getMemoryBytes());
-          return true;
         });
     counts = current;
     countedEpoch = epoch;
