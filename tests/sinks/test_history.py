@@ -40,7 +40,9 @@ class Scenario:
     def write_rows(self) -> None:
         generator = random.Random(1)
         while not self.is_finished.wait(0.02):
-            self.writes.append([(generator.randrange(KEY_COUNT), generator.randrange(100)) for _ in range(ROWS_PER_WRITE)])
+            self.writes.append(
+                [(generator.randrange(KEY_COUNT), generator.randrange(100)) for _ in range(ROWS_PER_WRITE)]
+            )
             sequence = len(self.writes)
             values = ", ".join(f"({sequence}, {key}, {amount})" for key, amount in self.writes[-1])
             for attempt in itertools.count():

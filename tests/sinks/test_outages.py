@@ -62,7 +62,9 @@ def test_snapshot_exceeds_the_transaction_timeout(
     cluster, broker = start_cluster(frontends=2, heap_options={"FRONTEND": "-Xmx300m"}), start_kafka()
     broker.kill_broker()
     with Path(broker.directory, "server.properties").open("a") as settings:
-        settings.write("\ntransaction.max.timeout.ms=1500\ntransaction.abort.timed.out.transaction.cleanup.interval.ms=100")
+        settings.write(
+            "\ntransaction.max.timeout.ms=1500\ntransaction.abort.timed.out.transaction.cleanup.interval.ms=100"
+        )
     broker.start_broker()
     create_large_view(cluster, row_count)
     with contextlib.closing(TopicReader(broker)) as reader:
@@ -89,12 +91,16 @@ def test_epoch_exceeds_the_memory(start_cluster: StartCluster, kafka: KafkaBroke
 
 
 @pytest.mark.cpu_load(4)
-def test_many_sinks_share_a_small_frontend(start_cluster: StartCluster, kafka: KafkaBroker, reader: TopicReader) -> None:
+def test_many_sinks_share_a_small_frontend(
+    start_cluster: StartCluster, kafka: KafkaBroker, reader: TopicReader
+) -> None:
     cluster = start_cluster(heap_options={"FRONTEND": "-Xmx256m"})
     cluster.run_sql("CREATE TABLE t (id int, note text); CREATE MATERIALIZED VIEW v AS TABLE t")
     sinks = [create_sink(cluster, kafka, reader, "envelope = 'append', key = 'id', partitions = 6") for _ in range(30)]
     for start in range(0, 80_000, 20_000):
-        cluster.run_sql(f"INSERT INTO t SELECT i, repeat(md5(i::text), 6) FROM generate_series({start}, {start + 19_999}) i")
+        cluster.run_sql(
+            f"INSERT INTO t SELECT i, repeat(md5(i::text), 6) FROM generate_series({start}, {start + 19_999}) i"
+        )
     for sink in sinks:
         sink.wait_for_delivery()
     assert len(sinks[-1].read_records(lambda records: len(records) >= 80_000)) == 80_000
@@ -126,7 +132,9 @@ def test_duplicate_key_is_resumed_after_a_restart_and_a_replacement(
     sink.wait_for_status("lag_ms > 4000")
     cluster.restart()
     run_epochs(cluster, "CREATE OR REPLACE MATERIALIZED VIEW v AS TABLE t", f"ALTER SINK {sink.name} RESUME")
-    pairs = [(record.parse_key(), record.parse_value()) for record in sink.read_records(lambda records: len(records) > 3)]
+    pairs = [
+        (record.parse_key(), record.parse_value()) for record in sink.read_records(lambda records: len(records) > 3)
+    ]
     assert pairs[2:] == [create_upsert(2, None), create_upsert(11, 11)]
 
 

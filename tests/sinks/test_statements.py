@@ -75,7 +75,9 @@ def test_definitions_are_atomic(cluster: LocalCluster, kafka: KafkaBroker, reade
     check_error(cluster, "SELECT 1; DROP MATERIALIZED VIEW v", "2BP01")
     run_epochs(cluster, "INSERT INTO t VALUES (1, 10)")
     sink.check_pairs([create_upsert(1, 10)])
-    cluster.run_sql(f"DROP SINK {sink.name}; DROP MATERIALIZED VIEW v; CREATE MATERIALIZED VIEW v AS TABLE t; {definition}")
+    cluster.run_sql(
+        f"DROP SINK {sink.name}; DROP MATERIALIZED VIEW v; CREATE MATERIALIZED VIEW v AS TABLE t; {definition}"
+    )
     sink.check_pairs([create_upsert(1, 10)] * 2)
     cluster.run_sql("SELECT 1; DROP TABLE t CASCADE")
     assert list_sinks(cluster) == []

@@ -108,7 +108,9 @@ def create_name() -> str:
     return f"sink_{uuid.uuid4().hex}"
 
 
-def format_definition(name: str, broker: KafkaBroker, options: str, view: str = "v", record_format: str = "json") -> str:
+def format_definition(
+    name: str, broker: KafkaBroker, options: str, view: str = "v", record_format: str = "json"
+) -> str:
     return f"CREATE SINK {name} FROM {view} WITH ({broker.format_options(name, record_format)}, {options})"
 
 
