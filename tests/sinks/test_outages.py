@@ -103,7 +103,11 @@ def test_many_sinks_share_a_small_frontend(
         )
     for sink in sinks:
         sink.wait_for_delivery()
-    assert len(sinks[-1].read_records(lambda records: len(records) >= 80_000)) == 80_000
+    for _ in range(3):
+        run_epochs(cluster, "INSERT INTO t VALUES (0, repeat(md5(now()::text), 100000))")
+    for sink in sinks:
+        sink.wait_for_delivery()
+    assert len(sinks[-1].read_records(lambda records: len(records) >= 80_003)) == 80_003
 
 
 @pytest.mark.disk_heavy(gigabytes=1)

@@ -30,7 +30,7 @@ public final class JsonRowWriter {
 
   private final ValueWriter[] writers;
   private final boolean[] omitsNull;
-  private final ByteWriter scratch = new ByteWriter(64);
+  private ByteWriter scratch = new ByteWriter(64);
 
   /**
    * With {@code isKey}, rows that differ have different texts: a json column that is NULL is
@@ -66,6 +66,7 @@ public final class JsonRowWriter {
       writeNullable(writers[column], batch.getColumn(column), row, output);
     }
     output.writeByte('}');
+    scratch = scratch.reuseIfSmall();
   }
 
   /** Returns whether {@code kind} has a value that is written like NULL. */

@@ -28,7 +28,7 @@ final class AvroRowWriter {
 
   private final List<Relation.ColumnDefinition> columns;
   private final List<ValueFormat> formats;
-  private final ByteWriter scratch = new ByteWriter(64);
+  private ByteWriter scratch = new ByteWriter(64);
 
   AvroRowWriter(List<Relation.ColumnDefinition> columns) {
     this.columns = columns;
@@ -147,9 +147,9 @@ final class AvroRowWriter {
               !DateTimes.isInfinite(word) ? word : word < 0 ? Long.MIN_VALUE : Long.MAX_VALUE);
       case BYTEA -> output.writeBytes(vector.getValue(row).getBytes());
       default -> {
-        scratch.truncate(0);
         format.formatText(vector, row, scratch);
         output.writeBytes(scratch.getBuffer(), 0, scratch.getLength());
+        scratch = scratch.reuseIfSmall();
       }
     }
   }

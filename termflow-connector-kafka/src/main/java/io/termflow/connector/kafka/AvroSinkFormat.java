@@ -6,12 +6,13 @@ import io.termflow.core.batch.Batch;
 import io.termflow.protocol.model.Relation;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.apache.avro.Schema;
 import org.apache.avro.SchemaBuilder;
-import org.apache.avro.io.Encoder;
+import org.apache.avro.io.BinaryEncoder;
 import org.apache.avro.io.EncoderFactory;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +26,8 @@ final class AvroSinkFormat implements SinkFormat {
   private final AvroRowWriter rowWriter;
   private final byte[] keyPrefix;
   private final byte[] valuePrefix;
-  private final ByteArrayOutputStream buffer = new ByteArrayOutputStream();
-  private final Encoder output = EncoderFactory.get().binaryEncoder(buffer, null);
+  private BinaryEncoder output =
+      EncoderFactory.get().binaryEncoder(OutputStream.nullOutputStream(), null);
 
   AvroSinkFormat(
       List<Relation.ColumnDefinition> keyColumns,
@@ -102,10 +103,12 @@ final class AvroSinkFormat implements SinkFormat {
 
   private byte[] encodeMessage(byte[] prefix, Body body) {
     try {
-      buffer.reset();
+      ByteArrayOutputStream buffer = new ByteArrayOutputStream(128);
+      output = EncoderFactory.get().binaryEncoder(buffer, output);
       output.writeFixed(prefix);
       body.writeBody();
       output.flush();
+      output = EncoderFactory.get().binaryEncoder(OutputStream.nullOutputStream(), output);
       return buffer.toByteArray();
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);

@@ -18,7 +18,7 @@ final class JsonSinkFormat implements SinkFormat {
 
   private final JsonRowWriter keyWriter;
   private final JsonRowWriter rowWriter;
-  private final ByteWriter output = new ByteWriter(256);
+  private ByteWriter output = new ByteWriter(256);
 
   /** What follows {@code after} in the events whose origin has {@link #suffixOffset}. */
   private byte[] suffix = new byte[0];
@@ -33,16 +33,14 @@ final class JsonSinkFormat implements SinkFormat {
 
   @Override
   public byte[] encodeKey(Batch keys, int row) {
-    output.truncate(0);
     keyWriter.writeRow(keys, row, output);
-    return output.toByteArray();
+    return takeOutput();
   }
 
   @Override
   public byte[] encodeRow(Batch rows, int row) {
-    output.truncate(0);
     rowWriter.writeRow(rows, row, output);
-    return output.toByteArray();
+    return takeOutput();
   }
 
   @Override
@@ -60,11 +58,16 @@ final class JsonSinkFormat implements SinkFormat {
                   + origin.epoch()
                   + "}}");
     }
-    output.truncate(0);
     writeMember(BEFORE, changes.before(), row);
     writeMember(AFTER, changes.after(), row);
     output.writeRaw(suffix, 0, suffix.length);
-    return output.toByteArray();
+    return takeOutput();
+  }
+
+  private byte[] takeOutput() {
+    byte[] bytes = output.toByteArray();
+    output = output.reuseIfSmall();
+    return bytes;
   }
 
   private void writeMember(byte[] prefix, @Nullable Batch rows, int row) {

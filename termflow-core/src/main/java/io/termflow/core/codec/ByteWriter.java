@@ -16,6 +16,8 @@ public final class ByteWriter {
   static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
+  private static final int MAX_REUSED_BYTES = 64 << 10;
+
   private final int maxLength;
   private byte[] buffer;
   private int length;
@@ -37,6 +39,12 @@ public final class ByteWriter {
 
   public int getLength() {
     return length;
+  }
+
+  /** Returns an empty writer for the next value: this one, unless a large value has grown it. */
+  public ByteWriter reuseIfSmall() {
+    length = 0;
+    return buffer.length <= MAX_REUSED_BYTES ? this : new ByteWriter(256, maxLength);
   }
 
   public void truncate(int newLength) {

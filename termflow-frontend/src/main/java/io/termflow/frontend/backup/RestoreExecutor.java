@@ -438,7 +438,8 @@ final class RestoreExecutor {
                         view ->
                             catalog.getRelation(view.getKey()).withName(view.getValue().name())))
             .toList(),
-        access.createSourceCatalog());
+        access.createSourceCatalog(),
+        catalog.getChangeLogs());
   }
 
   private void reportOmittedView(String message) {

@@ -60,6 +60,7 @@ final class ChangeAccumulator implements AutoCloseable {
   }
 
   void addBatch(Batch batch) {
+    settings.reserveBytes().accept(changes.getMemoryBytes() + batch.estimateBytes());
     changes.addBatch(batch);
     changes.collectGarbage();
     settings.reserveBytes().accept(changes.getMemoryBytes());
@@ -87,6 +88,7 @@ final class ChangeAccumulator implements AutoCloseable {
   private void spillChanges() {
     changes.emitBatches(this::writeBatch);
     changes = new NetChanges(settings.types());
+    settings.reserveBytes().accept(0);
   }
 
   private void writeBatch(Batch batch) {

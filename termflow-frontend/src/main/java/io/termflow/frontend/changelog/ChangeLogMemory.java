@@ -5,6 +5,7 @@ import io.termflow.core.budget.Reservation;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Divides a frontend's memory among the tasks of its change logs. Each may hold a few small
@@ -13,7 +14,14 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class ChangeLogMemory {
   static final String CONSUMER = "change_logs";
+  private static final String FRAME_CONSUMER = "sink_frames";
   private static final int PERMIT_COUNT = 2;
+
+  /** A fetch is held as a response and as frames, and one frame also as rows. */
+  private static final int FETCH_COPY_COUNT = 3;
+
+  /** A frame of one row is also copied into a buffer, a record and the connector's client. */
+  private static final int WIDE_ROW_COPY_COUNT = 6;
 
   private final Budget budget;
   private final Queue<CompletableFuture<Boolean>> waiters = new ArrayDeque<>();
@@ -38,7 +46,27 @@ public final class ChangeLogMemory {
     return budget.getCapacityBytes() / 16;
   }
 
-  public Reservation createReservation() {
+  /**
+   * Reserves what it takes to deliver the frames from {@code offset} on, one write at a time.
+   * Returns null while other sinks take a quarter of the memory for that.
+   */
+  public synchronized @Nullable Reservation tryReserveFrames(
+      long offset, RecorderPosition position) {
+    long byteCount =
+        offset < position.largeWrites().endOffset()
+            ? Math.min(
+                WIDE_ROW_COPY_COUNT * position.largeWrites().maxBytes(),
+                budget.getCapacityBytes() / 2)
+            : FETCH_COPY_COUNT * getWriteBytes();
+    long usedBytes = budget.getUsedBytes(FRAME_CONSUMER);
+    Reservation frames = budget.createReservation(FRAME_CONSUMER);
+    return (usedBytes == 0 || usedBytes + byteCount <= budget.getCapacityBytes() / 4)
+            && frames.tryReserveBytes(byteCount)
+        ? frames
+        : null;
+  }
+
+  Reservation createReservation() {
     return budget.createReservation(CONSUMER);
   }
 

@@ -99,7 +99,12 @@ final class ChangeLogWriter {
             position.endOffset() + pendingRows.size(),
             position.byteCount() + pendingBytes,
             position.abandoned(),
-            hasConflict);
+            hasConflict,
+            pendingBytes <= 2 * writeBytes
+                ? position.largeWrites()
+                : new RecorderPosition.LargeWrites(
+                    position.endOffset() + pendingRows.size(),
+                    Math.max(pendingBytes, position.largeWrites().maxBytes())));
     // With the id, the log refuses an equal write of another recorder, and does not take it for a
     // retry.
     ByteWriter encoded = DiskFormat.CHANGE_LOG.createOutput(128);

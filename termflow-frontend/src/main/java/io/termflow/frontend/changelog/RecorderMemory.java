@@ -65,6 +65,8 @@ final class RecorderMemory implements PartMemory, AutoCloseable {
   boolean tryReserveChanges(long byteCount, Cancellation cancellation) {
     if (byteCount > 4 * shared.getWriteBytes()) {
       cancellation.await(retainPermit());
+    } else {
+      yieldPermit();
     }
     return changes.tryReserveBytes(byteCount - changes.getReservedBytes());
   }
@@ -72,6 +74,14 @@ final class RecorderMemory implements PartMemory, AutoCloseable {
   private synchronized CompletableFuture<?> retainPermit() {
     hasLargeChanges = true;
     return awaitBytes(0);
+  }
+
+  /** Lets other recorders run between the shares of a large epoch. */
+  private synchronized void yieldPermit() {
+    hasLargeChanges = false;
+    if (part.getReservedBytes() == 0) {
+      finishPart();
+    }
   }
 
   synchronized void finishChanges() {

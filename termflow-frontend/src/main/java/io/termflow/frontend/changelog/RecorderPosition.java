@@ -21,8 +21,16 @@ public record RecorderPosition(
     long endOffset,
     long byteCount,
     List<OffsetRange> abandoned,
-    boolean hasConflict) {
-  static final RecorderPosition EMPTY = new RecorderPosition(0, null, 0, 0, 0, List.of(), false);
+    boolean hasConflict,
+    LargeWrites largeWrites) {
+  static final RecorderPosition EMPTY =
+      new RecorderPosition(0, null, 0, 0, 0, List.of(), false, new LargeWrites(0, 0));
+
+  /**
+   * The writes that wide rows have enlarged end at {@code endOffset}, and have at most {@code
+   * maxBytes}.
+   */
+  public record LargeWrites(long endOffset, long maxBytes) {}
 
   /** The frames {@code [startOffset, endOffset)}. */
   public record OffsetRange(long startOffset, long endOffset) {}
@@ -47,6 +55,6 @@ public record RecorderPosition(
       ranges.add(new OffsetRange(completeOffset, endOffset));
     }
     return new RecorderPosition(
-        sequence, lastStep, completeOffset, endOffset, byteCount, ranges, hasConflict);
+        sequence, lastStep, completeOffset, endOffset, byteCount, ranges, hasConflict, largeWrites);
   }
 }

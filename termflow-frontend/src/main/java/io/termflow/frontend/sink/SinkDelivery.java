@@ -1,5 +1,7 @@
 package io.termflow.frontend.sink;
 
+import static java.util.Objects.requireNonNull;
+
 import io.termflow.connector.sink.RowChanges;
 import io.termflow.connector.sink.SinkContext;
 import io.termflow.connector.sink.SinkStoppedException;
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Copies a change log to its sink's target, until its task ends. It needs a thread. */
 final class SinkDelivery {
+  private static final long MEMORY_POLL_MILLIS = 50;
   private static final long CHECK_INTERVAL_MILLIS = 2000;
 
   /** While the sink catches up, a transaction takes further whole epochs for this long. */
@@ -28,9 +31,6 @@ final class SinkDelivery {
 
   /** Targets can expire a progress that is not written again. */
   private static final long REFRESH_INTERVAL_MILLIS = 60_000;
-
-  /** A fetch is held as a response and as frames, and one frame also as rows. */
-  private static final int FETCH_COPY_COUNT = 3;
 
   private static final String REMEDY = "; drop the sink and create it again";
 
@@ -81,13 +81,31 @@ final class SinkDelivery {
       task.discardBacklog(
           "the log's disk ran short, so the changes that the sink had not delivered were removed"
               + REMEDY);
-    } else if (offset != checkedOffset
-        && reader.readFrame(offset, bounds.position())
-            instanceof ChangeLogReader.StoredFrame next) {
-      task.reportBacklog(next.frame());
+    } else if (offset != checkedOffset && offset < bounds.position().completeOffset()) {
+      readFrames(
+          offset,
+          bounds.position(),
+          () -> {
+            task.reportBacklog(requireNonNull(reader.readFrame(offset, bounds.position())).frame());
+            return true;
+          });
       checkedOffset = offset;
     }
-    reader.clearBuffer();
+  }
+
+  /** Runs {@code read} once the frontend has memory for the frames from {@code offset} on. */
+  private <T> T readFrames(long offset, RecorderPosition position, Supplier<T> read) {
+    while (true) {
+      try (Reservation frames = memory.tryReserveFrames(offset, position)) {
+        if (frames != null) {
+          return read.get();
+        }
+      } finally {
+        reader.clearBuffer();
+      }
+      cancellation.throwIfRequested();
+      task.awaitFrames(Long.MAX_VALUE, MEMORY_POLL_MILLIS);
+    }
   }
 
   private void runWriter() {
@@ -99,7 +117,6 @@ final class SinkDelivery {
       // If the term is current after the fencing, every later writer fences this one.
       confirmTerm();
       DeliveryProgress committed = findStart(writer);
-      reader.clearBuffer();
       commitProgress(writer, committed);
       long commitMillis = cluster.getMonotonicMillis();
       long checkMillis = commitMillis;
@@ -111,15 +128,10 @@ final class SinkDelivery {
           checkMillis = nowMillis;
         }
         if (task.hasBacklog() || nowMillis - commitMillis >= REFRESH_INTERVAL_MILLIS) {
-          try (Reservation frames = memory.createReservation()) {
-            while (!frames.tryReserveBytes(FETCH_COPY_COUNT * memory.getWriteBytes())) {
-              cancellation.throwIfRequested();
-              task.awaitRetry();
-            }
-            committed = writeFrames(writer, committed);
-          } finally {
-            reader.clearBuffer();
-          }
+          DeliveryProgress start = committed;
+          RecorderPosition position = task.getPosition();
+          committed =
+              readFrames(start.offset(), position, () -> writeFrames(writer, start, position));
           commitProgress(writer, committed);
           commitMillis = nowMillis;
         }
@@ -155,9 +167,13 @@ final class SinkDelivery {
     task.publishPosition(bounds.position());
     if (stored.term() > task.getTerm()
         || (stored.offset() > 0
-            && !(reader.readFrame(stored.offset() - 1, bounds.position())
-                    instanceof ChangeLogReader.StoredFrame last
-                && last.frame().recorderId() == stored.recorderId()))) {
+            && !readFrames(
+                stored.offset() - 1,
+                bounds.position(),
+                () ->
+                    reader.readFrame(stored.offset() - 1, bounds.position())
+                            instanceof ChangeLogReader.StoredFrame last
+                        && last.frame().recorderId() == stored.recorderId()))) {
       throw new SinkStoppedException(
           "the target has changes that this cluster lacks, as after a start from an older copy of its directories"
               + REMEDY);
@@ -167,9 +183,9 @@ final class SinkDelivery {
   }
 
   /** Writes whole epochs, or a part of the snapshot. Returns the progress to commit with them. */
-  private DeliveryProgress writeFrames(SinkWriter writer, DeliveryProgress committed) {
+  private DeliveryProgress writeFrames(
+      SinkWriter writer, DeliveryProgress committed, RecorderPosition position) {
     long startMillis = cluster.getMonotonicMillis();
-    RecorderPosition position = task.getPosition();
     DeliveryProgress written = committed;
     while (reader.readFrame(written.offset(), position)
         instanceof ChangeLogReader.StoredFrame(long offset, ChangeFrame frame)) {

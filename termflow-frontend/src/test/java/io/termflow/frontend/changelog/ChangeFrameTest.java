@@ -41,6 +41,14 @@ final class ChangeFrameTest {
 
   private static RecorderPosition createPosition(
       long completeOffset, long endOffset, List<RecorderPosition.OffsetRange> abandoned) {
-    return new RecorderPosition(1, null, completeOffset, endOffset, 0, abandoned, false);
+    return new RecorderPosition(
+        1,
+        null,
+        completeOffset,
+        endOffset,
+        0,
+        abandoned,
+        false,
+        new RecorderPosition.LargeWrites(0, 0));
   }
 }
