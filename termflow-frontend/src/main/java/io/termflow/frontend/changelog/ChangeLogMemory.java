@@ -33,7 +33,7 @@ public final class ChangeLogMemory {
 
   /** Returns the size of a write to a change log, and so of a fetch from it. */
   public long getWriteBytes() {
-    return Math.clamp(budget.getCapacityBytes() / 512, 256 << 10, 2 << 20);
+    return Math.clamp(budget.getCapacityBytes() / 1024, 128 << 10, 2 << 20);
   }
 
   /** Returns the size of one read from the workers, with a permit. */
@@ -48,7 +48,7 @@ public final class ChangeLogMemory {
 
   /**
    * Reserves what it takes to deliver the frames from {@code offset} on, one write at a time.
-   * Returns null while other sinks take a quarter of the memory for that.
+   * Returns null while other sinks take half of the memory for that.
    */
   public synchronized @Nullable Reservation tryReserveFrames(
       long offset, RecorderPosition position) {
@@ -60,7 +60,7 @@ public final class ChangeLogMemory {
             : FETCH_COPY_COUNT * getWriteBytes();
     long usedBytes = budget.getUsedBytes(FRAME_CONSUMER);
     Reservation frames = budget.createReservation(FRAME_CONSUMER);
-    return (usedBytes == 0 || usedBytes + byteCount <= budget.getCapacityBytes() / 4)
+    return (usedBytes == 0 || usedBytes + byteCount <= budget.getCapacityBytes() / 2)
             && frames.tryReserveBytes(byteCount)
         ? frames
         : null;
