@@ -31,10 +31,16 @@ never lower a view's throughput, so a disk that is slow for another reason costs
 
 32 `untuned` views, 4 workers, 200,000 events/s on four shared cores, on a loop device with a cgroup's limit on writes. The log took 11 MB/s. One run each.
 
-| Device | Pauses | Writes, MB/s | Write p50, p99, ms | Each view's p99 staleness: median, largest | Views over 0.55 s |
-|---|---|---|---|---|---|
-| Unlimited | None needed | 19.5 | 18, 44 | 0.34, 0.41 s | 0 |
-| 18.2 MB/s | On | 18.2 | 33, 104 | 0.45, 1.08 s | 6 |
+| Device | Pauses | Events per second | Workers, MB/s | Write p50, p99, ms | Staleness p50, p99, s | Views with a p99 over 1 s |
+|---|---|---|---|---|---|---|
+| Unlimited; it received 19.5 MB/s | On | 200,000 | 4.1 | 18, 44 | 0.19, 0.36 | 0 |
+| 18.2 MB/s | Off | 200,000 | 4.0 | 38, 189 | 0.22, 0.49 | 0 |
+| | On | 200,000 | 3.5 | 33, 104 | 0.24, 0.72 | 1 |
+| 16 MB/s | Off | 193,000 | 3.6 | 159, 3,035 | 0.72, 3.48 | 17 |
+| | On | 200,000 | 2.7 | 76, 306 | 0.38, 1.89 | 4 |
 
+With a shortage of 6%, larger group commits absorb it too, and the pauses only trade the staleness of a few views for faster writes. With 18%, they
+keep the writes from falling behind. The first and the third row had an earlier build than the others. One more run without pauses at 18.2 MB/s shared its
+cores with a compiler, and had a p99 of 1.23 s.
 
 The limit leaves out initial loads, repairs and views with a `freshness`, and a worker does not see the congestion of its holders' disks.

@@ -30,7 +30,7 @@ contention. With 600 small writes per second they used 1.2 cores.
 - The leader also commits its own file every second, so the position outlasts the replacement of all coordinators while the log is down.
 - A position carries the random id of the server's process, which the admission records. After an abandoned log was replaced, its higher positions no longer count.
 
-`OlderDiskTest` has a case for each of the last three.
+`OlderDiskTest` has a case for each of the last three. All three failed with the majority's read, the periodic commit and the comparison of ids removed.
 
 ## Gain
 
