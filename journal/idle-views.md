@@ -32,6 +32,7 @@ then served one epoch's rows under another's number to a pinned reader, and igno
 | A worker takes the absence of barriers for a stall, and pings the other members | A barrier says that it may be the last |
 | A task replaces lost copies, and verifies all every 5 minutes, after an epoch | The view is idle only while it has all copies. Its worker starts the verification on a timer |
 | Tasks reach the log even if the leader does not | A view becomes idle only after a poll was answered in time. The first version tried again every 5 s, and so stalled for 0.9 s each time |
+| A commit applies the error policy to the failing rows that the tasks report | A view with such rows is never idle, and any change of its definition ends the idleness. The first version listed the statements that do, and missed `RESET (on_error)` |
 | A standby expires a minute after the last commit | The leader announces the epoch every 10 s |
 | The overload estimate is the median latency of all views | It omits idle views. Their last latency would have stayed forever, and a majority of them would hide an overload |
 

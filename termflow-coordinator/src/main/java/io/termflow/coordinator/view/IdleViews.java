@@ -17,10 +17,12 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -40,6 +42,7 @@ final class IdleViews {
     final ViewSupervisor supervisor;
     final TermDriver driver;
     final Group group;
+    final Relation.View definition;
 
     /**
      * Such a view stays in the schedule, and has an epoch on its tasks whenever the time changes.
@@ -49,11 +52,12 @@ final class IdleViews {
     long nextEpochMillis;
     long nextCheckMillis;
 
-    IdleView(ViewSupervisor supervisor, TermDriver driver, Group group, boolean usesTime) {
+    IdleView(ViewSupervisor supervisor, TermDriver driver, Group group, Relation.View definition) {
       this.supervisor = supervisor;
       this.driver = driver;
       this.group = group;
-      this.usesTime = usesTime;
+      this.definition = definition;
+      usesTime = TimeDependence.usesTime(definition.plan().root());
     }
   }
 
@@ -119,7 +123,7 @@ final class IdleViews {
         && !requireNonNull(supervisor.findActiveDriver()).movesEarly()
         && !services.getCutPlanner().isConnected(viewId)
         && !context.state().getCatalog().getView(viewId).isReplacement()
-        && context.state().getRetainedEpochs().findFailure(viewId) == null
+        && !requireNonNull(supervisor.findActiveDriver()).hasFailingRows()
         && context.state().getChannelHolds().getOrDefault(viewId, 0L) == 0;
   }
 
@@ -150,8 +154,7 @@ final class IdleViews {
             supervisor,
             requireNonNull(supervisor.findActiveDriver()),
             group,
-            TimeDependence.usesTime(
-                context.state().getCatalog().getView(supervisor.getViewId()).plan().root()));
+            context.state().getCatalog().getView(supervisor.getViewId()));
     view.nextEpochMillis = nowMillis + supervisor.getFreshness().getPauseMillis();
     view.nextCheckMillis =
         nowMillis
@@ -192,11 +195,27 @@ final class IdleViews {
     return true;
   }
 
+  /**
+   * An option takes effect with a barrier or its commit, so any change of a view's definition ends
+   * its idleness.
+   */
+  void checkDefinitions() {
+    resumeViews(
+        view ->
+            !Objects.equals(
+                view.definition,
+                context.state().getCatalog().getView(view.supervisor.getViewId())));
+  }
+
   /** Ends the idleness of the views that a change of the workers concerns. */
   void checkViews() {
+    resumeViews(view -> !canBeIdle(view.supervisor));
+  }
+
+  private void resumeViews(Predicate<IdleView> condition) {
     groups.values().stream()
         .flatMap(group -> group.views.stream())
-        .filter(view -> !canBeIdle(view.supervisor))
+        .filter(condition)
         .toList()
         .forEach(view -> services.expediteEpochs(view.supervisor.getViewId()));
   }

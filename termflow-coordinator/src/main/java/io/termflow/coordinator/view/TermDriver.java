@@ -166,6 +166,14 @@ final class TermDriver {
     controller.advanceTime(timeMicros);
   }
 
+  /**
+   * Counts skipped rows too. Only the tasks' epochs report them, and apply the error policy to
+   * them.
+   */
+  boolean hasFailingRows() {
+    return failures.rowCount() > 0;
+  }
+
   void announceToStandbys() {
     standbys.handleCommit(getViewId(), sentPolicies);
   }

@@ -185,6 +185,7 @@ public final class ViewRegistry implements Membership.Listener {
   /** Follows an applied change of the catalog. */
   public void handleCatalogChange(CatalogChange change, long createdId) {
     synchronizeSupervisors(change, createdId);
+    idleViews.checkDefinitions();
     updateFreshness();
   }
 
@@ -215,11 +216,9 @@ public final class ViewRegistry implements Membership.Listener {
           supervisor.synchronizeWithRecord(true);
         }
       }
-      case DropRelations _, CatalogMessage.PublishTables _ -> removeDroppedViews();
-      case CatalogMessage.AlterSchema alteration -> {
-        removeDroppedViews();
-        resumeEpochs(alteration.relationId());
-      }
+      case DropRelations _, CatalogMessage.AlterSchema _, CatalogMessage.PublishTables _ ->
+          removeDroppedViews();
+
       case CatalogMessage.ReplaceViews replacement -> {
         removeDroppedViews();
         replacement.replacementIds().values().forEach(this::handleNewDefinition);
