@@ -26,6 +26,7 @@ SELECT code, sum(CASE WHEN bound > 3 THEN 1.5 ELSE bound END) OVER (PARTITION BY
 
 -- Grouping sets of keyed tables
 SELECT a.kind, b.kind, grouping(a.kind, b.kind), count(*), avg(a.bound), max(b.code) FROM items a JOIN items b USING (bound) GROUP BY CUBE (a.kind, b.kind)
+SELECT kind, bound, count(*), sum(bound) FROM items GROUP BY GROUPING SETS ((kind), (bound))
 
 -- Joins with constant rows
 SELECT i, count(*), sum(n * i) FROM events, generate_series(1, 5) i WHERE at > now() - INTERVAL '10 seconds' GROUP BY 1

@@ -75,6 +75,10 @@ public final class GroupingSets {
     }
     GroupingSets sets = new GroupingSets(context, inputs);
     if (!Streams.hasRowPerEvent(sets.sets.getFirst().input())) {
+      if (!sets.hasSetWithAllKeys()) {
+        // The groups by all keys could outnumber those of the sets by far.
+        return null;
+      }
       // Stored plans have a copy of this input per set. This records the defects of those.
       alignCopies(inputs, context);
     }
@@ -119,6 +123,11 @@ public final class GroupingSets {
     }
     return new Aggregate(
         Failures.dropFailingRows(copy, keys, context), set.keys(), set.functions());
+  }
+
+  private boolean hasSetWithAllKeys() {
+    List<List<Expression>> keys = Lists.mapList(sets, set -> Assignment.getExpressions(set.keys()));
+    return keys.stream().anyMatch(set -> keys.stream().allMatch(set::containsAll));
   }
 
   private LogicalPlan createPlan(List<Column> columns) {

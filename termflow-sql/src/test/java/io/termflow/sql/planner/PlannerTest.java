@@ -56,6 +56,14 @@ class PlannerTest {
   }
 
   @Test
+  void groupingSetsOfKeyedTableShareOnlyASetWithAllKeys() {
+    String query = "SELECT id % 7, s, count(*) FROM t GROUP BY ";
+    assertTrue(database.explainView(query + "ROLLUP (id % 7, s)").contains("TableFunction"));
+    assertFalse(
+        database.explainView(query + "GROUPING SETS ((id % 7), (s))").contains("TableFunction"));
+  }
+
+  @Test
   void repeatedScansHaveOneSource() {
     assertEquals(
         1,
