@@ -43,6 +43,9 @@ stops right after an acknowledgement: F/4 until the next barrier, F/4 of silence
 - Prompt references at the moment of the decision are not enough. In seeded runs that cut all workers off from the leader for
   under 300 ms, the connections resumed one by one, and the last worker lost its views. Late references now excuse a member
   for as long again as its silence has lasted.
+- The overload rule also applied to a worker that was already found silent. With three domains, that worker slows every commit as a
+  holder, which looked like an overload, so a view on views, which starts to wait only after its inputs have moved, stayed for 2.2 s.
+  It then reached 1.13 s on three machines, which still misses its 1 s: each level waits for the third copy.
 
 A second replica that always runs was not built.
 

@@ -104,6 +104,17 @@ public final class SilentWorkers {
     return suspects.get(nodeId) instanceof Suspect suspect && suspect.isConfirmed;
   }
 
+  /**
+   * Returns whether {@link #isSilent} holds, and the silence has also lasted for {@code
+   * timeoutMillis}.
+   */
+  public boolean isSilentFor(String nodeId, long timeoutMillis) {
+    return isSilent(nodeId)
+        && membership.getSilenceMillis(nodeId) >= timeoutMillis
+        && !membership.areFailuresDeferred()
+        && areFewDomainsSilent();
+  }
+
   public List<NodeRecord> listSilentWorkers() {
     return suspects.values().stream()
         .filter(suspect -> suspect.isConfirmed)

@@ -122,15 +122,19 @@ final class ProgressMonitor {
   private void leaveSilentMembers() {
     SilentWorkers silentWorkers = context.membership().getSilentWorkers();
     silentWorkers.removeResumedWorkers();
-    if (overloadMillis > 0) {
-      return;
-    }
+
     for (TermDriver driver : waitingDrivers.stream().filter(TermDriver::movesEarly).toList()) {
       long timeoutMillis = driver.getFreshness().getSilenceTimeoutMillis(Long.MAX_VALUE);
       for (Member member : driver.getMembers()) {
-        if (driver.isActive()
-            && silentWorkers.checkMember(
-                member.nodeId(), driver.getBarrierAgeMillis(), timeoutMillis)
+        // A silent holder slows many commits, so an overload does not excuse a worker that was
+        // found silent before it.
+        boolean isSilent =
+            silentWorkers.isSilentFor(member.nodeId(), timeoutMillis)
+                || (overloadMillis == 0
+                    && silentWorkers.checkMember(
+                        member.nodeId(), driver.getBarrierAgeMillis(), timeoutMillis));
+        if (isSilent
+            && driver.isActive()
             && hasSpareWorker(driver, worker -> !silentWorkers.isInSilentDomain(worker))) {
           requireNonNull(supervisors.get(driver.getViewId())).leaveSilentMember(member.nodeId());
         }
