@@ -388,3 +388,18 @@ def test_audit_log_has_logins_and_definitions_without_secrets(cluster, connectio
         'user="audited" role="audited" outcome=42501 text="GRANT termflow TO audited"',
     ):
         assert expected in log
+
+
+def test_drop_owned_keeps_a_sink_without_cascade(connection, connect_as, kafka, create_topic):
+    connection.execute("CREATE USER ann; CREATE SCHEMA AUTHORIZATION ann")
+    ann = connect_as("ann")
+    ann.execute("CREATE TABLE t (n int); CREATE MATERIALIZED VIEW v AS TABLE t")
+    creation = f"CREATE SINK s FROM ann.v WITH ({kafka.format_options(create_topic())}, envelope = 'append')"
+    with pytest.raises(InsufficientPrivilege):
+        ann.execute(creation)
+    connection.execute(creation)
+    with pytest.raises(psycopg.errors.DependentObjectsStillExist, match="sink"):
+        ann.execute("DROP OWNED BY ann")
+    assert connection.execute("SELECT view_name FROM termflow.sinks").fetchall() == [("ann.v",)]
+    ann.execute("DROP OWNED BY ann CASCADE")
+    assert connection.execute("TABLE termflow.sinks").fetchall() == []

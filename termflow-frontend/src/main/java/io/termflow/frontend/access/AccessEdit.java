@@ -40,6 +40,7 @@ public final class AccessEdit {
   private final Map<Long, Relation> droppedRelations = new TreeMap<>();
   private final List<Notice> notices = new ArrayList<>();
   private AccessCatalog access;
+  private boolean dropsDependents;
 
   public AccessEdit(CatalogVersion catalog, Settings settings) {
     this.catalog = catalog;
@@ -93,7 +94,12 @@ public final class AccessEdit {
     }
   }
 
-  /** Their drop, with CASCADE, precedes {@link #createChange}. */
+  /** Returns whether the drop may also remove dependents that are not relations. */
+  public boolean dropsDependents() {
+    return dropsDependents;
+  }
+
+  /** Includes their dependent views. Their drop precedes {@link #createChange}. */
   public List<Relation> listDroppedRelations() {
     return List.copyOf(droppedRelations.values());
   }
@@ -141,6 +147,7 @@ public final class AccessEdit {
 
   /** Without {@code isCascade}, it fails with 2BP01 if another view depends on one of them. */
   void dropRelations(Predicate<Relation> isSelected, boolean isCascade) {
+    dropsDependents = isCascade;
     // The catalog lists each view after its inputs.
     for (Relation relation : catalog.getRelations()) {
       if (isSelected.test(relation)) {

@@ -63,7 +63,7 @@ final class AccessExecutor {
       transaction.stageChange(
           command,
           new CatalogMessage.DropRelations(
-              dropped.stream().map(Relation::id).toList(), /* isCascade= */ true),
+              dropped.stream().map(Relation::id).toList(), edit.dropsDependents()),
           dropped);
     }
     if (change.isEmpty()) {
