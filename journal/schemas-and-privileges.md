@@ -38,6 +38,10 @@ read in microseconds, in three alternating rounds after one of warm-up:
 The check is below the noise. The last row gains because a plan with `current_user` was bound again for each execution,
 and is now kept for its role.
 
+A query that creates 2,000 roles took 9.5 s while each statement rebuilt the maps of roles and checked every reference, and
+2.5 s with copied maps and a check of only the new entries (one run each, under different load). A statement's cost still grows
+with the number of roles.
+
 ## Wrong guesses
 
 - A view's owner may see its errors. A failing row has the scanned table's columns, also those that a plain view masks.
@@ -48,11 +52,12 @@ and is now kept for its role.
   `CREATE OR REPLACE VIEW` committed with the new owner's privileges. A changed owner is now a conflict.
 - `REVOKE ...; INSERT ...` in one query is atomic for readers. Writes commit before definitions, so a subscriber received the
   row. `Revocations` publishes the loss of read access first. Other restrictions in such a batch still follow its writes.
+- `DROP OWNED` had listed all dependents itself, so its drop could cascade. That also removed sinks.
 - A write without `SELECT` reveals nothing. The error of a duplicate key quoted the stored part of the key.
 
 ## The comparison with PostgreSQL
 
 `tests/privileges/test_random_grants.py` runs 400 random statements per seed as random roles, and compares each outcome and,
-every 10 statements, all lists and `has_*` results. It found two differences in which error comes first, which were
-corrected. It skips two side effects of PostgreSQL's implementation: a primary key needs `USAGE` on the schema, and a
+every 10 statements, all lists and `has_*` results. In 30 seeds it found two differences in the choice of an error, and one
+in empty default privileges, which were corrected. It skips two side effects of PostgreSQL's implementation: a primary key needs `USAGE` on the schema, and a
 `REVOKE` on a table fails for a role that has only `DELETE`, because it also revokes the columns' privileges.

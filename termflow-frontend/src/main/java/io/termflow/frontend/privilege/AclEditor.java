@@ -42,7 +42,8 @@ public final class AclEditor {
         && access.findDefaultPrivileges(owner, schema, kind) instanceof DefaultPrivileges local) {
       local.grants().forEach(editor::mergeGrant);
     }
-    return editor.listGrants().equals(kind.listInitialGrants(owner))
+    // As in PostgreSQL, empty default privileges mean the initial ones.
+    return editor.grants.isEmpty() || editor.listGrants().equals(kind.listInitialGrants(owner))
         ? new Acl(owner, null)
         : editor.toAcl();
   }
