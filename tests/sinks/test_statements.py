@@ -166,6 +166,8 @@ def test_sink_of_a_view_in_a_schema(cluster: LocalCluster, kafka: KafkaBroker, r
     sink.check_pairs([create_upsert(1, 10), create_upsert(2, 20)])
     with psycopg.connect(host="127.0.0.1", port=cluster.port, user="analyst", dbname="termflow") as analyst:
         assert analyst.execute("TABLE termflow.sinks").fetchall() == []
+    cluster.run_sql("ALTER TABLE fleet.t OWNER TO analyst; ALTER MATERIALIZED VIEW v OWNER TO analyst")
+    check_error(cluster, "DROP OWNED BY analyst", "2BP01")
     cluster.run_sql("DROP SCHEMA fleet CASCADE")
     assert list_sinks(cluster) == []
 

@@ -12,6 +12,7 @@ import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.message.CatalogMessage.RelationAccessChange;
 import io.termflow.protocol.model.AccessCatalog;
 import io.termflow.protocol.model.AccessEntry;
+import io.termflow.protocol.model.ChangeLog;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.RelationAccess;
 import io.termflow.protocol.model.SqlRole;
@@ -145,7 +146,10 @@ public final class AccessEdit {
     relationAccess.put(relation.id(), newAccess);
   }
 
-  /** Without {@code isCascade}, it fails with 2BP01 if another view depends on one of them. */
+  /**
+   * Without {@code isCascade}, it fails with 2BP01 if another view or a sink depends on one of
+   * them.
+   */
   void dropRelations(Predicate<Relation> isSelected, boolean isCascade) {
     dropsDependents = isCascade;
     // The catalog lists each view after its inputs.
@@ -154,6 +158,17 @@ public final class AccessEdit {
         droppedRelations.put(relation.id(), relation);
       } else if (relation.listDependencyIds().stream().anyMatch(droppedRelations::containsKey)) {
         dropDependent(relation, "a dropped relation", isCascade);
+      }
+    }
+    for (ChangeLog log : catalog.getChangeLogs()) {
+      if (log.sink() != null && droppedRelations.containsKey(catalog.getViewOf(log).id())) {
+        String description = "sink \"" + log.sink().name() + "\"";
+        if (!isCascade) {
+          throw new TermflowException(
+              SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+              description + " depends on a dropped relation; use CASCADE to drop it too");
+        }
+        addNotice(null, "drop cascades to " + description);
       }
     }
   }
