@@ -57,6 +57,20 @@ The chunked lists against the result, in `operations` on the largest region. The
 | `truck_activity` | 46,000 | 1,204 to 520 | 44.0 to 9.6 | 626 to 254 | 114 to 143 | 667 to 998 |
 | `driver_scores`, with `stddev` and `HAVING` | 50,000 | 1,917 to 1,377 | 58.9 to 11.1 | 759 to 433 | 71 to 70 | 316 to 1,707 |
 
+## On a cluster
+
+Eight sliding views of `untuned` ran on 5 workers at 100,000 events/s, with all nodes on 4 cores, the data on tmpfs and three kills. One
+run each, with different seeds; the later commit has other changes too. No checked answer was wrong.
+
+| | `9ed61b1f` | `859701eb` |
+|---|---|---|
+| Worst staleness by kill, s | 0.80, 0.77, 0.39 | 0.65, 1.43, 1.19 |
+| Steady p99, s | 0.35 | 0.50 |
+| Worker cores | 0.99 | 1.06 |
+
+Recovery was slower. All tasks were below or near the size that gets a standby, so the slower load is the likely cause; that was not isolated.
+An earlier run on a shared disk had 1.24, 1.75 and 1.03 s, and after the third kill all reads and writes stalled for 17 s. The cause is unknown.
+
 ## The limit
 
 A pane needs about 2 bits for its group and the bits of its values: 0.6 bytes per row for `idling_drivers`, which it reaches. The limit of
@@ -88,6 +102,7 @@ method above 5%. Fewer epochs are the remaining large gain.
 
 ## What remains
 
+- A load applies every obsolete update of the chain. Until it is faster, a chain could weigh more in the choice of standbys.
 - One chain serves hot and cold tables, so updates of a result make the sweep rewrite segments and static tables, and lengthen the
   load of that result. Two chains per task would remove up to half of the bytes of such views.
 - A projection above an aggregate evaluates each retraction, although the result table needs only its key.
