@@ -311,3 +311,4 @@ the [known issues](../docs/known-issues.md) say what remains.
 | PROMISE-60 | **Open** | [a new view fails only after its batch's writes are stored (open)](promise-60-view-on-pending-writes.md) |
 | PROMISE-61 | **Open** | [a flushed row fails an earlier replacement of its batch (open)](promise-61-flushed-row-fails-replacement.md) |
 | PROMISE-62 | **Open** | [an early publication reports 40003, and renames what it drops](loss-60-drop-before-fenced-read.md) |
+| PROMISE-250 | **Open** | [a view on a view misses a freshness of 1 s on three machines](promise-250-dependent-on-three-machines.md) |

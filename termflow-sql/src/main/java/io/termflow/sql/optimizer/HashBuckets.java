@@ -53,8 +53,8 @@ public final class HashBuckets {
   }
 
   /**
-   * Joins each bucket of events with a copy of the tables or the total. Each pair is still formed
-   * once.
+   * Joins each bucket of a window's events with a copy of a total. Each pair is still formed once.
+   * A table has no bound on its size, so it is not copied.
    */
   private LogicalPlan distributeJoin(Join original) {
     Join join =
@@ -65,9 +65,8 @@ public final class HashBuckets {
     if (bucket == null
         || join.kind().isRightPreserved()
         || !Streams.isStream(join.left())
-        || !(PlanProperties.isUnique(join.right(), List.of())
-            ? Streams.usesNow(join.left())
-            : Streams.readsOnlyKeyedTables(join.right()))
+        || !PlanProperties.isUnique(join.right(), List.of())
+        || !Streams.usesNow(join.left())
         || Failures.canFail(join.right())
         || Expressions.containsNow(join.condition())
         || !JoinCondition.split(join).listLeftKeys().isEmpty()) {

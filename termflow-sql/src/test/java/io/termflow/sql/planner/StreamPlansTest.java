@@ -28,7 +28,7 @@ final class StreamPlansTest {
           SELECT x.a, y.b, count(*) FROM items x JOIN items y ON x.a = y.b GROUP BY CUBE (x.a, y.b) | Aggregate Aggregate Join
           SELECT i, count(*) FROM events, generate_series(1, 20) i GROUP BY i | Aggregate
           SELECT v, n FROM events JOIN (VALUES (1, 'a'), (2, 'b')) t (k, v) USING (k) WHERE RECENT | TemporalFilter
-          SELECT i.k, count(*) FROM events JOIN items i ON n BETWEEN a AND b WHERE RECENT GROUP BY 1 | Aggregate Join
+          SELECT i.k, count(*) FROM events JOIN items i ON n BETWEEN a AND b WHERE RECENT GROUP BY 1 | Aggregate Join ToOneTask ToOneTask
           SELECT * FROM items ORDER BY a, k LIMIT 5 | TopN ToOneTask TopN
           SELECT max(a) FROM items | Aggregate ToOneTask Aggregate
           SELECT k, n FROM events WHERE RECENT ORDER BY n DESC LIMIT 5 | TopN ToOneTask RankFilter
