@@ -58,6 +58,6 @@ ended in a loss after 10,000 epochs, and filled the workers' disks until then. I
 ## Rate
 
 One run each, on 4 cores that the broker, the load and other jobs shared: 200,000 changes/s were 319 ms behind at p99, and 500,000 were sustained but 1,924 ms behind
-(p50 567 ms), so the target of 0.5 s is missed there. While that run's load rose, the sink was up to 29 s behind, and caught up; the cause was not isolated.
+(p50 567 ms), so the target of 0.5 s is missed there. A second run, with fewer other jobs, had p50 307 ms and p99 518 ms. While the first run's load rose, the sink was up to 29 s behind, and caught up; the cause was not isolated.
 At 500,000/s the delivery took 57% of a core, about 1.1 µs per record, and the recorder 31%. The two run one after the other for each epoch. Delivering an epoch's
 first frames while its last are recorded, and encoding on a second thread, would shorten that.
