@@ -24,6 +24,7 @@
     <module>termflow-connector</module>
     <module>termflow-formats</module>
     <module>termflow-connector-kafka</module>
+    <module>termflow-connector-postgres</module>
     <module>termflow-frontend</module>
     <module>termflow-cli</module>
     <module>termflow-benchmark</module>

@@ -1,11 +1,9 @@
 package io.termflow.connector.kafka;
 
+import io.termflow.connector.ConnectionFiles;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.protocol.runtime.NodeConfig;
-import java.io.IOException;
-import java.io.Reader;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.Objects;
@@ -35,24 +33,12 @@ final class ClientSettings {
       settings.put("bootstrap.servers", bootstrapServers);
       return;
     }
-    Path file = directory.resolve(connection + ".properties");
-    try (Reader reader = Files.newBufferedReader(file)) {
-      settings.load(reader);
-    } catch (IOException | IllegalArgumentException failure) {
-      throw new TermflowException(
-          SqlState.CONFIG_FILE_ERROR,
-          "cannot read Kafka connection \""
-              + connection
-              + "\" from "
-              + file
-              + ": "
-              + failure.getClass().getSimpleName());
-    }
+    settings.putAll(
+        ConnectionFiles.loadFile(directory, "Kafka", Objects.requireNonNull(connection)));
   }
 
   static Path getConnectionDirectory(NodeConfig config) {
-    String directory = System.getenv("TERMFLOW_KAFKA_DIRECTORY");
-    return directory == null ? config.dataDirectory().resolve("kafka") : Path.of(directory);
+    return ConnectionFiles.getDirectory(config, "kafka");
   }
 
   Properties getProperties() {
