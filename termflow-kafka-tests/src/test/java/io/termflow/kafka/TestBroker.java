@@ -139,6 +139,10 @@ final class TestBroker implements AutoCloseable {
                 500,
                 "delivery.timeout.ms",
                 300_000,
+                // A new partition can refuse the first of several batches in flight, which is then
+                // out of sequence on every retry.
+                "max.in.flight.requests.per.connection",
+                1,
                 "max.block.ms",
                 300_000));
     settings.putAll(overrides);
