@@ -279,7 +279,6 @@ def test_binary_keys_of_avro_values_need_no_schema(cluster, kafka, create_topic)
     wait_for_ids(cluster, range(100))
 
 
-@pytest.mark.open_bug("WRONG-90")
 def test_upsert_key_in_an_added_partition_has_its_latest_row(cluster, kafka, create_topic):
     topic = create_topic()
     kafka.send_records(topic, [(str(n), json.dumps({"id": n, "v": "old"})) for n in range(2)])

@@ -19,6 +19,7 @@ import io.termflow.protocol.message.LogMessage.InsertRows;
 import io.termflow.protocol.message.LogMessage.LogOffsets;
 import io.termflow.protocol.message.LogMessage.LogPositions;
 import io.termflow.protocol.message.LogMessage.MergeChanges;
+import io.termflow.protocol.message.LogMessage.MergeUpserts;
 import io.termflow.protocol.message.LogMessage.Mutation;
 import io.termflow.protocol.message.LogMessage.MutationSequence;
 import io.termflow.protocol.message.LogMessage.MutationStep;
@@ -104,6 +105,7 @@ public final class RemoteLogClient implements LogClient {
           case InsertEncodedRows insert -> insert.rows();
           case InsertRows insert -> EncodedBatches.encodeRows(insert.rows());
           case MergeChanges merge -> EncodedBatches.encodeRows(merge.rows());
+          case MergeUpserts merge -> EncodedBatches.encodeRows(merge.rows());
           case MutationSequence sequence -> EncodedBatches.encodeRows(sequence.rows());
           default -> List.of();
         };
@@ -169,6 +171,14 @@ public final class RemoteLogClient implements LogClient {
               merge.partition(),
               merge.changes(),
               merge.context(),
+              merge.skipsProblems());
+      case MergeUpserts merge ->
+          new MergeUpserts(
+              List.of(),
+              merge.partition(),
+              merge.records(),
+              merge.nowMillis(),
+              merge.expiryMillis(),
               merge.skipsProblems());
       case CheckedMutation checked ->
           new CheckedMutation(removeRows(checked.mutation()), checked.expectedRowCount());

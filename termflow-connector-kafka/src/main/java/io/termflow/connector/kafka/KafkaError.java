@@ -53,7 +53,7 @@ public record KafkaError(
     MISSING_VALUES,
     /** A Debezium event omits values, and the table has no current copy of them. */
     OMITTED_VALUES,
-    /** The positions and times of two Debezium events do not order them. */
+    /** The positions and times of two records of one row do not order them. */
     UNKNOWN_ORDER,
     /** Several rows of a source database have one key of the table. */
     KEY_CONFLICT,

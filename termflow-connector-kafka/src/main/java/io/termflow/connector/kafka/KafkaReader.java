@@ -39,6 +39,7 @@ final class KafkaReader {
   private final Path connectionDirectory;
   private final IntSupplier frontendReaderCount;
   private final AtomicLong errorCount = new AtomicLong();
+  private final RefusedRecords refusedRecords = new RefusedRecords();
   private volatile ReaderStatus status;
   private volatile boolean isStopped;
   private long backoffNanos = MIN_BACKOFF_NANOS;
@@ -188,7 +189,8 @@ final class KafkaReader {
               admin,
               connection.computeMaxFetchBytes(getFrontendReaderCount()),
               maxWriteRecordCount,
-              errorCount)) {
+              errorCount,
+              refusedRecords)) {
         session.copyRecords(this, maxWriteRecordCount != null);
       }
     } finally {

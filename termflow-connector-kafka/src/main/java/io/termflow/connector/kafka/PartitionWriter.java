@@ -6,11 +6,10 @@ import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.protocol.message.LogMessage.Continuation;
 import io.termflow.protocol.message.LogMessage.InsertRows;
-import io.termflow.protocol.message.LogMessage.MergeRows;
+import io.termflow.protocol.message.LogMessage.MergeUpserts;
 import io.termflow.protocol.message.LogMessage.Mutation;
-import io.termflow.protocol.message.LogMessage.MutationSequence;
-import io.termflow.protocol.message.LogMessage.MutationStep;
 import io.termflow.protocol.message.LogMessage.ProducerPosition;
+import io.termflow.protocol.message.LogMessage.UpsertRecord;
 import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.message.LogMessage.WriteResult;
 import io.termflow.protocol.message.Message;
@@ -45,6 +44,9 @@ final class PartitionWriter {
   /** What the log server needs per value while it applies a write to a table with a primary key. */
   private static final long KEYED_VALUE_BYTES = 64;
 
+  /** What a row of such a table needs beyond its own values, with its state row. */
+  private static final long STATE_VALUE_COUNT = 7;
+
   static final String ROW_PRODUCER_PREFIX = "kafka-rows/";
   private static final String GAP_PRODUCER_PREFIX = "kafka-gaps/";
 
@@ -70,9 +72,10 @@ final class PartitionWriter {
   private final boolean skipsErrors;
   private final String streamName;
   private final AtomicLong errorCount;
+  private final UpsertWriter upserts;
 
-  /** For a table with a primary key: the runs of upserts and deletions in {@code batches}. */
-  private final List<MutationStep> steps = new ArrayList<>();
+  /** For a table with a primary key: the record of each row in {@code batches}. */
+  private final List<UpsertRecord> upsertRecords = new ArrayList<>();
 
   private @Nullable StopException stop;
   private List<Batch> batches = new ArrayList<>();
@@ -101,7 +104,9 @@ final class PartitionWriter {
       String topicId,
       int partition,
       Map<String, ProducerPosition> producers,
-      AtomicLong errorCount) {
+      AtomicLong errorCount,
+      UpsertWriter upserts) {
+    this.upserts = upserts;
     this.cluster = cluster;
     this.table = table;
     this.partition = partition;
@@ -123,6 +128,24 @@ final class PartitionWriter {
     submittedPosition = PartitionPosition.decodePosition(stored);
     submittedErrorOffset = getSequence(producers.get(formatProducer(ERROR_PRODUCER_PREFIX)));
     reportedGapOffset = getSequence(producers.get(formatProducer(GAP_PRODUCER_PREFIX)));
+  }
+
+  /** Creates a writer that belongs to no session. */
+  PartitionWriter(
+      ConnectorContext cluster,
+      Relation.Table table,
+      String topicId,
+      int partition,
+      Map<String, ProducerPosition> producers,
+      AtomicLong errorCount) {
+    this(
+        cluster,
+        table,
+        topicId,
+        partition,
+        producers,
+        errorCount,
+        new UpsertWriter(cluster, table, new RefusedRecords()));
   }
 
   /** Returns the latest write of each producer of the rows and errors of {@code table}, by name. */
@@ -267,11 +290,9 @@ final class PartitionWriter {
     return !errors.isEmpty();
   }
 
-  /** Sets what the next row of a table with a primary key does. */
-  void addChange(MergeRows change) {
-    boolean continuesStep = !steps.isEmpty() && steps.getLast().mutation().equals(change);
-    long rowCount = continuesStep ? steps.removeLast().inputRowCount() + 1 : 1;
-    steps.add(new MutationStep(change, rowCount, -1));
+  /** Sets the record of the next row of a table with a primary key. */
+  void addUpsert(ConsumerRecord<?, ?> record, boolean isTombstone) {
+    upsertRecords.add(new UpsertRecord(record.offset(), record.timestamp(), isTombstone));
   }
 
   /**
@@ -282,7 +303,8 @@ final class PartitionWriter {
     batches.add(rows);
     bufferedBytes += rows.estimateBytes();
     if (!table.primaryKey().isEmpty()) {
-      bufferedBytes += KEYED_VALUE_BYTES * rows.rowCount() * (rows.columns().size() + 2);
+      bufferedBytes +=
+          KEYED_VALUE_BYTES * rows.rowCount() * (rows.columns().size() + STATE_VALUE_COUNT);
     }
     position.offset = nextOffset;
   }
@@ -439,8 +461,15 @@ final class PartitionWriter {
       submitMutation(
           table.primaryKey().isEmpty()
               ? new InsertRows(batches, null, "UTC")
-              : new MutationSequence(batches, List.copyOf(steps)));
+              : upserts.createMerge(partition, batches, List.copyOf(upsertRecords)));
     }
+  }
+
+  private CompletableFuture<WriteResult> startWrite(Mutation mutation, WriteId writeId) {
+    CompletableFuture<WriteResult> result = cluster.startWrite(table, mutation, writeId);
+    return mutation instanceof MergeUpserts merge
+        ? result.exceptionallyCompose(failure -> upserts.handleFailure(merge, failure))
+        : result;
   }
 
   private void submitMutation(Mutation mutation) {
@@ -451,9 +480,13 @@ final class PartitionWriter {
       // The report of a gap can end beyond the records of this write.
       long errorOffset =
           Math.min(position.offset, Objects.requireNonNull(errors.getLast().endOffset()));
+      List<KafkaError> reports = errors;
+      String producer = formatProducer(ERROR_PRODUCER_PREFIX);
+      long previousOffset = submittedErrorOffset;
+      // Reports are stored in the order of their offsets, so refused records must be known first.
       errorsStored =
-          writeErrors(
-                  errors, formatProducer(ERROR_PRODUCER_PREFIX), submittedErrorOffset, errorOffset)
+          (mutation instanceof MergeUpserts merge ? upserts.checkRecords(merge) : errorsStored)
+              .thenCompose(_ -> writeErrors(reports, producer, previousOffset, errorOffset))
               .thenAccept(result -> errorCount.addAndGet(result.rowCount()));
       submittedErrorOffset = errorOffset;
       errors = new ArrayList<>();
@@ -462,12 +495,12 @@ final class PartitionWriter {
     long offset = position.offset;
     write =
         errorsStored
-            .thenCompose(_ -> cluster.startWrite(table, mutation, writeId))
+            .thenCompose(_ -> startWrite(mutation, writeId))
             .thenRun(() -> storedOffset = offset);
     writeNanos = System.nanoTime();
     writtenBytes = bufferedBytes;
     bufferedBytes = 0;
-    steps.clear();
+    upsertRecords.clear();
     batches = new ArrayList<>();
   }
 }

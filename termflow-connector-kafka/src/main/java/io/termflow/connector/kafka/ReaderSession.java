@@ -63,6 +63,8 @@ final class ReaderSession implements AutoCloseable {
   private final MemberHistory memberHistory;
   private final StopTracker stops;
   private final PollFilter filter;
+  private final UpsertWriter upserts;
+  private final TombstoneExpiry tombstones;
 
   /** The broker's end offsets of the stopped partitions, which the consumer does not fetch. */
   private final Map<TopicPartition, Long> stoppedEndOffsets = new HashMap<>();
@@ -88,7 +90,8 @@ final class ReaderSession implements AutoCloseable {
       Admin admin,
       int maxFetchBytes,
       @Nullable Integer maxPollRecordCount,
-      AtomicLong errorCount) {
+      AtomicLong errorCount,
+      RefusedRecords refusedRecords) {
     this.cluster = cluster;
     this.table = table;
     latestTable = table;
@@ -103,6 +106,8 @@ final class ReaderSession implements AutoCloseable {
     memberHistory = new MemberHistory(table);
     stops = new StopTracker(cluster, table);
     filter = new PollFilter(cluster, table, compactionCheck, stops, connection.getSchemaRegistry());
+    upserts = new UpsertWriter(cluster, table, refusedRecords);
+    tombstones = new TombstoneExpiry(cluster, table, admin);
     converter =
         source.isDebezium()
             ? new DebeziumConverter(
@@ -115,7 +120,7 @@ final class ReaderSession implements AutoCloseable {
                 writers,
                 this::getLag,
                 () -> applyMetadata(connection.describeTopic(admin).join()))
-            : new RowConverter(table, connection, memberHistory, writers);
+            : new RowConverter(table, connection, memberHistory, writers, refusedRecords);
     consumer = connection.createConsumer(maxPollRecordCount, maxFetchBytes);
   }
 
@@ -189,6 +194,11 @@ final class ReaderSession implements AutoCloseable {
   private void refreshMetadata() {
     if (metadataRequest != null && metadataRequest.isDone()) {
       applyMetadata(metadataRequest.join());
+      if (!table.primaryKey().isEmpty() && !source.isDebezium() && !writers.isEmpty()) {
+        String storedId = writers.values().iterator().next().topicId;
+        tombstones.checkPartitions(metadataRequest.join(), storedId);
+        upserts.expireTombstones(tombstones.getExpiryMillis());
+      }
       StartOffsets.findEnds(admin, listStoppedPartitions())
           .forEach((partition, end) -> stoppedEndOffsets.put(partition, end.offset()));
       metadataRequest = null;
@@ -227,7 +237,13 @@ final class ReaderSession implements AutoCloseable {
             writers.put(
                 partition,
                 new PartitionWriter(
-                    cluster, table, storedId, partition.partition(), producers, errorCount)));
+                    cluster,
+                    table,
+                    storedId,
+                    partition.partition(),
+                    producers,
+                    errorCount,
+                    upserts)));
     PartitionPosition.addMembers(producers.values(), memberHistory);
     Map<Integer, Long> endOffsets = LegacyMembers.listEndOffsets(source, memberHistory, producers);
     if (!endOffsets.isEmpty()) {

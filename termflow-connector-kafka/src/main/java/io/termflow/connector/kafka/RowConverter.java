@@ -23,6 +23,7 @@ final class RowConverter implements RecordConverter {
   private final KafkaSource source;
   private final KafkaConnection connection;
   private final Map<TopicPartition, PartitionWriter> writers;
+  private final RefusedRecords refusedRecords;
   private final RecordDecoder decoder;
   private final ChangeDecoder changeDecoder;
 
@@ -31,7 +32,9 @@ final class RowConverter implements RecordConverter {
       Relation.Table table,
       KafkaConnection connection,
       MemberHistory memberHistory,
-      Map<TopicPartition, PartitionWriter> writers) {
+      Map<TopicPartition, PartitionWriter> writers,
+      RefusedRecords refusedRecords) {
+    this.refusedRecords = refusedRecords;
     this.table = table;
     this.connection = connection;
     this.writers = writers;
@@ -72,23 +75,26 @@ final class RowConverter implements RecordConverter {
       }
       position.recordEpoch(record.leaderEpoch().orElse(ReadPosition.NO_EPOCH), record.offset());
       expectedOffset = record.offset() + 1;
+      if (refusedRecords.takeMessage(record) instanceof String message) {
+        if (!rejectRecord(writer, KafkaError.Kind.UNKNOWN_ORDER, record, message)) {
+          return;
+        }
+        continue;
+      }
       MergeRows change;
       try {
         change = changeDecoder.appendRecord(record.key(), record.value());
       } catch (TermflowException failure) {
         String message = String.valueOf(failure.getMessage());
-        if (!source.skipsErrors()) {
-          splitBatch(writer, record.offset(), 0);
-          writer.stopBefore(new StopException(KafkaError.Kind.MALFORMED, record, message));
+        if (!rejectRecord(writer, KafkaError.Kind.MALFORMED, record, message)) {
           return;
         }
-        writer.rejectRecord(KafkaError.Kind.MALFORMED, record, message);
         continue;
       }
       position.hasTextKeys = changeDecoder.hasTextKeys();
       position.hasOtherScalarKeys = changeDecoder.hasOtherScalarKeys();
       if (change != null && !table.primaryKey().isEmpty()) {
-        writer.addChange(change);
+        writer.addUpsert(record, change.isDeletion());
       }
     }
     // The empty batch replaces the builders, which would retain the rows while the reader is idle.
@@ -96,6 +102,23 @@ final class RowConverter implements RecordConverter {
     position.recordEpoch(
         next.leaderEpoch().orElse(ReadPosition.NO_EPOCH),
         records.isEmpty() ? next.offset() : records.getLast().offset() + 1);
+  }
+
+  /**
+   * Reports {@code record}, or stops its partition before it. Returns whether reading continues.
+   */
+  private boolean rejectRecord(
+      PartitionWriter writer,
+      KafkaError.Kind kind,
+      ConsumerRecord<ByteBuffer, ByteBuffer> record,
+      String message) {
+    if (source.skipsErrors()) {
+      writer.rejectRecord(kind, record, message);
+    } else {
+      splitBatch(writer, record.offset(), 0);
+      writer.stopBefore(new StopException(kind, record, message));
+    }
+    return source.skipsErrors();
   }
 
   /** Adds the rows below {@code nextOffset} to {@code writer}, and begins the next batch. */

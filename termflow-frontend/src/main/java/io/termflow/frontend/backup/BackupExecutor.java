@@ -384,7 +384,7 @@ final class BackupExecutor {
       rowCount += IntStream.range(0, batch.rowCount()).mapToLong(batch::getWeight).sum();
     }
     window.flushChanges();
-    if (table.kafka() != null && table.kafka().isDebezium()) {
+    if (table.kafka() != null) {
       sendState(table, range, windowBytes);
     }
     execution.memory.releaseAll();

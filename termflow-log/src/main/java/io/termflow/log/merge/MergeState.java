@@ -43,6 +43,10 @@ final class MergeState {
     AWAITED_REPEAT('A'),
     /** {@code Snapshot}. */
     SNAPSHOT('S'),
+    /** With a key of an upsert table: its {@code LatestUpsert}. */
+    LATEST_UPSERT('O'),
+    /** A time, with the key of a tombstone that was read then: a {@code Marker}. */
+    TOMBSTONE_EXPIRY('F'),
     /** {@code Untracked}. */
     UNTRACKED('N');
 

@@ -63,6 +63,16 @@ public sealed interface StateEntry {
   @StoredName("Unresolved")
   record Unresolved(Origin origin, long storedMillis) implements StateEntry {}
 
+  /**
+   * The record of an upsert topic that a key has its row from.
+   *
+   * @param timestampMillis the highest of the key's applied records
+   * @param deletedMillis when the record was read, if it is a tombstone, and otherwise -1
+   */
+  @StoredName("LatestUpsert")
+  record LatestUpsert(int partition, long timestampMillis, long deletedMillis)
+      implements StateEntry {}
+
   /** Has only its name. */
   @StoredName("Marker")
   record Marker() implements StateEntry {}

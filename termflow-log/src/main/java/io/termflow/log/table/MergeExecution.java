@@ -7,9 +7,11 @@ import io.termflow.log.limits.StatementMemory;
 import io.termflow.log.merge.ChangeMerger;
 import io.termflow.log.merge.RowSweep;
 import io.termflow.log.merge.TableCheck;
+import io.termflow.log.merge.UpsertMerger;
 import io.termflow.protocol.message.LogMessage.CheckChanges;
 import io.termflow.protocol.message.LogMessage.MergeChanges;
 import io.termflow.protocol.message.LogMessage.MergeProblem;
+import io.termflow.protocol.message.LogMessage.MergeUpserts;
 import io.termflow.protocol.message.LogMessage.ReturnedRows;
 import io.termflow.protocol.message.LogMessage.SourceMutation;
 import io.termflow.protocol.message.LogMessage.StoreState;
@@ -44,6 +46,8 @@ final class MergeExecution {
         switch (mutation) {
           case MergeChanges merge ->
               ChangeMerger.mergeChanges(table.getTable(), rows, state, merge, input::takeRow);
+          case MergeUpserts merge ->
+              UpsertMerger.mergeUpserts(table.getTable(), rows, state, merge, input::takeRow);
           case CheckChanges check ->
               TableCheck.checkTable(
                   table.getTable(),

@@ -325,6 +325,25 @@ public sealed interface LogMessage extends Message {
       implements SourceMutation {}
 
   /**
+   * Applies consecutive records of one partition of an upsert topic.
+   *
+   * @param rows one for each of {@code records}; that of a tombstone has only its key
+   * @param expiryMillis the tombstones whose {@code nowMillis} was below it can be forgotten
+   * @param skipsProblems otherwise a record of unknown order fails the statement with 23000
+   */
+  record MergeUpserts(
+      List<Batch> rows,
+      int partition,
+      List<UpsertRecord> records,
+      long nowMillis,
+      long expiryMillis,
+      boolean skipsProblems)
+      implements SourceMutation {}
+
+  /** {@code timestampMillis} is negative if the record has none. */
+  record UpsertRecord(long offset, long timestampMillis, boolean isTombstone) {}
+
+  /**
    * Deletes any number of rows atomically: those before {@code truncate}, or if that is null, those
    * that the latest snapshot omits. Fails with 23000 if the order of a row is unknown.
    */
