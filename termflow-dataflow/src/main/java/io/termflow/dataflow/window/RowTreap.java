@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.function.IntBinaryOperator;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
@@ -52,7 +51,6 @@ final class RowTreap extends DerivedIndex {
   final StoredRowOrder order;
   private final int arrivalSide;
   private final int weightColumn;
-  private final int expiryColumn;
   private final int firstWord;
 
   /** The derived word with the weight of a row's subtree, or -1. */
@@ -64,9 +62,7 @@ final class RowTreap extends DerivedIndex {
   private final int rootColumn;
   private final int[] groupIds = new int[Batch.TARGET_ROW_COUNT];
   private final int[] prefetchedRows = new int[Batch.TARGET_ROW_COUNT];
-
-  /** Restored rows by their expiry second, which is usually near their order. */
-  private final TreeMap<Long, IntList> restoredRows = new TreeMap<>();
+  private final RestoredRowQueue restoredRows;
 
   /** The rows whose weight in positions can differ from their weight column. */
   private IntList reweightedRows = new IntList();
@@ -87,7 +83,11 @@ final class RowTreap extends DerivedIndex {
     order = new StoredRowOrder(store, keys, types.size());
     arrivalSide = !keys.isEmpty() && keys.getFirst().isDescending() ? LEFT : RIGHT;
     weightColumn = store.getTypes().size() - 1;
-    expiryColumn = input.expiry() == null ? -1 : types.size();
+    restoredRows =
+        new RestoredRowQueue(
+            store,
+            input.expiry() == null ? -1 : types.size(),
+            keys.isEmpty() ? -1 : keys.getFirst().column());
     rootColumn = groupKeys.size();
     List<DataType> groupTypes = new ArrayList<>(ColumnLists.selectItems(types, groupKeys));
     groupTypes.addAll(Collections.nCopies(3, TableSpec.WORD));
@@ -101,25 +101,15 @@ final class RowTreap extends DerivedIndex {
 
   @Override
   protected void linkRows(int[] rows, int count) {
-    for (int index = 0; index < count; index++) {
-      long second = expiryColumn < 0 ? 0 : store.getWord(rows[index], expiryColumn);
-      restoredRows.computeIfAbsent(second, _ -> new IntList()).add(rows[index]);
-    }
+    restoredRows.addRows(rows, count);
   }
 
   @Override
   protected boolean finishLinks() {
     int[] rows = new int[Batch.TARGET_ROW_COUNT];
-    int count = 0;
-    while (count < rows.length && !restoredRows.isEmpty()) {
-      IntList earliestRows = restoredRows.firstEntry().getValue();
-      while (count < rows.length && !earliestRows.isEmpty()) {
-        rows[count] = earliestRows.removeLast();
-        count += store.isLive(rows[count]) ? 1 : 0;
-      }
-      if (earliestRows.isEmpty()) {
-        restoredRows.pollFirstEntry();
-      }
+    int count = restoredRows.pollRows(rows);
+    if (count == 0) {
+      return restoredRows.isEmpty();
     }
     insertRows(rows, count);
     for (int index = 0; totalWord >= 0 && index < count; index++) {
