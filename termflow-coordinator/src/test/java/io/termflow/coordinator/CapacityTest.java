@@ -1,6 +1,8 @@
 package io.termflow.coordinator;
 
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.core.SqlState;
@@ -42,7 +44,7 @@ class CapacityTest {
     cluster.script.stateBytes = 10 << 20;
     cluster.createView(1);
     for (int standbyCount = 0; standbyCount <= 1; standbyCount++) {
-      cluster.script.chainBytes = (10 + standbyCount * 30L) << 20;
+      cluster.script.chainBytes = (7L + standbyCount) << 20;
       cluster.simulation.runFor(5000);
       assertEquals(
           standbyCount,
@@ -51,11 +53,11 @@ class CapacityTest {
   }
 
   @Test
-  void tasksShareTheirThirdHolderOnlyWhileItsMemoryHoldsBothStandbys() {
+  void tasksShareTheirThirdHolderOnlyWhileTheirStandbysAreSmall() {
     TestCluster cluster = new TestCluster(1, 1, 4, 4, 0);
     long viewId = cluster.createView(2);
     for (int holderCount = 1; holderCount <= 2; holderCount++) {
-      cluster.script.stateBytes = (holderCount * 400L) << 20;
+      cluster.script.stateBytes = (holderCount * 120L) << 20;
       cluster.simulation.runFor(5000);
       assertEquals(
           holderCount,
@@ -64,6 +66,43 @@ class CapacityTest {
               .distinct()
               .count());
     }
+  }
+
+  @Test
+  void failoverKeepsTheStandbyOfTheOtherLargeTask() {
+    for (int failedIndex = 0; failedIndex < 2; failedIndex++) {
+      TestCluster cluster = new TestCluster(1, 1, 6, 6, 0);
+      cluster.script.stateBytes = 200 << 20;
+      long viewId = cluster.createView(2);
+      cluster.simulation.runFor(5000);
+      List<String> standbyIds =
+          List.of(findStandbyId(cluster, viewId, 0), findStandbyId(cluster, viewId, 1));
+      cluster.getMachine(cluster.getView(viewId).taskNodeIds().get(failedIndex)).killProcess();
+      cluster.simulation.runFor(5000);
+      assertEquals(
+          standbyIds.get(failedIndex), cluster.getView(viewId).taskNodeIds().get(failedIndex));
+      assertEquals(
+          standbyIds.get(1 - failedIndex), findStandbyId(cluster, viewId, 1 - failedIndex));
+      assertNotEquals(findStandbyId(cluster, viewId, 0), findStandbyId(cluster, viewId, 1));
+    }
+  }
+
+  @Test
+  void standbyIsPromotedOnTheHostOfAnotherTask() {
+    TestCluster cluster = new TestCluster(1, 1, 8, 4, 0);
+    cluster.script.stateBytes = 200 << 20;
+    long viewId = cluster.createView(4);
+    cluster.simulation.runFor(5000);
+    String standbyId = findStandbyId(cluster, viewId, 0);
+    cluster.getMachine(cluster.getView(viewId).taskNodeIds().getFirst()).killProcess();
+    cluster.simulation.runFor(2000);
+    assertEquals(standbyId, cluster.getView(viewId).taskNodeIds().getFirst());
+  }
+
+  /** Returns the worker to which the task's latest epoch was announced. */
+  private static String findStandbyId(TestCluster cluster, long viewId, int taskIndex) {
+    return requireNonNull(
+        cluster.script.standbyIds.get(new WorkerScript.TaskKey(viewId, taskIndex)));
   }
 
   @Test

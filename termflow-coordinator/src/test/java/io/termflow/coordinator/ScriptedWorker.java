@@ -110,6 +110,8 @@ final class ScriptedWorker implements NodeSession.Listener {
   public CompletableFuture<? extends Message> handleRequest(Request<?> request) {
     if (request instanceof TaskMessage.AdvanceStandby advance) {
       standbyViewIds.add(advance.viewId());
+      script.standbyIds.put(
+          new WorkerScript.TaskKey(advance.viewId(), advance.taskIndex()), nodeId);
     }
     if (request instanceof TaskMessage) {
       long epoch =

@@ -31,6 +31,11 @@ class WorkerScript {
 
   record EpochKey(long viewId, long term, long epoch) {}
 
+  record TaskKey(long viewId, int taskIndex) {}
+
+  /** The worker to which an epoch of each task was last announced. */
+  final Map<TaskKey, String> standbyIds = new HashMap<>();
+
   /** The end offset of every partition. */
   long logEndOffset;
 

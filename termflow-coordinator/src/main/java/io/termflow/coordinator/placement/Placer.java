@@ -327,11 +327,14 @@ public final class Placer {
           slowdown * (candidate.recoveryMillis + estimateRecoveryMillis(candidate, task));
       cost += Math.min(STANDBY_BONUS / 2, delayMillis / RECOVERY_MILLIS_PER_TASK);
     }
+    boolean isStandby = nodeId.equals(task.standbyId());
+    // Sharing a host with another task costs less than loading the state elsewhere.
+    double hostCost = isStandby ? Math.min(0, sameHostCost) : sameHostCost;
     for (Candidate other : chosen) {
-      cost += other.node.getHostId().equals(candidate.node.getHostId()) ? sameHostCost : 0;
+      cost += other.node.getHostId().equals(candidate.node.getHostId()) ? hostCost : 0;
     }
     double taskLimit = Math.max(MIN_TASK_LIMIT, 1.5 * totalTaskCount / candidates.size() + 1);
-    if (nodeId.equals(task.standbyId())) {
+    if (isStandby) {
       // That worker has admitted the state, so it is not full.
       cost -= STANDBY_BONUS;
     } else if (candidate.taskCount + 1 > taskLimit

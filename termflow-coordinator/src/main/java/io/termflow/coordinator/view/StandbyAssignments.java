@@ -30,6 +30,11 @@ import org.jspecify.annotations.Nullable;
  * the same worker.
  */
 final class StandbyAssignments {
+  /**
+   * A worker runs only one task of a view, so promoting one of its standbys ends the others. They
+   * are then all loaded again, one after the other, and a failure meanwhile waits for that.
+   */
+  private static final long MAX_SHARED_BYTES = 128 << 20;
 
   private final LeaderContext context;
   private final LongSupplier thresholdBytes;
@@ -102,8 +107,8 @@ final class StandbyAssignments {
 
   /**
    * Prefers the current standby, and then the holder that readers try first. A substitute holder
-   * must fetch every chunk until it has become a holder, so it serves only if the others lack the
-   * memory.
+   * must fetch every chunk until it has become a holder, so it serves only if the others have large
+   * standbys of this view.
    */
   private @Nullable Member chooseStandby(
       ViewRecord view, CommittedEpoch epoch, int taskIndex, HolderPolicy policy) {
@@ -125,7 +130,7 @@ final class StandbyAssignments {
     if (currentId != null) {
       orderedIds.addFirst(currentId);
     }
-    Predicate<String> isOverfull = nodeId -> exceedsMemory(epoch, taskIndex, nodeId);
+    Predicate<String> isOverfull = nodeId -> exceedsSharedLimit(epoch, taskIndex, nodeId);
     if (candidateIds.stream()
         .limit(policy.copyCount() - 1L)
         .noneMatch(isUsable.and(isOverfull.negate()))) {
@@ -139,19 +144,25 @@ final class StandbyAssignments {
         .orElse(null);
   }
 
-  /** Returns whether the worker would spill because it also has the standby of an earlier task. */
-  private boolean exceedsMemory(CommittedEpoch epoch, int taskIndex, String nodeId) {
+  /**
+   * Returns whether the task's standby is too large to share the worker with those of other tasks.
+   * Of two existing standbys, that of the later task leaves.
+   */
+  private boolean exceedsSharedLimit(CommittedEpoch epoch, int taskIndex, String nodeId) {
+    int endIndex = nodeId.equals(findNodeId(taskIndex)) ? taskIndex : epoch.checkpoints().size();
     long otherBytes = 0;
-    for (int otherIndex = 0; otherIndex < taskIndex; otherIndex++) {
+    for (int otherIndex = 0; otherIndex < endIndex; otherIndex++) {
       otherBytes +=
           nodeId.equals(findNodeId(otherIndex))
               ? epoch.checkpoints().get(otherIndex).stateBytes()
               : 0;
     }
+    long poolBytes =
+        MemoryShares.getBufferPoolBytes(
+            context.state().getNodes().getNode(nodeId).info().memoryBytes());
     return otherBytes > 0
         && otherBytes + epoch.checkpoints().get(taskIndex).stateBytes()
-            > MemoryShares.getBufferPoolBytes(
-                context.state().getNodes().getNode(nodeId).info().memoryBytes());
+            > Math.min(MAX_SHARED_BYTES, poolBytes);
   }
 
   private void assignStandby(long viewId, int taskIndex, @Nullable Member standby) {
