@@ -89,7 +89,7 @@ final class StandbyAssignments {
         // For a smaller task, the scheduler's one run per plan shape and worker suffices.
         if (standby != null
             && !standbys.containsValue(standby)
-            && epoch.checkpoints().get(taskIndex).getRestoredBytes()
+            && epoch.checkpoints().get(taskIndex).stateBytes()
                 >= context.standbyThresholdBytes() / 2) {
           WarmUpScheduler.requestWarmUp(context, viewId, epoch, standby);
         }

@@ -17,15 +17,21 @@ public record Checkpoint(List<ChunkRange> ranges, long stateBytes, @Added long c
   /** A chain that was written before its term started has sequence numbers from here on. */
   public static final long MIN_PREPARED_SEQUENCE = 1L << 62;
 
+  /** See journal/second-failures-and-slow-loads.md. */
+  private static final int CHAIN_WEIGHT = 3;
+
   public Checkpoint(List<ChunkRange> ranges, long stateBytes) {
     this(ranges, stateBytes, 0);
   }
 
-  /**
-   * Returns the size that the time of a restore follows: packed state is smaller than its chain.
-   */
+  /** Returns the size that the time of a restore follows. */
   public long getRestoredBytes() {
-    return Math.max(stateBytes, chainBytes);
+    return computeRestoredBytes(stateBytes, chainBytes);
+  }
+
+  /** A chain is packed, and a restore also decodes its obsolete rows. */
+  public static long computeRestoredBytes(long stateBytes, long chainBytes) {
+    return stateBytes + CHAIN_WEIGHT * chainBytes;
   }
 
   /**

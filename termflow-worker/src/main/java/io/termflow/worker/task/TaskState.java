@@ -357,7 +357,8 @@ final class TaskState {
   void createSavepoint(long committedEpoch) {
     hasSavepoints =
         hasSavepoints
-            || Math.max(getProgram().getStateBytes(), getProgram().getChainBytes())
+            || Checkpoint.computeRestoredBytes(
+                    getProgram().getStateBytes(), getProgram().getChainBytes())
                 >= freshness.getStandbyThresholdBytes(services.standbyThresholdBytes()) / 2;
     if (hasSavepoints) {
       getProgram().createSavepoint(committedEpoch);
