@@ -11,6 +11,7 @@ import io.termflow.benchmark.history.History;
 import io.termflow.benchmark.history.LoadClock;
 import io.termflow.benchmark.history.WriteIndex;
 import io.termflow.benchmark.report.Report;
+import io.termflow.benchmark.report.ResetsWithoutFault;
 import io.termflow.benchmark.report.RunAnalysis;
 import io.termflow.benchmark.workload.FreightGenerator;
 import io.termflow.benchmark.workload.InputFiles;
@@ -114,7 +115,7 @@ public final class Benchmark {
           cluster != null ? new ResourceMonitor(cluster) : new ResourceMonitor(frontends);
       LoadClock clock;
       List<Fault> faults;
-      long unexplainedResetCount;
+      ResetsWithoutFault resets;
       int workerCount;
       try (resources;
           var driver = new LoadDriver(options, schema, source, history, frontends, progress);
@@ -148,7 +149,13 @@ public final class Benchmark {
         }
         progress.accept("reading the last epoch of every view");
         driver.readFinalSamples();
-        unexplainedResetCount = countUnexplainedResets(viewsBefore, driver.getViews(), faults);
+        resets =
+            new ResetsWithoutFault(
+                schema.views().stream().map(Schema.View::name).toList(),
+                viewsBefore,
+                driver.getViews(),
+                driver.getResets(),
+                faults);
         if (options.frontends != null || options.clusterDirectory != null) {
           driver.dropSchema();
         }
@@ -180,10 +187,7 @@ public final class Benchmark {
       analysis.analyzeReads(writes, options.seriesFile);
       Report report =
           analysis.createReport(
-              resources.getUsage(),
-              resources.getNetworkBytesPerSecond(),
-              checks,
-              unexplainedResetCount);
+              resources.getUsage(), resources.getNetworkBytesPerSecond(), checks, resets);
       if (!options.keepsLogs
           && report.wrongAnswerCount() == 0
           && report.getAllCriteria().stream()
@@ -244,26 +248,5 @@ public final class Benchmark {
     progress.accept("the nodes log to " + cluster.getLogDirectory());
     progress.accept("the dashboard is at " + layout.getDashboardUrl());
     return cluster;
-  }
-
-  /** Counts the views whose term rose by more than it did during faults. */
-  private long countUnexplainedResets(
-      Map<String, ViewStatus> before, Map<String, ViewStatus> after, List<Fault> faults) {
-    return schema.views().stream()
-        .map(Schema.View::name)
-        .filter(
-            view ->
-                getTerm(after, view) - getTerm(before, view)
-                    > faults.stream()
-                        .mapToLong(
-                            fault ->
-                                getTerm(fault.viewsAfter(), view)
-                                    - getTerm(fault.viewsBefore(), view))
-                        .sum())
-        .count();
-  }
-
-  private static long getTerm(Map<String, ViewStatus> views, String view) {
-    return requireNonNull(views.get(view), view).term();
   }
 }

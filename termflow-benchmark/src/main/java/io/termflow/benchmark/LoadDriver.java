@@ -87,6 +87,10 @@ final class LoadDriver implements AutoCloseable {
     return tables.getViews();
   }
 
+  List<SystemTables.Reset> getResets() {
+    return tables.getResets();
+  }
+
   int countWorkers() {
     return tables.getNodeIds("role = 'worker'").size();
   }

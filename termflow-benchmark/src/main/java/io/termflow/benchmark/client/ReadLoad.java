@@ -75,6 +75,8 @@ public final class ReadLoad {
         // A read that is still unsent long after the end is recorded as failed.
         if (clock.getNanos() < endNanos + Duration.ofSeconds(10).toNanos()) {
           epoch = reader.readView(client, scheduledNanos, random);
+        } else {
+          history.addUnsentRead();
         }
       } catch (SQLException failure) {
         history.addClientError("read", failure);

@@ -29,6 +29,9 @@ public final class SystemTables implements AutoCloseable {
   /** A row of {@code termflow.tasks}. */
   public record TaskPlacement(String view, String nodeId) {}
 
+  /** A row of {@code termflow.resets}. */
+  public record Reset(String view, long term, String cause, Instant startTime) {}
+
   /** A row of {@code termflow.node_usage}. */
   public record NodeUsage(
       String nodeId,
@@ -107,6 +110,17 @@ public final class SystemTables implements AutoCloseable {
             row -> Map.entry(row.getString(1), row.getLong(2)))
         .stream()
         .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Long::sum));
+  }
+
+  public synchronized List<Reset> getResets() {
+    return client.queryRows(
+        "SELECT view_name, term, cause, started_at FROM termflow.resets",
+        row ->
+            new Reset(
+                row.getString(1),
+                row.getLong(2),
+                row.getString(3),
+                row.getObject(4, OffsetDateTime.class).toInstant()));
   }
 
   /** Returns when each view's latest finished reset ended. */

@@ -75,6 +75,12 @@ public final class History {
         Integer::sum);
   }
 
+  /** Counts a read that the load generator dropped, so that it is not taken for a server error. */
+  public void addUnsentRead() {
+    clientErrors.merge(
+        "read: never sent, because all --readers were waiting for responses", 1, Integer::sum);
+  }
+
   public Map<String, Integer> getClientErrors() {
     return new TreeMap<>(clientErrors);
   }

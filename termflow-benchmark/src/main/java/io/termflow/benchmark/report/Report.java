@@ -41,6 +41,7 @@ public record Report(
     AnswerChecker.Result checks,
     List<String> wrongAnswers,
     Map<String, Integer> clientErrors,
+    Map<String, Long> resetsWithoutFault,
     List<Criterion> criteria,
     List<FaultSummary> faults,
     List<ViewSummary> stalestViews,

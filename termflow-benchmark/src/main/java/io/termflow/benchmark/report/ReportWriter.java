@@ -48,6 +48,11 @@ public final class ReportWriter {
       output.println("A run with a wrong answer has no performance result.");
     }
     output.println();
+    report
+        .resetsWithoutFault()
+        .forEach(
+            (cause, count) ->
+                output.println("Reset without a fault, " + count + " times: " + cause));
     report.clientErrors().entrySet().stream()
         .limit(10)
         .forEach(

@@ -145,15 +145,11 @@ public final class RunAnalysis {
     return "steady";
   }
 
-  /**
-   * Creates the report. {@code unexplainedResetCount} is the number of views that reset without
-   * ever being affected by a fault.
-   */
   public Report createReport(
       Map<String, ResourceMonitor.Usage> usage,
       double networkBytesPerSecond,
       AnswerChecker.Result checks,
-      long unexplainedResetCount) {
+      ResetsWithoutFault resets) {
     var writeLatency = new Durations();
     long eventCount = 0;
     long lastAcknowledgedNanos = 0;
@@ -196,8 +192,7 @@ public final class RunAnalysis {
                     "T6 write acknowledgement, p99 (s)", writeLatency.getSeconds(99), 0.1),
                 Criterion.createMaximum(
                     "T20 views with a p99 over 1 s", (double) staleViewCount, 0),
-                Criterion.createInvariant(
-                    "T14 views reset without a fault", unexplainedResetCount)));
+                Criterion.createInvariant("T14 views reset without a fault", resets.countViews())));
     if (settings.plannedFaultCount() > 0) {
       criteria.add(
           Criterion.createMinimum(
@@ -238,6 +233,7 @@ public final class RunAnalysis {
         checks,
         wrongAnswers.stream().limit(MAX_LISTED_COUNT).toList(),
         history.getClientErrors(),
+        resets.countCauses(loadStart, settings),
         criteria,
         summaries,
         views.stream()
