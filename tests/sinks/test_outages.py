@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from clients_support import KafkaBroker
+from harness import wait_until
 from sinks.topics import (
     Sink,
     TopicReader,
@@ -177,3 +178,20 @@ def test_older_copy_of_the_cluster_stops_its_sink(
     run_epochs(cluster, "INSERT INTO t VALUES (2, 20)", "INSERT INTO t VALUES (3, 30)")
     assert "older copy" in sink.wait_for_stop()
     assert reader.read_pairs(sink.name) == [create_upsert(1, 10)]
+
+
+@pytest.mark.disk_heavy(gigabytes=1)
+def test_retained_changes_yield_to_tables_on_a_short_disk(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(arguments=["--disk", "log=1GB"])
+    create_view(cluster, "SELECT id, repeat(md5(id || '-' || amount), 1000) AS note FROM t")
+    cluster.run_sql("CREATE TABLE other (note text); INSERT INTO t SELECT generate_series(1, 1000), 0")
+    cluster.run_sql("ALTER MATERIALIZED VIEW v SET (retain_changes = '1 day')")
+
+    def write_rows(statement: str) -> None:
+        assert wait_until(lambda: not str(cluster.try_sql(statement, 60)).startswith("ERROR 53100"), 60)
+
+    for _ in range(20):
+        write_rows("UPDATE t SET amount = amount + 1")
+        cluster.run_sql("FLUSH", 120)
+    write_rows("INSERT INTO other SELECT md5(n::text) FROM generate_series(1, 20000) AS n")
+    assert cluster.run_sql("SELECT count(*) FROM other") == [(20000,)]

@@ -140,3 +140,12 @@ def test_avro_table_equals_the_view(
     expected = cluster.run_sql(f"SELECT {NAMES.replace('document', 'document::text')} FROM v ORDER BY id")
     wait_until(lambda: cluster.run_sql("TABLE copied ORDER BY id") == expected, 30)
     assert cluster.run_sql("TABLE copied ORDER BY id") == expected, cluster.run_sql("TABLE termflow.kafka_readers")
+
+
+@pytest.mark.parametrize("key", ["{}", "ARRAY[{}]"])
+def test_all_nans_are_one_key(cluster: LocalCluster, kafka: KafkaBroker, reader: TopicReader, key: str) -> None:
+    value = key.format("CASE WHEN id = 1 THEN 'NaN' ELSE 'Infinity'::float8 * amount END")
+    create_view(cluster, f"SELECT id, {value} AS f FROM t")
+    sink = create_sink(cluster, kafka, reader, "key = 'f'")
+    run_epochs(cluster, "INSERT INTO t VALUES (1, 0), (2, 0)")
+    assert "the key is not unique" in sink.wait_for_stop()

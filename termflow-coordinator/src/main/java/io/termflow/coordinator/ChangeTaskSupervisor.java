@@ -160,7 +160,8 @@ final class ChangeTaskSupervisor {
 
   /**
    * A sink keeps its last delivered frame, by which it recognizes its progress. On a short disk, a
-   * sink that is far behind loses its backlog, so that it does not stop the writes of tables.
+   * sink that is far behind loses its backlog, so that it does not stop the writes of tables. So do
+   * the changes that are retained for subscribers.
    */
   List<TableRetention> listRetention() {
     List<TableRetention> retention = new ArrayList<>();
@@ -180,7 +181,8 @@ final class ChangeTaskSupervisor {
           new TableRetention(
               log.toTable(),
               new long[] {neededOffset},
-              new long[] {isExpendable ? Long.MAX_VALUE : neededOffset}));
+              new long[] {isExpendable ? Long.MAX_VALUE : neededOffset},
+              /* isExpendable= */ log.sink() == null));
     }
     return retention;
   }

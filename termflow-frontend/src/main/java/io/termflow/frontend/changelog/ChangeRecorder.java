@@ -24,9 +24,20 @@ public final class ChangeRecorder {
   private final ChangeTaskState task;
   private final Cancellation cancellation;
   private final ChangeLog log;
+  private final DefectFinder defects;
+
+  /** Tells whether a stored plan can make the rows of a view wrong. */
+  public interface DefectFinder {
+    /** Returns the error that a read of the view would report, or null. */
+    @Nullable String findDefect(long viewId, Cancellation cancellation);
+  }
 
   public ChangeRecorder(
-      ClusterGateway cluster, ChangeLogMemory sharedMemory, ChangeTaskState task) {
+      ClusterGateway cluster,
+      ChangeLogMemory sharedMemory,
+      ChangeTaskState task,
+      DefectFinder defects) {
+    this.defects = defects;
     this.cluster = cluster;
     this.sharedMemory = sharedMemory;
     this.task = task;
@@ -64,6 +75,9 @@ public final class ChangeRecorder {
 
     private boolean needsSnapshot;
 
+    /** Why the rows of the latest epoch can be wrong. */
+    private @Nullable String defect;
+
     Session(EpochSource source) {
       this.source = source;
       writer =
@@ -95,13 +109,21 @@ public final class ChangeRecorder {
             includesCursor = false;
             handleEpoch(epoch, keys);
           }
-          task.clearRecordingFailure();
+          if (defect == null) {
+            task.clearRecordingFailure();
+          }
         }
       }
     }
 
     private void handleEpoch(SourceEpoch epoch, @Nullable UniqueKeyCheck keys) {
+      // A subscriber checks this by itself.
+      defect = log.sink() == null ? null : defects.findDefect(epoch.viewId(), cancellation);
       if (!needsSnapshot && epoch.getCursor().equals(recorded)) {
+        // Without a snapshot, the first changes would be differences from wrong rows.
+        if (defect != null && writer.getPosition().lastStep() == null) {
+          throw new RecordingStoppedException(defect);
+        }
         recordedEpoch = epoch;
         task.finishEpoch(writer.getPosition(), epoch);
         // Without a snapshot, the first epoch can have duplicates, and then no change is exact.
@@ -111,6 +133,11 @@ public final class ChangeRecorder {
         return;
       }
       task.beginEpoch(epoch);
+      if (defect != null) {
+        // The first epoch of the repaired view is recorded as one step from the last exact one.
+        task.skipEpoch(epoch.getCursor(), defect);
+        return;
+      }
       boolean isSameView = recorded.viewId() == epoch.viewId();
       ChangeStep step =
           new ChangeStep(

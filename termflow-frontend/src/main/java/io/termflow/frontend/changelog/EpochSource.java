@@ -4,6 +4,7 @@ import io.termflow.client.read.ChangeReader;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
+import io.termflow.core.type.DataType;
 import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.dataflow.result.NetChanges;
 import io.termflow.frontend.cluster.Cancellation;
@@ -117,6 +118,7 @@ final class EpochSource {
       @Nullable SourceEpoch from, SourceEpoch to, List<Integer> indexes, Consumer<Batch> consumer) {
     ChangeReader reader = createReader(from, to, indexes);
     reader.preferUndoLog();
+    List<DataType> types = indexes.stream().map(to.types()::get).toList();
     try {
       while (!reader.isFinished()) {
         memory.finishPart();
@@ -132,7 +134,10 @@ final class EpochSource {
           continue;
         }
         task.clearRecordingFailure();
-        batches.stream().filter(batch -> batch.rowCount() > 0).forEach(consumer);
+        batches.stream()
+            .filter(batch -> batch.rowCount() > 0)
+            .map(batch -> NanValues.canonicalizeRows(batch, types))
+            .forEach(consumer);
       }
     } finally {
       memory.finishPart();

@@ -94,7 +94,11 @@ public final class ChangeTaskService {
     ChangeLog log = assignment.log();
     LOGGER.info("starting term {} of the {}", assignment.term(), log.toTable().name());
     ChangeTaskState state = new ChangeTaskState(assignment, cluster);
-    startDaemon("recorder-" + log.id(), new ChangeRecorder(cluster, memory, state)::recordChanges);
+    startDaemon(
+        "recorder-" + log.id(),
+        new ChangeRecorder(
+                cluster, memory, state, new SinkDefectFinder(services, assignment.progress()))
+            ::recordChanges);
     Thread delivery = null;
     if (log.sink() != null) {
       knownSinks.put(log.id(), log.sink());

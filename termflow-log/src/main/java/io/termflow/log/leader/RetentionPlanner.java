@@ -155,6 +155,7 @@ final class RetentionPlanner {
                                     : Long.MAX_VALUE,
                                 readerOffsets.getOrDefault(bounds.id(), 0L),
                                 requireNonNull(cutoffsMicros.get(bounds.id().tableId())),
+                                isDiskNearlyFull && table.isExpendable(),
                                 commands);
                           } else if (bounds.id().tableId() <= retention.lastRelationId()) {
                             commands.add(new LogCommand.DropTable(bounds.id().tableId()));
@@ -178,14 +179,22 @@ final class RetentionPlanner {
       long consumedOffset,
       long readerOffset,
       long cutoffMicros,
+      boolean removesClosedSegments,
       Set<LogCommand> commands) {
     long startOffset = bounds.startOffset();
     long floorOffset = Math.min(startOffset, consumedOffset);
     if (!table.primaryKey().isEmpty()) {
       floorOffset = Math.min(readerOffset, bounds.findBaseStart(consumedOffset));
-    } else if (cutoffMicros != Long.MIN_VALUE) {
+    } else {
       try {
-        startOffset = store.findExpiredOffset(startOffset, consumedOffset, cutoffMicros);
+        if (cutoffMicros != Long.MIN_VALUE) {
+          startOffset = store.findExpiredOffset(startOffset, consumedOffset, cutoffMicros);
+        }
+        if (removesClosedSegments) {
+          startOffset =
+              store.findExpiredOffset(
+                  startOffset, store.getLastSegmentStart(), /* cutoffMicros= */ Long.MAX_VALUE);
+        }
       } catch (TermflowException failure) {
         LOGGER.warn("Retention failed for {}: {}", bounds.id(), failure.getMessage());
       }

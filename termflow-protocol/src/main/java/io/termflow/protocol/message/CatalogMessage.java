@@ -462,8 +462,14 @@ public sealed interface CatalogMessage extends Message {
    *
    * @param activeOffsets the same, ignoring suspended and stalled views, except those that may be
    *     waiting for failed machines
+   * @param isExpendable whether a short disk removes its closed segments before they expire
    */
-  record TableRetention(Relation.Table table, long[] committedOffsets, long[] activeOffsets) {}
+  record TableRetention(
+      Relation.Table table, long[] committedOffsets, long[] activeOffsets, boolean isExpendable) {
+    public TableRetention(Relation.Table table, long[] committedOffsets, long[] activeOffsets) {
+      this(table, committedOffsets, activeOffsets, false);
+    }
+  }
 
   /**
    * Fault injection: withholds the view's channel messages whose term is at most {@code maxTerm}; 0
