@@ -6,6 +6,7 @@ import subprocess
 from collections.abc import Callable
 from pathlib import Path
 
+import psycopg
 import pytest
 
 from clients_support import KafkaBroker
@@ -186,6 +187,14 @@ def test_retained_changes_yield_to_tables_on_a_short_disk(start_cluster: StartCl
     create_view(cluster, "SELECT id, repeat(md5(id || '-' || amount), 1000) AS note FROM t")
     cluster.run_sql("CREATE TABLE other (note text); INSERT INTO t SELECT generate_series(1, 1000), 0")
     cluster.run_sql("ALTER MATERIALIZED VIEW v SET (retain_changes = '1 day')")
+    ((first_epoch,),) = cluster.run_sql("SELECT epoch FROM termflow.get_epoch('v')")
+
+    def is_first_epoch_removed() -> bool:
+        with contextlib.closing(cluster.connect()) as connection:
+            result = connection.pgconn.exec_(f"COPY (SUBSCRIBE v FROM EPOCH {first_epoch}) TO STDOUT".encode())
+            if result.status == psycopg.pq.ExecStatus.COPY_OUT and connection.pgconn.get_copy_data(0)[0] < 0:
+                result = connection.pgconn.get_result()
+            return bool(result.error_field(psycopg.pq.DiagnosticField.SQLSTATE) == b"55000")
 
     def write_rows(statement: str) -> None:
         assert wait_until(lambda: not str(cluster.try_sql(statement, 60)).startswith("ERROR 53100"), 60)
@@ -193,5 +202,6 @@ def test_retained_changes_yield_to_tables_on_a_short_disk(start_cluster: StartCl
     for _ in range(20):
         write_rows("UPDATE t SET amount = amount + 1")
         cluster.run_sql("FLUSH", 120)
+    assert wait_until(is_first_epoch_removed, 180, 1)
     write_rows("INSERT INTO other SELECT md5(n::text) FROM generate_series(1, 20000) AS n")
     assert cluster.run_sql("SELECT count(*) FROM other") == [(20000,)]

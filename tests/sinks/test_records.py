@@ -149,3 +149,14 @@ def test_all_nans_are_one_key(cluster: LocalCluster, kafka: KafkaBroker, reader:
     sink = create_sink(cluster, kafka, reader, "key = 'f'")
     run_epochs(cluster, "INSERT INTO t VALUES (1, 0), (2, 0)")
     assert "the key is not unique" in sink.wait_for_stop()
+
+
+def test_sink_without_snapshot_omits_every_earlier_write(
+    cluster: LocalCluster, kafka: KafkaBroker, reader: TopicReader
+) -> None:
+    create_view(cluster)
+    cluster.run_sql("ALTER MATERIALIZED VIEW v SET (freshness = '10 seconds')")
+    cluster.run_sql("INSERT INTO t VALUES (1, 1)")
+    sink = create_sink(cluster, kafka, reader, "key = 'id', snapshot = false")
+    cluster.run_sql("INSERT INTO t VALUES (2, 2)")
+    sink.check_pairs([create_upsert(2, 2)])

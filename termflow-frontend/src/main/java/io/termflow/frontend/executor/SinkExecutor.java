@@ -4,6 +4,7 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.cluster.ProvisionalIds;
+import io.termflow.frontend.cluster.ViewWaiter;
 import io.termflow.frontend.session.Execution;
 import io.termflow.frontend.session.Session;
 import io.termflow.frontend.sink.SinkConnectors;
@@ -54,6 +55,11 @@ final class SinkExecutor {
     }
     if (!ProvisionalIds.isProvisional(view)) {
       execution.checkPlanDefects(view);
+      if (!create.hasSnapshot()) {
+        // Otherwise the writes that the view has not committed yet would count as later changes.
+        ViewWaiter.awaitViews(
+            execution.cluster, catalog.getCommitted(), List.of(view.id()), execution.cancellation);
+      }
     }
     Sink sink =
         new Sink(
