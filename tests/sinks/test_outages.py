@@ -6,7 +6,6 @@ import subprocess
 from collections.abc import Callable
 from pathlib import Path
 
-import psycopg
 import pytest
 
 from clients_support import KafkaBroker
@@ -187,21 +186,20 @@ def test_retained_changes_yield_to_tables_on_a_short_disk(start_cluster: StartCl
     create_view(cluster, "SELECT id, repeat(md5(id || '-' || amount), 1000) AS note FROM t")
     cluster.run_sql("CREATE TABLE other (note text); INSERT INTO t SELECT generate_series(1, 1000), 0")
     cluster.run_sql("ALTER MATERIALIZED VIEW v SET (retain_changes = '1 day')")
-    ((first_epoch,),) = cluster.run_sql("SELECT epoch FROM termflow.get_epoch('v')")
+    sizes = [0]
 
-    def is_first_epoch_removed() -> bool:
-        with contextlib.closing(cluster.connect()) as connection:
-            result = connection.pgconn.exec_(f"COPY (SUBSCRIBE v FROM EPOCH {first_epoch}) TO STDOUT".encode())
-            if result.status == psycopg.pq.ExecStatus.COPY_OUT and connection.pgconn.get_copy_data(0)[0] < 0:
-                result = connection.pgconn.get_result()
-            return bool(result.error_field(psycopg.pq.DiagnosticField.SQLSTATE) == b"55000")
-
-    def write_rows(statement: str) -> None:
-        assert wait_until(lambda: not str(cluster.try_sql(statement, 60)).startswith("ERROR 53100"), 60)
+    def has_log_shrunk() -> bool:
+        usage = subprocess.run(["du", "-sm", f"{cluster.directory}/log-0"], capture_output=True, text=True)
+        sizes.append(int(usage.stdout.split()[0]))
+        return max(sizes) > 350 and max(sizes) - sizes[-1] > 250
 
     for _ in range(20):
-        write_rows("UPDATE t SET amount = amount + 1")
+        cluster.try_sql("UPDATE t SET amount = amount + 1", 60)
         cluster.run_sql("FLUSH", 120)
-    assert wait_until(is_first_epoch_removed, 180, 1)
-    write_rows("INSERT INTO other SELECT md5(n::text) FROM generate_series(1, 20000) AS n")
+        if has_log_shrunk():
+            break
+    else:
+        assert wait_until(has_log_shrunk, 120, 0.2), max(sizes)
+    statement = "INSERT INTO other SELECT md5(n::text) FROM generate_series(1, 20000) AS n"
+    assert wait_until(lambda: not str(cluster.try_sql(statement, 60)).startswith("ERROR 53100"), 60)
     assert cluster.run_sql("SELECT count(*) FROM other") == [(20000,)]

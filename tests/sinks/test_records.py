@@ -155,8 +155,9 @@ def test_sink_without_snapshot_omits_every_earlier_write(
     cluster: LocalCluster, kafka: KafkaBroker, reader: TopicReader
 ) -> None:
     create_view(cluster)
-    cluster.run_sql("ALTER MATERIALIZED VIEW v SET (freshness = '10 seconds')")
-    cluster.run_sql("INSERT INTO t VALUES (1, 1)")
-    sink = create_sink(cluster, kafka, reader, "key = 'id', snapshot = false")
+    sink = Sink(cluster, create_name(), reader)
+    with cluster.connect() as connection:
+        connection.execute("INSERT INTO t SELECT generate_series(10, 100000), 1")
+        connection.execute(format_definition(sink.name, kafka, "key = 'id', snapshot = false").encode())
     cluster.run_sql("INSERT INTO t VALUES (2, 2)")
     sink.check_pairs([create_upsert(2, 2)])
