@@ -40,8 +40,12 @@ public final class RetainedEpochs {
     static final long LOST = -1;
   }
 
-  /** Workers that have chunks of the view's older epochs, although those do not name them. */
-  record Handover(List<String> holderIds, long timeMicros) {}
+  /**
+   * Workers that have chunks of the view's older epochs, although those do not name them.
+   *
+   * @param lastEpoch the newest such epoch; 0 until the next commit shows it
+   */
+  record Handover(List<String> holderIds, long timeMicros, @Added long lastEpoch) {}
 
   /** The epochs of its input views that an epoch of a dependent view contains. */
   record Pin(long viewId, long term, long epoch, List<PinnedEpoch> inputs) {}
@@ -243,7 +247,8 @@ public final class RetainedEpochs {
             Stream.concat(listHandoverTargets(viewId).stream(), holderIds.stream())
                 .distinct()
                 .toList(),
-            wallMicros));
+            wallMicros,
+            0));
     return true;
   }
 
@@ -296,9 +301,7 @@ public final class RetainedEpochs {
       viewPins.remove(previous.getCommittedEpoch());
     }
     handovers.computeIfPresent(
-        previous.viewId(),
-        (_, handover) ->
-            wallMicros - handover.timeMicros() > 2 * HISTORY_SECONDS * 1_000_000 ? null : handover);
+        previous.viewId(), (_, handover) -> updateHandover(handover, previous, wallMicros));
     if (failedRow == null) {
       supersedeServedEpoch(previous, wallMicros);
     } else {
@@ -308,6 +311,18 @@ public final class RetainedEpochs {
           new RowFailure(
               failedRow, served, served == null ? timeMicros : served.epoch().timeMicros()));
     }
+  }
+
+  /** A sink or a slow subscriber can keep an epoch for longer than any period. */
+  private @Nullable Handover updateHandover(Handover handover, ViewRecord view, long wallMicros) {
+    if (handover.lastEpoch() == 0) {
+      return new Handover(
+          handover.holderIds(), handover.timeMicros(), view.getCommittedEpoch() + 1);
+    }
+    return wallMicros - handover.timeMicros() > 2 * HISTORY_SECONDS * 1_000_000
+            && getOldestEpoch(view) > handover.lastEpoch()
+        ? null
+        : handover;
   }
 
   /** Moves the served epoch to the history, because a later one is served from now on. */

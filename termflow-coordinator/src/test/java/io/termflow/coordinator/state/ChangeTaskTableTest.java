@@ -72,6 +72,19 @@ final class ChangeTaskTableTest {
   }
 
   @Test
+  void repairedCopiesAreKnownWhileTheirEpochIsNeeded() {
+    commitEpochs(VIEW_ID, 2, 5);
+    reportProgress(1, createProgress(VIEW_ID, 3));
+    applyChange(new Change.RecordHandover(VIEW_ID, List.of("b")));
+    wallMicros += HOUR_MICROS;
+    commitEpochs(VIEW_ID, 6, 20);
+    assertEquals(List.of("b"), state.getRetainedEpochs().listHandoverTargets(VIEW_ID));
+    reportProgress(1, createProgress(VIEW_ID, 20));
+    commitEpochs(VIEW_ID, 21, 22);
+    assertEquals(List.of(), state.getRetainedEpochs().listHandoverTargets(VIEW_ID));
+  }
+
+  @Test
   void retainedChangesBeginAgainAfterALostEpoch() {
     alterCatalog(new CatalogMessage.RetainChanges(VIEW_ID, 1000));
     commitEpochs(VIEW_ID, 2, 9);
