@@ -189,7 +189,7 @@ def test_retained_changes_yield_to_tables_on_a_short_disk(start_cluster: StartCl
     sizes = [0]
 
     def has_log_shrunk() -> bool:
-        usage = subprocess.run(["du", "-sm", f"{cluster.directory}/log-0"], capture_output=True, text=True)
+        usage = subprocess.run(["du", "-sm", f"{cluster.directory}/nodes/log-0"], capture_output=True, text=True)
         sizes.append(int(usage.stdout.split()[0]))
         return max(sizes) > 350 and max(sizes) - sizes[-1] > 250
 
