@@ -263,7 +263,7 @@ public final class ChangeReader {
       if (!result.isDone()) {
         addSlices(slices.remove(), Math.max(1, expectedBytes / memory.getMaxPartBytes()));
         batches.clear();
-        result.complete(batches);
+        completePart();
       }
     }
 
@@ -294,8 +294,13 @@ public final class ChangeReader {
           slices.addFirst(new RowSlice(slice.index(), slice.count(), runOffset));
         }
         batches.clear();
-        result.complete(batches);
+        completePart();
       }
+    }
+
+    /** The caller's thread gets a copy, because a late page or failure still discards the rows. */
+    private void completePart() {
+      result.complete(new ArrayList<>(batches));
     }
 
     private void discardRows() {
@@ -398,7 +403,7 @@ public final class ChangeReader {
       }
       if (!canRetainPart.test(batches)) {
         discardRows();
-        result.complete(batches);
+        completePart();
         return;
       }
       slices.remove();
@@ -408,7 +413,7 @@ public final class ChangeReader {
         hasOversizedSlices = false;
         hasOwnerFailed = false;
       }
-      result.complete(batches);
+      completePart();
     }
   }
 }
