@@ -182,7 +182,9 @@ final class ChangeTaskSupervisor {
               log.toTable(),
               new long[] {neededOffset},
               new long[] {isExpendable ? Long.MAX_VALUE : neededOffset},
-              /* isExpendable= */ log.sink() == null));
+              /* isExpendable= */ log.sink() == null
+                  && findCurrentReport(task) instanceof ChangeTaskReport latest
+                  && latest.backlogBytes() >= MIN_DISCARDED_BYTES));
     }
     return retention;
   }

@@ -18,6 +18,7 @@ import org.slf4j.LoggerFactory;
 /** Appends every epoch of a view to a change log, until its task ends. It needs a thread. */
 public final class ChangeRecorder {
   private static final Logger LOGGER = LoggerFactory.getLogger(ChangeRecorder.class);
+  private static final long BOUNDS_INTERVAL_MILLIS = 10_000;
 
   private final ClusterGateway cluster;
   private final ChangeLogMemory sharedMemory;
@@ -74,23 +75,26 @@ public final class ChangeRecorder {
     private @Nullable SourceEpoch recordedEpoch;
 
     private boolean needsSnapshot;
+    private long boundsMillis;
 
     /** Why the rows of the latest epoch can be wrong. */
     private @Nullable String defect;
 
     Session(EpochSource source) {
       this.source = source;
-      writer =
-          new ChangeLogWriter(
-              cluster,
-              log,
-              new ChangeLogReader(cluster, log, cancellation).readBounds(),
-              sharedMemory.getWriteBytes());
+      writer = new ChangeLogWriter(cluster, log, readBounds(), sharedMemory.getWriteBytes());
       EpochCursor lastStep = writer.getPosition().lastStep();
       recorded = task.getProgress().recorded();
       recorded = lastStep == null ? recorded : recorded.advanceTo(lastStep);
       needsSnapshot = lastStep == null && log.sink() != null && log.sink().hasSnapshot();
       task.publishPosition(writer.getPosition());
+    }
+
+    private ChangeLogReader.Bounds readBounds() {
+      ChangeLogReader.Bounds bounds = new ChangeLogReader(cluster, log, cancellation).readBounds();
+      task.reportBounds(bounds);
+      boundsMillis = cluster.getMonotonicMillis();
+      return bounds;
     }
 
     void recordEpochs() {
@@ -108,6 +112,10 @@ public final class ChangeRecorder {
             cursor = epoch.getCursor();
             includesCursor = false;
             handleEpoch(epoch, keys);
+          }
+          if (log.sink() == null
+              && cluster.getMonotonicMillis() - boundsMillis >= BOUNDS_INTERVAL_MILLIS) {
+            readBounds();
           }
           if (defect == null) {
             task.clearRecordingFailure();

@@ -170,6 +170,18 @@ public final class ChangeTaskState {
     }
   }
 
+  /** Without a sink, the backlog is the retained frames. This assumes that all have one size. */
+  synchronized void reportBounds(ChangeLogReader.Bounds bounds) {
+    RecorderPosition stored = bounds.position();
+    if (getLog().sink() == null) {
+      deliveredBytes =
+          (long)
+              ((double) stored.byteCount()
+                  * bounds.startOffset()
+                  / Math.max(1, stored.endOffset()));
+    }
+  }
+
   public synchronized void reportDeliveryFailure(String failure) {
     deliveryFailure = failure;
   }

@@ -154,8 +154,9 @@ final class RetentionPlanner {
                                     ? consumedOffsets[bounds.id().partition()]
                                     : Long.MAX_VALUE,
                                 readerOffsets.getOrDefault(bounds.id(), 0L),
-                                requireNonNull(cutoffsMicros.get(bounds.id().tableId())),
-                                isDiskNearlyFull && table.isExpendable(),
+                                isDiskNearlyFull && table.isExpendable()
+                                    ? Long.MAX_VALUE
+                                    : requireNonNull(cutoffsMicros.get(bounds.id().tableId())),
                                 commands);
                           } else if (bounds.id().tableId() <= retention.lastRelationId()) {
                             commands.add(new LogCommand.DropTable(bounds.id().tableId()));
@@ -179,22 +180,14 @@ final class RetentionPlanner {
       long consumedOffset,
       long readerOffset,
       long cutoffMicros,
-      boolean removesClosedSegments,
       Set<LogCommand> commands) {
     long startOffset = bounds.startOffset();
     long floorOffset = Math.min(startOffset, consumedOffset);
     if (!table.primaryKey().isEmpty()) {
       floorOffset = Math.min(readerOffset, bounds.findBaseStart(consumedOffset));
-    } else {
+    } else if (cutoffMicros != Long.MIN_VALUE) {
       try {
-        if (cutoffMicros != Long.MIN_VALUE) {
-          startOffset = store.findExpiredOffset(startOffset, consumedOffset, cutoffMicros);
-        }
-        if (removesClosedSegments) {
-          startOffset =
-              store.findExpiredOffset(
-                  startOffset, store.getLastSegmentStart(), /* cutoffMicros= */ Long.MAX_VALUE);
-        }
+        startOffset = store.findExpiredOffset(startOffset, consumedOffset, cutoffMicros);
       } catch (TermflowException failure) {
         LOGGER.warn("Retention failed for {}: {}", bounds.id(), failure.getMessage());
       }

@@ -130,12 +130,6 @@ public final class SegmentStore {
     return endOffset;
   }
 
-  /** Returns the offset before which all rows are in closed segments. */
-  public synchronized long getLastSegmentStart() {
-    openFiles(0);
-    return segmentStarts.isEmpty() ? floorOffset : segmentStarts.last();
-  }
-
   /** Returns the last result of {@link #getEndOffset}, and does not block. */
   public long getKnownEndOffset() {
     return pendingDiscardCount.get() > 0 ? 0 : knownEndOffset;

@@ -462,7 +462,7 @@ public sealed interface CatalogMessage extends Message {
    *
    * @param activeOffsets the same, ignoring suspended and stalled views, except those that may be
    *     waiting for failed machines
-   * @param isExpendable whether a short disk removes its closed segments before they expire
+   * @param isExpendable whether a short disk removes its rows before they expire
    */
   record TableRetention(
       Relation.Table table, long[] committedOffsets, long[] activeOffsets, boolean isExpendable) {
