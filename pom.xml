@@ -23,6 +23,7 @@
     <module>termflow-coordinator</module>
     <module>termflow-connector</module>
     <module>termflow-formats</module>
+    <module>termflow-connector-http</module>
     <module>termflow-connector-kafka</module>
     <module>termflow-connector-postgres</module>
     <module>termflow-frontend</module>

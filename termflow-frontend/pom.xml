@@ -26,6 +26,11 @@
     </dependency>
     <dependency>
       <groupId>io.termflow</groupId>
+      <artifactId>termflow-connector-http</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.termflow</groupId>
       <artifactId>termflow-connector-kafka</artifactId>
       <version>${project.version}</version>
     </dependency>

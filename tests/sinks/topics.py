@@ -5,7 +5,7 @@ import json
 import subprocess
 import uuid
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
@@ -55,7 +55,7 @@ class TopicReader:
         records = []
         while (line := self.process.stdout.readline()) != "end\n":
             partition, offset, epoch, *fields = line.split()
-            key, value = (None if field == "-" else bytes.fromhex(field) for field in fields)
+            key, value = (None if text == "-" else bytes.fromhex(text) for text in fields)
             records.append(Record(int(partition), int(offset), int(epoch), key, value))
         return records
 
@@ -64,13 +64,12 @@ class TopicReader:
 
 
 @dataclass
-class Sink:
-    """A sink whose topic has its name."""
+class SinkStatus:
+    """A sink's row of termflow.sinks."""
 
     cluster: Any
     name: str
-    reader: TopicReader
-    frontend_index: int = 0
+    frontend_index: int = field(default=0, kw_only=True)
 
     def run_sql(self, statement: str) -> Any:
         return self.cluster.run_sql(statement, TIMEOUT_SECONDS, self.frontend_index)
@@ -92,6 +91,13 @@ class Sink:
         (view_name,) = self.get_status("view_name")
         epoch = self.run_sql(f"SELECT epoch FROM termflow.get_epoch('{view_name}')")[0][0]
         self.wait_for_status(f"state = 'RUNNING' AND delivered_epoch >= {epoch}")
+
+
+@dataclass
+class Sink(SinkStatus):
+    """A sink whose topic has its name."""
+
+    reader: TopicReader
 
     def read_records(self, is_complete: Callable[[list[Record]], bool]) -> list[Record]:
         """The brokers write a transaction's markers after they have acknowledged its commit."""
@@ -147,7 +153,7 @@ def read_subscription(cluster: Any, from_epoch: int, last_epoch: int) -> list[tu
             if size < 0:
                 result = connection.pgconn.get_result()
                 break
-            rows.append(tuple(None if field == b"\\N" else int(field) for field in bytes(line).split()))
+            rows.append(tuple(None if text == b"\\N" else int(text) for text in bytes(line).split()))
             if rows[-1][0] >= last_epoch and rows[-1][1] == 0:
                 return rows
         raise psycopg.errors.error_from_result(result)

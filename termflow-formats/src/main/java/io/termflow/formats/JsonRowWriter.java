@@ -69,6 +69,13 @@ public final class JsonRowWriter {
     scratch = scratch.reuseIfSmall();
   }
 
+  /** Writes an object with the members {@code weight} and {@code row}. */
+  public void writeChange(Batch batch, int row, ByteWriter output) {
+    writeAll(Utf8.encode("{\"weight\":" + batch.getWeight(row) + ",\"row\":"), output);
+    writeRow(batch, row, output);
+    output.writeByte('}');
+  }
+
   /** Returns whether {@code kind} has a value that is written like NULL. */
   public static boolean isJson(TypeKind kind) {
     return kind == TypeKind.JSON || kind == TypeKind.JSONB;

@@ -31,7 +31,7 @@ final class ModuleDependencyTest {
           Set.of("transport", "client"),
           Set.of("simulation", "consensus", "sql", "log-client"),
           Set.of("log", "connector", "formats"),
-          Set.of("connector-kafka", "connector-postgres"),
+          Set.of("connector-http", "connector-kafka", "connector-postgres"),
           Set.of("frontend", "coordinator", "worker"),
           Set.of("cli"),
           Set.of("benchmark"),

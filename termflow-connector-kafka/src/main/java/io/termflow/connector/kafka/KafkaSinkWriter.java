@@ -189,10 +189,11 @@ final class KafkaSinkWriter implements SinkWriter {
     }
   }
 
-  /** The rest of the timeout is for the buffered records and the commit. */
+  /** Divides a long snapshot. The rest of the timeout is for buffered records and the commit. */
   @Override
-  public long getMaxTransactionMillis() {
-    return timeoutMillis / 3;
+  public boolean isCommitDue(Origin origin, boolean isEpochEnd, long openMillis) {
+    return SinkWriter.super.isCommitDue(origin, isEpochEnd, openMillis)
+        || (origin.isSnapshot() && openMillis >= timeoutMillis / 3);
   }
 
   @Override

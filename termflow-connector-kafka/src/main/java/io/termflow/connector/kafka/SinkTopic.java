@@ -5,12 +5,14 @@ import io.termflow.connector.sink.SinkStoppedException;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -18,6 +20,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.InvalidRecordException;
@@ -38,6 +41,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class SinkTopic implements AutoCloseable {
   private static final int TIMEOUT_MILLIS = 5000;
+  private static final int MAX_METADATA_ATTEMPTS = 100;
+  private static final long METADATA_RETRY_NANOS = 50_000_000;
 
   /** A stored progress waits for the markers of the transaction that has written it. */
   private static final int PROGRESS_TIMEOUT_MILLIS = 30_000;
@@ -152,6 +157,7 @@ final class SinkTopic implements AutoCloseable {
     if (topic != null) {
       topicId = topic.topicId().toString();
       partitionCount = topic.partitions().size();
+      awaitLeaders();
       return;
     }
     var created =
@@ -167,6 +173,29 @@ final class SinkTopic implements AutoCloseable {
                             : Map.of())));
     topicId = await(created.topicId(options.topic())).toString();
     partitionCount = await(created.numPartitions(options.topic()));
+    awaitLeaders();
+  }
+
+  /**
+   * A new partition can refuse a producer's first batch and accept its second. The first is then
+   * out of sequence until it expires.
+   */
+  private void awaitLeaders() {
+    Map<TopicPartition, OffsetSpec> partitions = new HashMap<>();
+    for (int index = 0; index < partitionCount; index++) {
+      partitions.put(new TopicPartition(options.topic(), index), OffsetSpec.latest());
+    }
+    for (int attempt = 1; ; attempt++) {
+      try {
+        await(admin.listOffsets(partitions).all());
+        return;
+      } catch (UnknownTopicOrPartitionException failure) {
+        if (attempt == MAX_METADATA_ATTEMPTS) {
+          throw failure;
+        }
+        LockSupport.parkNanos(METADATA_RETRY_NANOS);
+      }
+    }
   }
 
   Map<TopicPartition, OffsetAndMetadata> createOffsets(String progress) {

@@ -26,9 +26,6 @@ final class SinkDelivery {
   private static final long MEMORY_POLL_MILLIS = 50;
   private static final long CHECK_INTERVAL_MILLIS = 2000;
 
-  /** While the sink catches up, a transaction takes further whole epochs for this long. */
-  private static final long BATCH_MILLIS = 100;
-
   /** Targets can expire a progress that is not written again. */
   private static final long REFRESH_INTERVAL_MILLIS = 60_000;
 
@@ -182,7 +179,7 @@ final class SinkDelivery {
         task.getTerm(), stored.offset(), stored.recorderId(), stored.epoch());
   }
 
-  /** Writes whole epochs, or a part of the snapshot. Returns the progress to commit with them. */
+  /** Writes the frames of one transaction. Returns the progress to commit with them. */
   private DeliveryProgress writeFrames(
       SinkWriter writer, DeliveryProgress committed, RecorderPosition position) {
     long startMillis = cluster.getMonotonicMillis();
@@ -195,15 +192,17 @@ final class SinkDelivery {
       if (isFirst) {
         task.reportBacklog(frame);
       }
+      var origin =
+          new SinkWriter.Origin(
+              step.clientEpoch(), step.commitMicros(), step.isSnapshot(), offset, frame.index());
       if (frame.conflict() != null && !isFirst) {
         break;
       } else if (frame.conflict() != null && committed.offset() != task.getResumedOffset()) {
         throw new SinkStoppedException(frame.conflict());
       } else if (frame.changes() instanceof RowChanges changes) {
-        var origin =
-            new SinkWriter.Origin(
-                step.clientEpoch(), step.commitMicros(), step.isSnapshot(), offset);
         runOnTarget(() -> writer.writeChanges(changes, origin));
+      } else if (frame.conflict() == null) {
+        runOnTarget(() -> writer.finishEpoch(origin));
       }
       written =
           new DeliveryProgress(
@@ -212,9 +211,7 @@ final class SinkDelivery {
               frame.recorderId(),
               frame.isStepEnd() && frame.conflict() == null ? step.clientEpoch() : written.epoch());
       long openMillis = cluster.getMonotonicMillis() - startMillis;
-      if (frame.isStepEnd()
-          ? openMillis >= BATCH_MILLIS
-          : step.isSnapshot() && openMillis >= writer.getMaxTransactionMillis()) {
+      if (writer.isCommitDue(origin, frame.isStepEnd(), openMillis)) {
         break;
       }
     }
