@@ -112,6 +112,17 @@ def test_keys_that_the_target_merges_stop_the_sink(
     assert [(float(key), amount) for key, amount in read_target(sink, postgres)] == [(1, 1), (1.1, 2)]
 
 
+def test_widened_column_keeps_later_values(cluster: LocalCluster, postgres: psycopg.Connection) -> None:
+    create_view(cluster, "SELECT id, amount / 8.0 AS amount FROM t")
+    postgres.execute("CREATE TABLE target (id int PRIMARY KEY, amount numeric(5, 1))")
+    sink = create_sink(cluster, postgres)
+    run_epochs(cluster, "INSERT INTO t VALUES (1, 8)")
+    sink.wait_for_delivery()
+    postgres.execute("ALTER TABLE target ALTER amount TYPE numeric")
+    run_epochs(cluster, "INSERT INTO t VALUES (2, 1)")
+    assert read_target(sink, postgres) == [(1, 1), (2, 0.125)]
+
+
 def test_sink_waits_for_a_suitable_table(cluster: LocalCluster, postgres: psycopg.Connection) -> None:
     create_view(cluster)
     run_epochs(cluster, "INSERT INTO t VALUES (1, 1)")

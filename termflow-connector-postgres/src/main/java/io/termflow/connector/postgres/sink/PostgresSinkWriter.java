@@ -160,8 +160,10 @@ final class PostgresSinkWriter implements SinkWriter {
 
   private void beginTransaction() {
     if (!isInTransaction) {
-      session.executeStatement("BEGIN");
+      // The lock keeps the types as they are until the commit.
+      session.executeStatement("BEGIN; LOCK ONLY " + target.name() + " IN ROW EXCLUSIVE MODE");
       isInTransaction = true;
+      staging.matchTypes();
     }
   }
 

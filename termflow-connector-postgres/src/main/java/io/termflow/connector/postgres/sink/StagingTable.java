@@ -65,6 +65,7 @@ final class StagingTable {
           List.of());
 
   private final TargetSession session;
+  private final TargetTable target;
   private final List<Integer> keyIndexes;
   private final CopyEncoder encoder;
   private final Map<GroupKey, RowGroup> groups = new LinkedHashMap<>();
@@ -72,8 +73,12 @@ final class StagingTable {
   private @Nullable CopyIn copy;
   private int nextGroupId;
 
+  /** The target's column types when this table was created; empty before that. */
+  private List<List<String>> targetTypes = List.of();
+
   StagingTable(TargetSession session, TargetTable target, Sink sink) {
     this.session = session;
+    this.target = target;
     keyIndexes = sink.keyIndexes();
     encoder =
         new CopyEncoder(
@@ -81,6 +86,21 @@ final class StagingTable {
             sink.columns().stream().map(Relation.ColumnDefinition::type).toList(),
             TEXT_FORMAT,
             ZoneOffset.UTC);
+  }
+
+  /** Creates this table again if the target's types have changed, which could round differently. */
+  void matchTypes() {
+    List<List<String>> types =
+        session.queryRows(
+            "SELECT attrelid, attname, atttypid, atttypmod, attcollation FROM pg_attribute"
+                + " WHERE attrelid = ?::regclass AND attnum > 0 ORDER BY attnum",
+            target.name());
+    if (types.equals(targetTypes)) {
+      return;
+    } else if (!targetTypes.isEmpty()) {
+      session.executeStatement("DROP TABLE " + NAME);
+    }
+    targetTypes = types;
     session.executeStatement(
         "CREATE TEMP TABLE %s ON COMMIT DELETE ROWS AS SELECT 0 AS group_id, %s FROM %s WITH NO DATA"
             .formatted(
