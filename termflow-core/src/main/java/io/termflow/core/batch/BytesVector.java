@@ -1,5 +1,6 @@
 package io.termflow.core.batch;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,17 @@ public record BytesVector(int[] codes, BytesDictionary dictionary, boolean @Null
 
   public int getEnd(int row) {
     return dictionary.getEnd(codes[row]);
+  }
+
+  /** Returns {@link BytesDictionary#hashEntry} for each of the first {@code rowCount} rows. */
+  public long[] hashValues(int rowCount) {
+    int entryCount = dictionary.entryCount();
+    if (entryCount > rowCount) {
+      return dictionary.hashEntries(codes, rowCount);
+    }
+    int[] entries = new int[entryCount];
+    Arrays.setAll(entries, code -> code);
+    return Gather.gatherLongs(dictionary.hashEntries(entries, entryCount), codes, rowCount);
   }
 
   @Override

@@ -20,9 +20,12 @@ public final class Hashing {
     for (; position + Long.BYTES <= end; position += Long.BYTES) {
       hash = combineHash(hash, ShortBytes.getLong(data, position));
     }
-    // The remaining bytes in big-endian order, after a 1.
-    int bitCount = Byte.SIZE * (end - position);
-    long bytes = Long.reverseBytes(ShortBytes.getFirstWord(data, position, end - position));
-    return combineHash(hash, Long.rotateLeft(bytes | 1, bitCount));
+    return combineLastBytes(
+        hash, ShortBytes.getFirstWord(data, position, end - position), end - position);
+  }
+
+  /** Combines {@code hash} with the 0 to 7 bytes of {@code word} in big-endian order, after a 1. */
+  static long combineLastBytes(long hash, long word, int length) {
+    return combineHash(hash, Long.rotateLeft(Long.reverseBytes(word) | 1, Byte.SIZE * length));
   }
 }

@@ -38,8 +38,13 @@ public final class ShortBytes {
     if (start > data.length - Long.BYTES) {
       return readBytes(data, start, length);
     }
-    int halfBitCount = 4 * Math.min(length, Long.BYTES);
-    return getLong(data, start) & ~(-1L << halfBitCount << halfBitCount);
+    return getLong(data, start) & getMask(length);
+  }
+
+  /** Returns the mask of a word's first {@code length} bytes, of which there are 0 to 8 at most. */
+  static long getMask(int length) {
+    int halfBitCount = 4 * Math.max(0, Math.min(length, Long.BYTES));
+    return ~(-1L << halfBitCount << halfBitCount);
   }
 
   public static boolean areEqual(byte[] left, int leftStart, byte[] right, int start, int length) {

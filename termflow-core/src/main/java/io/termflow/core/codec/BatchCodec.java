@@ -4,6 +4,8 @@ import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.BytesDictionary;
 import io.termflow.core.batch.BytesVector;
 import io.termflow.core.batch.LongVector;
+import io.termflow.core.batch.NumberedText;
+import io.termflow.core.batch.ShortBytes;
 import io.termflow.core.batch.Vector;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,6 +21,9 @@ public final class BatchCodec {
 
   /** The dictionary starts with a prefix of all entries, which are stored without it. */
   static final int HAS_PREFIX = 4;
+
+  /** A {@link NumberedText} and a number per row replace the dictionary and the codes. */
+  static final int IS_NUMBERED = 8;
 
   private static final int MIN_PREFIX_SAVING_BYTES = 256;
 
@@ -49,6 +54,12 @@ public final class BatchCodec {
   }
 
   public static void writeVector(ByteWriter output, Vector vector, int rowCount) {
+    if (vector instanceof BytesVector bytes
+        && bytes.dictionary().getFormat() instanceof NumberedText format) {
+      writeFlagsAndNulls(output, vector, rowCount, IS_NUMBERED);
+      DictionaryCodec.writeNumbers(output, format, bytes, rowCount);
+      return;
+    }
     writeFlagsAndNulls(output, vector, rowCount, 0);
     switch (vector) {
       case LongVector longs -> writeLongs(output, longs.values(), rowCount);
@@ -61,7 +72,9 @@ public final class BatchCodec {
    * have. That takes a copy of each entry to decode, so it is for data that is replicated.
    */
   public static void writeCompactVector(ByteWriter output, Vector vector, int rowCount) {
-    if (vector instanceof BytesVector bytes && bytes.dictionary().entryCount() <= rowCount) {
+    if (vector instanceof BytesVector bytes
+        && bytes.dictionary().getFormat() == null
+        && bytes.dictionary().entryCount() <= rowCount) {
       int prefixLength = DictionaryCodec.findPrefixLength(bytes.dictionary());
       if (prefixLength * (bytes.dictionary().entryCount() - 1) >= MIN_PREFIX_SAVING_BYTES
           && DictionaryCodec.usesAllEntriesInOrder(bytes, rowCount)) {
@@ -93,13 +106,11 @@ public final class BatchCodec {
     if ((flags & IS_BYTES) == 0) {
       return new LongVector(readLongs(input, rowCount), nulls);
     }
-    BytesDictionary dictionary = DictionaryCodec.readDictionary(input, flags);
-    long[] wideCodes = readLongs(input, rowCount);
-    int[] codes = new int[rowCount];
-    for (int row = 0; row < rowCount; row++) {
-      codes[row] = (int) wideCodes[row];
+    if ((flags & IS_NUMBERED) != 0) {
+      return DictionaryCodec.readNumbers(input, rowCount, nulls);
     }
-    return new BytesVector(codes, dictionary, nulls);
+    BytesDictionary dictionary = DictionaryCodec.readDictionary(input, flags);
+    return new BytesVector(readInts(input, rowCount), dictionary, nulls);
   }
 
   public static void writeLongs(ByteWriter output, long[] values, int count) {
@@ -130,6 +141,26 @@ public final class BatchCodec {
     int position = input.skipBytes((long) count * width);
     long[] values = new long[count];
     unpackLongs(input.getBuffer(), position, width, minimum, values, count);
+    return values;
+  }
+
+  /** Like {@link #readLongs}, for values that are not negative and fit an int. */
+  static int[] readInts(ByteReader input, int count) {
+    int minimum = (int) input.readVarLong();
+    int width = input.readByte();
+    int position = input.skipBytes((long) count * width);
+    byte[] buffer = input.getBuffer();
+    int[] values = new int[count];
+    if (width == 1) {
+      for (int index = 0; index < count; index++) {
+        values[index] = minimum + (buffer[position + index] & 0xFF);
+      }
+      return values;
+    }
+    for (int index = 0; index < count; index++) {
+      values[index] =
+          minimum + (int) ShortBytes.getFirstWord(buffer, position + index * width, width);
+    }
     return values;
   }
 

@@ -2,8 +2,10 @@ package io.termflow.core.codec;
 
 import io.termflow.core.batch.BytesDictionary;
 import io.termflow.core.batch.BytesVector;
+import io.termflow.core.batch.NumberedText;
 import io.termflow.core.batch.ShortBytes;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of {@link BatchCodec} for byte strings: the entries' lengths, their bytes, and a code
@@ -38,6 +40,24 @@ final class DictionaryCodec {
       position += (int) lengths[code];
     }
     return new BytesDictionary(data, offsets, entryCount);
+  }
+
+  static BytesVector readNumbers(ByteReader input, int rowCount, boolean @Nullable [] nulls) {
+    int digitCount = input.readByte();
+    int prefixLength = input.readVarInt();
+    return new NumberedText(
+            input.getBuffer(), input.skipBytes(prefixLength), prefixLength, digitCount)
+        .createVector(BatchCodec.readInts(input, rowCount), rowCount, nulls);
+  }
+
+  static void writeNumbers(
+      ByteWriter output, NumberedText format, BytesVector vector, int rowCount) {
+    output.writeByte(format.getDigitCount());
+    output.writeVarLong(format.getPrefixLength());
+    output.writeRaw(format.getPrefix(), 0, format.getPrefixLength());
+    long[] numbers = new long[rowCount];
+    format.parseValues(vector, rowCount, numbers, 0);
+    BatchCodec.writeLongs(output, numbers, rowCount);
   }
 
   /** Writes only the dictionary entries that the rows reference. */

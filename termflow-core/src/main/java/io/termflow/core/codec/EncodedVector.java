@@ -1,7 +1,10 @@
 package io.termflow.core.codec;
 
+import static java.util.Objects.requireNonNull;
+
 import io.termflow.core.batch.BytesDictionary;
 import io.termflow.core.batch.BytesVector;
+import io.termflow.core.batch.BytesVectorBuilder;
 import io.termflow.core.batch.LongVector;
 import io.termflow.core.batch.Vector;
 import java.util.Arrays;
@@ -15,6 +18,10 @@ public final class EncodedVector {
   private final byte[] bytes;
   private final int nullsPosition;
   private final @Nullable BytesDictionary dictionary;
+
+  /** The decoded codes of numbered text, which replace the values in {@code bytes}. */
+  private final int @Nullable [] codes;
+
   private final long minimum;
   private final int width;
   private final int valuesPosition;
@@ -24,6 +31,14 @@ public final class EncodedVector {
     ByteReader input = new ByteReader(bytes);
     int flags = input.readByte();
     nullsPosition = (flags & BatchCodec.HAS_NULLS) == 0 ? -1 : input.skipBytes((rowCount + 7) / 8);
+    if ((flags & BatchCodec.IS_NUMBERED) != 0) {
+      BytesVector numbered = DictionaryCodec.readNumbers(input, rowCount, null);
+      dictionary = numbered.dictionary();
+      codes = numbered.codes();
+      minimum = width = valuesPosition = 0;
+      return;
+    }
+    codes = null;
     dictionary =
         (flags & BatchCodec.IS_BYTES) == 0 ? null : DictionaryCodec.readDictionary(input, flags);
     minimum = input.readVarLong();
@@ -32,16 +47,29 @@ public final class EncodedVector {
   }
 
   /** {@code bytes} holds the values, and then the null flags if {@code source} has any. */
-  private EncodedVector(EncodedVector source, byte[] bytes, int nullsPosition) {
+  private EncodedVector(EncodedVector source, byte[] bytes, int nullsPosition, int[] rows) {
     this.bytes = bytes;
     this.nullsPosition = source.hasNulls() ? nullsPosition : -1;
-    dictionary = source.dictionary;
+    if (source.codes == null) {
+      dictionary = source.dictionary;
+      codes = null;
+    } else {
+      BytesVectorBuilder builder = new BytesVectorBuilder(rows.length);
+      builder.appendRange(
+          new BytesVector(source.codes, requireNonNull(source.dictionary), null)
+              .gather(rows, rows.length),
+          0,
+          rows.length);
+      BytesVector numbered = builder.build();
+      dictionary = numbered.dictionary();
+      codes = numbered.codes();
+    }
     minimum = source.minimum;
     width = source.width;
     valuesPosition = 0;
   }
 
-  /** Returns a vector of only the ascending {@code rows}, which shares this one's dictionary. */
+  /** Returns a vector of only the ascending {@code rows}, which can share this one's dictionary. */
   public EncodedVector copyRows(int[] rows) {
     int copyNullsPosition = rows.length * width + Long.BYTES;
     byte[] copy = new byte[copyNullsPosition + (hasNulls() ? (rows.length + 7) / 8 : 0)];
@@ -59,7 +87,7 @@ public final class EncodedVector {
     for (int index = 0; hasNulls() && index < rows.length; index++) {
       copy[copyNullsPosition + (index >>> 3)] |= (byte) (getNullBit(rows[index]) << (index & 7));
     }
-    return new EncodedVector(this, copy, copyNullsPosition);
+    return new EncodedVector(this, copy, copyNullsPosition, rows);
   }
 
   public boolean isLong() {
@@ -90,12 +118,18 @@ public final class EncodedVector {
 
   /** Like {@link #gatherRows}, for {@code rowCount} consecutive rows from {@code startRow}. */
   public Vector readRows(int startRow, int rowCount, long[] values) {
-    BatchCodec.unpackLongs(
-        bytes, valuesPosition + startRow * width, width, minimum, values, rowCount);
     boolean[] nulls = hasNulls() ? new boolean[rowCount] : null;
     for (int index = 0; nulls != null && index < rowCount; index++) {
       nulls[index] = getNullBit(startRow + index) != 0;
     }
+    if (codes != null) {
+      return new BytesVector(
+          startRow == 0 ? codes : Arrays.copyOfRange(codes, startRow, startRow + rowCount),
+          requireNonNull(dictionary),
+          nulls);
+    }
+    BatchCodec.unpackLongs(
+        bytes, valuesPosition + startRow * width, width, minimum, values, rowCount);
     return createVector(values, rowCount, nulls);
   }
 
@@ -103,15 +137,21 @@ public final class EncodedVector {
     if (dictionary == null) {
       return new LongVector(values, nulls);
     }
-    int[] codes = new int[rowCount];
+    int[] rowCodes = new int[rowCount];
     for (int index = 0; index < rowCount; index++) {
-      codes[index] = (int) values[index];
+      rowCodes[index] = (int) values[index];
     }
-    return new BytesVector(codes, dictionary, nulls);
+    return new BytesVector(rowCodes, dictionary, nulls);
   }
 
   /** Copies the values, or dictionary codes, of the ascending rows {@code rows[0..rowCount)}. */
   public void gatherValues(int[] rows, int rowCount, long[] target, int targetStart) {
+    if (codes != null) {
+      for (int index = 0; index < rowCount; index++) {
+        target[targetStart + index] = codes[rows[index]];
+      }
+      return;
+    }
     if (width == 0) {
       Arrays.fill(target, targetStart, targetStart + rowCount, minimum);
       return;

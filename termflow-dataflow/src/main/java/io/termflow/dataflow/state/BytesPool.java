@@ -3,9 +3,10 @@ package io.termflow.dataflow.state;
 import io.termflow.core.Checks;
 import io.termflow.core.batch.BytesDictionary;
 import io.termflow.core.batch.BytesVector;
+import io.termflow.core.batch.Digits;
+import io.termflow.core.batch.NumberedText;
 import io.termflow.core.batch.ShortBytes;
 import io.termflow.dataflow.paging.PageSpace;
-import io.termflow.dataflow.value.DigitWords;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Map;
@@ -46,6 +47,7 @@ public final class BytesPool {
   /** A collision in the cache of codes copies a value again, unless it is longer than this. */
   static final int MAX_REPEATED_VALUE_BYTES = 256;
 
+  private static final int SAMPLE_ROW_COUNT = Thresholds.selectValue(64, 2);
   private static final int MAX_RECENT_DICTIONARY_COUNT = 16;
   private static final int MAX_RECENT_DICTIONARY_BYTES = 256 << 10;
 
@@ -148,7 +150,13 @@ public final class BytesPool {
     BytesDictionary dictionary = vector.dictionary();
     int[] codes = vector.codes();
     long[] knownIds = recentIds.isEmpty() ? null : recentIds.get(dictionary);
-    if (knownIds != null) {
+    long baseId = findBaseId(dictionary.getFormat(), shouldIntern);
+    if (isNumbered(baseId)) {
+      int[] numbers = dictionary.getNumbers();
+      for (int row = 0; row < count; row++) {
+        ids[row] = baseId | numbers[codes[row]];
+      }
+    } else if (knownIds != null) {
       for (int row = 0; row < count; row++) {
         ids[row] = knownIds[codes[row]];
       }
@@ -167,12 +175,20 @@ public final class BytesPool {
   BytesVector createVector(long[] ids, boolean @Nullable [] nulls, int count) {
     int[] codes = new int[count];
     long[] codeIds = new long[count];
+    // Finding the distinct ids pays only if the first rows repeat.
+    if (count > SAMPLE_ROW_COUNT
+        && nulls == null
+        && isNumbered(ids[0])
+        && assignCodes(ids, null, SAMPLE_ROW_COUNT, codes, codeIds) > SAMPLE_ROW_COUNT / 2
+        && differOnlyInNumbers(ids, count)) {
+      return getFormat(ids[0]).createVector(getNumbers(ids, count, codes), count, null);
+    }
     int codeCount = assignCodes(ids, nulls, count, codes, codeIds);
     BytesDictionary dictionary = createDictionary(codeIds, codeCount);
     if (recentIds.size() == MAX_RECENT_DICTIONARY_COUNT) {
       recentIds.clear();
     }
-    if (codeCount > 0 && dictionary.data().length <= MAX_RECENT_DICTIONARY_BYTES) {
+    if (codeCount > 0 && dictionary.getStart(codeCount) <= MAX_RECENT_DICTIONARY_BYTES) {
       recentIds.put(dictionary, codeIds);
     }
     return new BytesVector(codes, dictionary, nulls);
@@ -250,7 +266,7 @@ public final class BytesPool {
       return NUMBERED_FLAGS
           | (digitCount - 1L) << DIGIT_COUNT_SHIFT
           | (long) entry << NUMBER_BITS
-          | DigitWords.parseLastDigits(lastWord, digitCount);
+          | Digits.parseLastDigits(lastWord, digitCount);
     }
     long id = (long) entry << Integer.SIZE;
     return internedLength > MAX_SPLIT_LENGTH
@@ -285,9 +301,7 @@ public final class BytesPool {
     table.copyString(getEntry(id), getInternedLength(length, digitCount), target, start);
     if (digitCount > 0) {
       ShortBytes.setLong(
-          target,
-          start + length - digitCount,
-          DigitWords.formatDigits(id & NUMBER_MASK, digitCount));
+          target, start + length - digitCount, Digits.formatDigits(id & NUMBER_MASK, digitCount));
     } else if (length <= MAX_SPLIT_LENGTH) {
       ShortBytes.setInt(target, start + length - SUFFIX_LENGTH, (int) id);
     }
@@ -405,6 +419,27 @@ public final class BytesPool {
     return codeCount;
   }
 
+  /** Returns the id of the number 0 in {@code format}, or -1 if that is null or has no id. */
+  private long findBaseId(@Nullable NumberedText format, boolean shouldIntern) {
+    return format == null
+            || format.getDigitCount() < MIN_DIGIT_COUNT
+            || format.getLength() > MAX_SPLIT_LENGTH
+        ? -1
+        : findId(format.formatValues(new int[1], 1), 0, format.getLength(), shouldIntern);
+  }
+
+  private NumberedText getFormat(long numberedId) {
+    int digitCount = getDigitCount(numberedId);
+    return new NumberedText(getData(numberedId), 0, getLength(numberedId) - digitCount, digitCount);
+  }
+
+  private static int[] getNumbers(long[] numberedIds, int count, int[] numbers) {
+    for (int index = 0; index < count; index++) {
+      numbers[index] = (int) (numberedIds[index] & NUMBER_MASK);
+    }
+    return numbers;
+  }
+
   private static boolean differOnlyInNumbers(long[] ids, int count) {
     long differences = 0;
     for (int index = 1; index < count; index++) {
@@ -415,10 +450,7 @@ public final class BytesPool {
 
   private BytesDictionary createDictionary(long[] ids, int count) {
     if (count > 0 && isNumbered(ids[0]) && differOnlyInNumbers(ids, count)) {
-      byte[] first = getData(ids[0]);
-      int digitCount = getDigitCount(ids[0]);
-      return new NumberedText(first, 0, getLength(ids[0]) - digitCount, digitCount)
-          .createDictionary(ids, NUMBER_MASK, count);
+      return new BytesDictionary(getFormat(ids[0]), getNumbers(ids, count, new int[count]), count);
     }
     if (maxLength > MAX_SPLIT_LENGTH || space.getSpilledBytes() > 0) {
       int[] entries = new int[count];

@@ -3,6 +3,7 @@ package io.termflow.dataflow.state;
 import io.termflow.core.batch.BytesDictionary;
 import io.termflow.core.batch.BytesVector;
 import io.termflow.core.batch.LongVector;
+import io.termflow.core.batch.NumberedText;
 import io.termflow.core.batch.Vector;
 import io.termflow.core.codec.BatchCodec;
 import io.termflow.core.codec.ByteReader;
@@ -86,9 +87,9 @@ public final class ColumnCodec {
     } else if (NumberedText.findFormat(vector, count) instanceof NumberedText format
         && format.parseValues(vector, count, words, 0)) {
       output.writeByte(NUMBERED_TEXT);
-      output.writeByte(format.digitCount);
-      output.writeVarLong(format.prefixLength);
-      output.writeRaw(format.data, format.prefixStart, format.prefixLength);
+      output.writeByte(format.getDigitCount());
+      output.writeVarLong(format.getPrefixLength());
+      output.writeRaw(format.getPrefix(), 0, format.getPrefixLength());
       ColumnWords.fillNulls(words, vector.nulls(), count);
     } else {
       output.writeByte(BYTES);
@@ -135,10 +136,7 @@ public final class ColumnCodec {
             new NumberedText(
                 input.getBuffer(), input.skipBytes(prefixLength), prefixLength, digitCount);
         LongVector numbers = readIntegers(input, input.readByte(), count, values);
-        yield new BytesVector(
-            IntStream.range(0, count).toArray(),
-            format.createDictionary(values, -1, count),
-            numbers.nulls());
+        yield format.createVector(values, count, numbers.nulls());
       }
       case DICTIONARY -> {
         BytesVector entries = (BytesVector) readColumn(input, input.readVarInt(), values);

@@ -3,6 +3,7 @@ package io.termflow.dataflow.state;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.BytesVector;
 import io.termflow.core.batch.LongVector;
+import io.termflow.core.batch.NumberedText;
 import io.termflow.core.batch.Vector;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

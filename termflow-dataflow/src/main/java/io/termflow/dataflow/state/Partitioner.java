@@ -1,7 +1,6 @@
 package io.termflow.dataflow.state;
 
 import io.termflow.core.batch.Batch;
-import io.termflow.core.batch.BytesDictionary;
 import io.termflow.core.batch.BytesVector;
 import io.termflow.core.batch.Hashing;
 import io.termflow.core.batch.LongVector;
@@ -38,7 +37,7 @@ public final class Partitioner {
       long[] words =
           vector instanceof LongVector longs
               ? longs.values()
-              : hashValues((BytesVector) vector, rowCount);
+              : ((BytesVector) vector).hashValues(rowCount);
       boolean[] nulls = vector.nulls();
       if (nulls != null) {
         words = Arrays.copyOf(words, rowCount);
@@ -71,17 +70,5 @@ public final class Partitioner {
     for (int row = 0; row < hashes.length; row++) {
       hashes[row] = Hashing.combineHash(hashes[row] + SEED, words[row]);
     }
-  }
-
-  private static long[] hashValues(BytesVector vector, int rowCount) {
-    BytesDictionary dictionary = vector.dictionary();
-    long[] hashes = new long[rowCount];
-    long[] entryHashes = new long[dictionary.entryCount() < rowCount ? dictionary.entryCount() : 0];
-    Arrays.setAll(entryHashes, dictionary::hashEntry);
-    for (int row = 0; row < rowCount; row++) {
-      int code = vector.codes()[row];
-      hashes[row] = entryHashes.length > 0 ? entryHashes[code] : dictionary.hashEntry(code);
-    }
-    return hashes;
   }
 }

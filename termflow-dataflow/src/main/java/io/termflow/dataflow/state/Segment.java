@@ -1,6 +1,7 @@
 package io.termflow.dataflow.state;
 
 import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.NumberedText;
 import io.termflow.core.batch.ShortBytes;
 import io.termflow.core.batch.Vector;
 import io.termflow.core.codec.ByteWriter;

@@ -3,10 +3,13 @@ package io.termflow.dataflow.state;
 import io.termflow.core.batch.BytesDictionary;
 import io.termflow.core.batch.BytesVector;
 import io.termflow.core.batch.LongVector;
+import io.termflow.core.batch.NumberedText;
 import io.termflow.core.batch.Vector;
 import io.termflow.core.codec.ByteWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A list of row ranges of segments that have the same columns. */
@@ -119,6 +122,9 @@ public final class SegmentRuns {
 
   private Vector readEntries(int column, long[] segmentCodes, boolean @Nullable [] nulls) {
     PackedLongs[] parts = openParts(column, Segment.ENTRY_STARTS);
+    if (findCommonFormat(column, parts) instanceof NumberedText format) {
+      return format.createVector(segmentCodes, rowCount, nulls);
+    }
     for (int index = 0, first = 0; index < parts.length; index++) {
       Run run = runs.get(index);
       if (parts[index] != null) {
@@ -142,6 +148,16 @@ public final class SegmentRuns {
         nulls);
   }
 
+  private @Nullable NumberedText findCommonFormat(int column, PackedLongs[] entryStarts) {
+    if (Arrays.stream(entryStarts).anyMatch(Objects::nonNull)) {
+      return null;
+    }
+    NumberedText format = runs.getFirst().segment.getFormat(column);
+    return runs.stream().allMatch(run -> run.segment.getFormat(column).equals(format))
+        ? format
+        : null;
+  }
+
   /** Builds one dictionary from the codes or numbers of consecutive runs. */
   private static final class EntryCopier {
     private final long[] segmentCodes;
@@ -157,25 +173,15 @@ public final class SegmentRuns {
       offsets = new int[segmentCodes.length + 1];
     }
 
-    /** Adjacent equal values, as the keys of a segment are, share an entry. */
     void formatNumbers(NumberedText format, int count) {
-      int length = format.getLength();
-      int end = bytes.reserveBytes(count * length + NumberedText.SLACK_BYTES);
-      byte[] buffer = bytes.getBuffer();
-      int code = entryCount - 1;
-      long previous = NumberedText.NO_NUMBER;
-      for (int row = position; row < position + count; row++) {
-        if (segmentCodes[row] != previous) {
-          previous = segmentCodes[row];
-          format.writeValue(previous, buffer, end);
-          end += length;
-          offsets[++code + 1] = end;
-        }
-        codes[row] = code;
+      int[] numbers = new int[count];
+      for (int index = 0; index < count; index++) {
+        numbers[index] = (int) segmentCodes[position];
+        codes[position++] = entryCount;
+        offsets[entryCount + 1] = offsets[entryCount] + format.getLength();
+        entryCount++;
       }
-      bytes.truncate(end);
-      entryCount = code + 1;
-      position += count;
+      bytes.writeRaw(format.formatValues(numbers, count), 0, count * format.getLength());
     }
 
     void copyEntries(Run run, int column, PackedLongs starts) {

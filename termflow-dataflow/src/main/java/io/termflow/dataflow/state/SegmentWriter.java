@@ -1,6 +1,7 @@
 package io.termflow.dataflow.state;
 
 import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.NumberedText;
 import io.termflow.core.batch.ShortBytes;
 import io.termflow.core.codec.ByteWriter;
 import java.util.Arrays;
@@ -53,7 +54,7 @@ public final class SegmentWriter {
         writeDictionary(index, column.dictionary, count);
       } else if (column.format instanceof NumberedText format) {
         writePart(index, Segment.VALUES, count);
-        writePrefix(index, format.data, format.prefixStart, format.prefixLength, format.digitCount);
+        writePrefix(index, format.getPrefix(), 0, format.getPrefixLength(), format.getDigitCount());
       } else {
         writeLongs(index, count);
       }

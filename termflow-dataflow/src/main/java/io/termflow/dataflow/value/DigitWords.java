@@ -1,5 +1,6 @@
 package io.termflow.dataflow.value;
 
+import io.termflow.core.batch.Digits;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -8,7 +9,7 @@ import java.nio.ByteOrder;
  * Converts short unsigned numbers eight bytes at a time, with no branch on their digits. A method
  * that parses an array returns {@link #NO_VALUE} for any other text, and near the array's end.
  */
-public final class DigitWords {
+final class DigitWords {
   static final long NO_VALUE = -1;
 
   /** A decimal with this many digits, and its power of ten, are exact doubles. */
@@ -56,6 +57,31 @@ public final class DigitWords {
         : (whole * Numerics.getPowerOfTen(scale) + fraction) << SCALE_BITS | scale;
   }
 
+  /**
+   * Parses 2 to 15 digits with a point before the last {@code scale}, and returns them as an
+   * integer. Unlike {@link #parseDecimal}, it need not search for the point.
+   */
+  static long parseFixedPoint(byte[] source, int start, int end, int scale) {
+    int digitCount = end - start - 1;
+    if (scale <= 0
+        || scale >= Math.min(digitCount, Long.BYTES)
+        || digitCount > MAX_DECIMAL_DIGITS
+        || start < Long.BYTES
+        || source[end - scale - 1] != '.') {
+      return NO_VALUE;
+    }
+    long wholeMask = -1L >>> (Byte.SIZE * scale);
+    long lastDigits =
+        ((long) LONGS.get(source, end - Long.BYTES) & ~wholeMask)
+            | ((long) LONGS.get(source, end - Long.BYTES - 1) & wholeMask);
+    if (digitCount <= Long.BYTES) {
+      return parseDigits((lastDigits ^ ('0' * ONES)) & -1L << (Long.SIZE - Byte.SIZE * digitCount));
+    }
+    long high = parseWord(source, start, digitCount - Long.BYTES);
+    long low = parseDigits(lastDigits ^ ('0' * ONES));
+    return (high | low) < 0 ? NO_VALUE : high * 100_000_000 + low;
+  }
+
   static long getUnscaled(long decimal) {
     return decimal >>> SCALE_BITS;
   }
@@ -64,43 +90,16 @@ public final class DigitWords {
     return (int) decimal & ((1 << SCALE_BITS) - 1);
   }
 
-  /** Returns how many of the last bytes of a little-endian word are digits. */
-  public static int countLastDigits(long word) {
-    long digits = word ^ ('0' * ONES);
-    return Long.numberOfLeadingZeros(
-            (digits | ((digits & ~HIGH_BITS) + (0x7F - 9) * ONES)) & HIGH_BITS)
-        >>> 3;
-  }
-
-  /** Parses the last 1 to 8 bytes of a little-endian word, which are digits. */
-  public static long parseLastDigits(long word, int length) {
-    return combineDigits((word ^ ('0' * ONES)) & (-1L << (Long.SIZE - Byte.SIZE * length)));
-  }
-
-  /** Returns a little-endian word that starts with the 1 to 8 digits of {@code number}. */
-  public static long formatDigits(long number, int length) {
-    long high = (number * 109_951_163) >>> 40;
-    long quads = high | (number - high * 10_000) << 32;
-    long hundreds = ((quads * 10_486) >>> 20) & 0x0000007F0000007FL;
-    long pairs = hundreds | (quads - hundreds * 100) << 16;
-    long tens = ((pairs * 103) >>> 10) & 0x000F000F000F000FL;
-    return (tens | (pairs - tens * 10) << 8 | '0' * ONES) >>> (Long.SIZE - Byte.SIZE * length);
-  }
-
   /** Parses 1 to 8 digits. */
   private static long parseWord(byte[] source, int start, int length) {
-    long digits =
-        ((long) LONGS.get(source, start) ^ ('0' * ONES)) << (Long.SIZE - Byte.SIZE * length);
-    if (((digits | (digits + (0x7F - 9) * ONES)) & HIGH_BITS) != 0) {
-      return NO_VALUE;
-    }
-    return combineDigits(digits);
+    return parseDigits(
+        ((long) LONGS.get(source, start) ^ ('0' * ONES)) << (Long.SIZE - Byte.SIZE * length));
   }
 
-  /** Combines adjacent digits, then pairs, then groups of four. */
-  private static long combineDigits(long digits) {
-    long pairs = ((digits * (1 + (10 << 8))) >>> 8) & 0x00FF00FF00FF00FFL;
-    long quads = ((pairs * (1 + (100 << 16))) >>> 16) & 0x0000FFFF0000FFFFL;
-    return (quads * (1 + (10_000L << 32))) >>> 32;
+  /** Returns {@link #NO_VALUE} unless each byte of {@code digits} is at most 9. */
+  private static long parseDigits(long digits) {
+    return ((digits | (digits + (0x7F - 9) * ONES)) & HIGH_BITS) != 0
+        ? NO_VALUE
+        : Digits.combineDigits(digits);
   }
 }

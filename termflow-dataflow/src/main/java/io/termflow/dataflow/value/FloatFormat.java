@@ -67,6 +67,37 @@ final class FloatFormat extends ValueFormat {
     ((LongVectorBuilder) builder).appendLong(Double.doubleToRawLongBits(value));
   }
 
+  /** Most values of a column are unsigned and have as many decimals as the one before. */
+  @Override
+  public int parseTexts(byte[] source, int[] starts, int[] ends, int count, VectorBuilder builder) {
+    if (isReal) {
+      return super.parseTexts(source, starts, ends, count, builder);
+    }
+    LongVectorBuilder longs = (LongVectorBuilder) builder;
+    int nullCount = 0;
+    int scale = 0;
+    for (int index = 0; index < count; index++) {
+      if (starts[index] < 0) {
+        longs.appendNull();
+        nullCount++;
+        continue;
+      }
+      long unscaled = DigitWords.parseFixedPoint(source, starts[index], ends[index], scale);
+      if (unscaled == DigitWords.NO_VALUE) {
+        long decimal = DigitWords.parseDecimal(source, starts[index], ends[index]);
+        if (decimal == DigitWords.NO_VALUE) {
+          parseText(source, starts[index], ends[index], longs);
+          continue;
+        }
+        unscaled = DigitWords.getUnscaled(decimal);
+        scale = DigitWords.getScale(decimal);
+      }
+      longs.appendLong(
+          Double.doubleToRawLongBits((double) unscaled / Numerics.getPowerOfTen(scale)));
+    }
+    return nullCount;
+  }
+
   @Override
   public void parseBinary(byte[] source, int start, int end, VectorBuilder builder) {
     long bits =

@@ -61,6 +61,30 @@ final class NumericFormat extends ValueFormat {
     }
   }
 
+  /** Most values of a column are unsigned and have the type's scale. */
+  @Override
+  public int parseTexts(byte[] source, int[] starts, int[] ends, int count, VectorBuilder builder) {
+    if (!(builder instanceof LongVectorBuilder longs)) {
+      return super.parseTexts(source, starts, ends, count, builder);
+    }
+    long limit = Numerics.getPowerOfTen(type.precision());
+    int nullCount = 0;
+    for (int index = 0; index < count; index++) {
+      if (starts[index] < 0) {
+        longs.appendNull();
+        nullCount++;
+        continue;
+      }
+      long unscaled = DigitWords.parseFixedPoint(source, starts[index], ends[index], scale);
+      if (unscaled != DigitWords.NO_VALUE && unscaled < limit) {
+        longs.appendLong(unscaled);
+      } else {
+        parseText(source, starts[index], ends[index], longs);
+      }
+    }
+    return nullCount;
+  }
+
   @Override
   public void parseBinary(byte[] source, int start, int end, VectorBuilder builder) {
     int groupCount = end - start < HEADER_LENGTH ? 0 : BigEndian.getShort(source, start) & 0xFFFF;

@@ -39,24 +39,19 @@ class TextFormat extends ValueFormat {
     }
   }
 
-  /** Validates only the values that are new to the dictionary. */
+  /** Validates the values one by one only if a new dictionary entry is not ASCII. */
   @Override
   public int parseTexts(byte[] source, int[] starts, int[] ends, int count, VectorBuilder builder) {
     if (type.precision() >= 0) {
       return super.parseTexts(source, starts, ends, count, builder);
     }
     BytesVectorBuilder bytes = (BytesVectorBuilder) builder;
-    int nullCount = 0;
-    for (int index = 0; index < count; index++) {
-      if (starts[index] < 0) {
-        bytes.appendNull();
-        nullCount++;
-        continue;
-      }
-      int dataLength = bytes.getDataLength();
-      bytes.appendBytes(source, starts[index], ends[index]);
-      if (bytes.getDataLength() != dataLength) {
-        Utf8.validate(source, starts[index], ends[index]);
+    int nullCount = bytes.appendValues(source, starts, ends, count);
+    if (!bytes.areNewEntriesAscii()) {
+      for (int index = 0; index < count; index++) {
+        if (starts[index] >= 0) {
+          Utf8.validate(source, starts[index], ends[index]);
+        }
       }
     }
     return nullCount;

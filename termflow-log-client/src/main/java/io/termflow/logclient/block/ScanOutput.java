@@ -3,8 +3,10 @@ package io.termflow.logclient.block;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.BytesDictionary;
 import io.termflow.core.batch.BytesVectorBuilder;
 import io.termflow.core.batch.LongVector;
+import io.termflow.core.batch.NumberedText;
 import io.termflow.core.batch.Vector;
 import io.termflow.core.codec.EncodedVector;
 import io.termflow.logclient.EncodedBatches;
@@ -12,6 +14,7 @@ import io.termflow.protocol.message.LogMessage.EncodedBatch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -135,9 +138,14 @@ final class ScanOutput {
 
   private Vector gatherBytes(int column) {
     long entryCount = 0;
+    NumberedText format = getDictionary(pending.getFirst(), column).getFormat();
     for (Selection selection : pending) {
-      entryCount +=
-          requireNonNull(selection.source().getColumn(column).getDictionary()).entryCount();
+      BytesDictionary dictionary = getDictionary(selection, column);
+      entryCount += dictionary.entryCount();
+      format = Objects.equals(format, dictionary.getFormat()) ? format : null;
+    }
+    if (format != null) {
+      return gatherNumbers(column, format);
     }
     // Merging the dictionaries takes a hash per entry, and saves little if they are large.
     if (entryCount >= (long) MIN_UNMERGED_ENTRY_COUNT * pending.size()) {
@@ -156,6 +164,29 @@ final class ScanOutput {
           selection.getRowCount());
     }
     return builder.build();
+  }
+
+  private Vector gatherNumbers(int column, NumberedText format) {
+    int[] numbers = new int[pendingRowCount];
+    long[] codes = buffers.outputValues;
+    int position = 0;
+    for (Selection selection : pending) {
+      int rowCount = selection.getRowCount();
+      selection
+          .source()
+          .getColumn(column)
+          .gatherValues(ScanBuffers.getRows(selection), rowCount, codes, 0);
+      int[] entryNumbers = getDictionary(selection, column).getNumbers();
+      for (int row = 0; row < rowCount; row++) {
+        numbers[position + row] = entryNumbers[(int) codes[row]];
+      }
+      position += rowCount;
+    }
+    return format.createVector(numbers, pendingRowCount, gatherNulls(column));
+  }
+
+  private static BytesDictionary getDictionary(Selection selection, int column) {
+    return requireNonNull(selection.source().getColumn(column).getDictionary());
   }
 
   private byte @Nullable [] encodeWeights() {

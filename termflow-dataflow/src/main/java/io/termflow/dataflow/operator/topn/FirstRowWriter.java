@@ -1,7 +1,9 @@
 package io.termflow.dataflow.operator.topn;
 
 import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.BytesVector;
 import io.termflow.core.batch.LongVector;
+import io.termflow.core.batch.Vector;
 import io.termflow.dataflow.plan.SortKey;
 import io.termflow.dataflow.state.RowStore;
 import io.termflow.dataflow.state.StateTable;
@@ -9,6 +11,8 @@ import io.termflow.dataflow.value.ValueOrder;
 
 /** Keeps the first row of each group in a table whose unique key is the group. */
 final class FirstRowWriter {
+  private static final int MAX_SMALL_DICTIONARY_SIZE = 64;
+
   private final TopNLayout layout;
   private final StateTable table;
 
@@ -46,6 +50,8 @@ final class FirstRowWriter {
         plainColumns[column] = values;
       }
     }
+    // Holds the ids of a BYTES column from its first replacement on.
+    long[][] valueIds = new long[plainColumns.length][];
     long[] keys = keyColumn < 0 ? null : plainColumns[keyColumn];
     int count = keys == null ? batch.rowCount() : selectCandidates(keys, batch.rowCount());
     // The better end of the batch goes first, so that ordered input replaces each row only once.
@@ -67,7 +73,7 @@ final class FirstRowWriter {
       if ((keys != null && word != RowStore.NULL_WORD && word != keys[position])
           ? (keys[position] ^ keyMask) > (word ^ keyMask)
           : layout.comparator.compareBatchRow(batch, position, table, row) < 0) {
-        replaceRow(row, batch, position, plainColumns);
+        replaceRow(row, batch, position, plainColumns, valueIds);
       }
     }
   }
@@ -102,16 +108,31 @@ final class FirstRowWriter {
     return (int) ((difference ^ ((left ^ right) & (difference ^ left))) >>> 63);
   }
 
-  private void replaceRow(int row, Batch batch, int position, long[][] plainColumns) {
+  /** Returns whether finding the ids of all rows costs about as much as finding a few. */
+  private static boolean hasCheapIds(BytesVector vector) {
+    return vector.dictionary().getFormat() != null
+        || vector.dictionary().entryCount() <= MAX_SMALL_DICTIONARY_SIZE;
+  }
+
+  private void replaceRow(
+      int row, Batch batch, int position, long[][] plainColumns, long[][] valueIds) {
     table.markUpdated(row);
     long[] page = table.getPage(row);
     int offset = table.getOffset(row);
     for (int column = layout.groupKeyCount; column < plainColumns.length; column++) {
       long[] values = plainColumns[column];
-      if (values == null) {
-        table.setValue(row, column, batch.getColumn(column), position);
-      } else {
+      Vector vector = batch.getColumn(column);
+      if (values != null) {
         page[offset + column] = values[position];
+      } else if (vector instanceof BytesVector bytes
+          && !bytes.isNull(position)
+          && hasCheapIds(bytes)) {
+        if (valueIds[column] == null) {
+          valueIds[column] = table.findWords(vector, batch.rowCount());
+        }
+        table.replaceWord(row, column, valueIds[column][position]);
+      } else {
+        table.setValue(row, column, vector, position);
       }
     }
   }
