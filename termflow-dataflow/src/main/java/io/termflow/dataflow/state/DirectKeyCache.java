@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Caches the rows of keys in an array that the keys address directly, so a hit needs no hash and no
  * access to the row. It is active while most lookups find a row and each key column is a narrow
- * arithmetic progression, as integer identifiers and time windows are. The ranges are sampled from
- * a batch, and sampled again when too many keys are outside them.
+ * arithmetic progression, as integer identifiers and time windows are, or has few values. The
+ * ranges are sampled from a batch, and sampled again when too many keys are outside them.
  *
  * <p>A key's code concatenates its offsets in the ranges. The widest columns that fit form the
  * index of a slot, and the others a tag in it, which works well if they depend on the former.
@@ -32,10 +32,17 @@ final class DirectKeyCache {
   /** After too many evictions, the cache is inactive for this many lookups per slot. */
   private static final int BACKOFF_FACTOR = 16;
 
+  /** A wider range may be a few values that are far apart. */
+  private static final int MAX_PREFERRED_RANGE_BITS = 12;
+
   private static final int[] NO_SLOTS = {};
 
-  /** The {@code 2^bitCount} values {@code base + i * stride} of one key column. */
-  private record Range(int column, long base, Stride stride, int bitCount) {}
+  /**
+   * The {@code 2^bitCount} values of one key column: those of {@code wordCodes} if it is present,
+   * and otherwise {@code base + i * stride}.
+   */
+  private record Range(
+      int column, long base, Stride stride, int bitCount, @Nullable WordCodes wordCodes) {}
 
   private final int columnCount;
 
@@ -127,7 +134,11 @@ final class DirectKeyCache {
   }
 
   long getMemoryBytes() {
-    return (long) Integer.BYTES * slots.length;
+    long byteCount = (long) Integer.BYTES * slots.length;
+    for (Range range : ranges) {
+      byteCount += range.wordCodes == null ? 0 : range.wordCodes.getMemoryBytes();
+    }
+    return byteCount;
   }
 
   private void sampleRanges(KeyBatch keys, int rowBitCount) {
@@ -135,6 +146,11 @@ final class DirectKeyCache {
     List<Range> sampled = new ArrayList<>();
     for (int column = 0; column < columnCount; column++) {
       Range range = sampleRange(column, keys.words[column], keys.count);
+      if ((range == null || range.bitCount > MAX_PREFERRED_RANGE_BITS)
+          && WordCodes.sampleWords(keys.words[column], keys.count) instanceof WordCodes codes
+          && (range == null || codes.bitCount + SLOT_PER_ROW_BITS < range.bitCount)) {
+        range = new Range(column, 0, Stride.ONE, codes.bitCount, codes);
+      }
       if (range == null) {
         return;
       }
@@ -184,19 +200,21 @@ final class DirectKeyCache {
     // One word stands for both NULL and a value, so it must not have a code.
     return stride.divideExactly(RowStore.NULL_WORD - base) >>> bitCount == 0
         ? null
-        : new Range(column, base, stride, bitCount);
+        : new Range(column, base, stride, bitCount, null);
   }
 
   /** Returns the code of each key, or -1 if it is outside a range. */
   private long[] computeCodes(KeyBatch keys) {
     long[] codes = keys.wideScratch;
-    if (ranges.isEmpty()) {
+    if (ranges.isEmpty() || ranges.getFirst().wordCodes != null) {
       Arrays.fill(codes, 0, keys.count, 0);
     }
     for (int index = 0; index < ranges.size(); index++) {
       Range range = ranges.get(index);
       long[] words = keys.words[range.column];
-      if (index == 0) {
+      if (range.wordCodes != null) {
+        range.wordCodes.appendCodes(words, keys.count, codes);
+      } else if (index == 0) {
         KeyKernels.storeOffsets(words, keys.count, range.base, range.stride, range.bitCount, codes);
       } else if (range.stride.divisor() == 1) {
         KeyKernels.appendUnitOffsets(words, keys.count, range.base, range.bitCount, codes);
