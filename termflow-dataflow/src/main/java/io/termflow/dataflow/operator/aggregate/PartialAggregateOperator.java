@@ -8,7 +8,9 @@ import io.termflow.dataflow.operator.PreReduction;
 import io.termflow.dataflow.plan.AggregateCall;
 import io.termflow.dataflow.plan.ColumnLists;
 import io.termflow.dataflow.plan.PlanNode;
+import io.termflow.dataflow.state.Partitioner;
 import io.termflow.dataflow.state.TableSpec;
+import io.termflow.dataflow.state.Thresholds;
 import io.termflow.dataflow.value.ValueOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,6 +18,9 @@ import java.util.List;
 
 /** Executes {@link PlanNode.PartialAggregate}. Each weighted row is a group of its own. */
 public final class PartialAggregateOperator extends PreReduction {
+  private static final double MIN_REDUCTION_FACTOR = 1.5;
+  private static final long SPARSE_ROWS_PER_SAMPLE = Thresholds.selectValue(128, 4);
+
   private final OperatorContext context;
   private final PlanNode.PartialAggregate node;
 
@@ -23,7 +28,13 @@ public final class PartialAggregateOperator extends PreReduction {
   private final long[][] results;
 
   private final boolean[][] hasResults;
+  private final long[] recentHashes = new long[256];
   private int reducedRowCount;
+
+  /** After a table that hardly reduced its input, only the hot keys of so many rows reach it. */
+  private long sparseRowCount;
+
+  private boolean hasSparseInput;
 
   public PartialAggregateOperator(OperatorContext context, PlanNode.PartialAggregate node) {
     super(
@@ -37,12 +48,13 @@ public final class PartialAggregateOperator extends PreReduction {
   }
 
   @Override
-  protected void reduceRows(Batch batch) {
-    int count = batch.rowCount();
-    if (batch.weights() != null) {
-      context.emitBatch(bypassRows(batch));
+  protected void reduceRows(Batch input) {
+    if (input.weights() != null) {
+      context.emitBatch(bypassRows(input));
       return;
     }
+    Batch batch = sparseRowCount > 0 ? bypassRareKeys(input) : input;
+    int count = batch.rowCount();
     table.findOrInsertRows(batch.selectColumns(node.groupKeys()), rows);
     for (int index = 0; index < results.length; index++) {
       if (results[index].length < table.getRowCount()) {
@@ -56,6 +68,26 @@ public final class PartialAggregateOperator extends PreReduction {
     if (reducedRowCount > PlanNode.PartialAggregate.MAX_GROUP_ROW_COUNT - Batch.TARGET_ROW_COUNT) {
       finishInputs();
     }
+  }
+
+  /** Emits the rows whose key has not just occurred, and returns the others. */
+  private Batch bypassRareKeys(Batch batch) {
+    long[] hashes = Partitioner.hashRows(batch, node.groupKeys());
+    int[] repeatedRows = new int[hashes.length];
+    int repeatedCount = 0;
+    int rareCount = 0;
+    for (int position = 0; position < hashes.length; position++) {
+      int slot = (int) hashes[position] & (recentHashes.length - 1);
+      int increment = recentHashes[slot] == hashes[position] ? 1 : 0;
+      recentHashes[slot] = hashes[position];
+      repeatedRows[repeatedCount] = rows[rareCount] = position;
+      repeatedCount += increment;
+      rareCount += 1 - increment;
+    }
+    sparseRowCount -= hashes.length;
+    hasSparseInput = true;
+    context.emitBatch(bypassRows(batch.gather(rows, rareCount)));
+    return batch.gather(repeatedRows, repeatedCount);
   }
 
   private void mergeValues(
@@ -107,6 +139,10 @@ public final class PartialAggregateOperator extends PreReduction {
       Arrays.fill(results[call], 0, table.getRowCount(), 0);
       Arrays.fill(hasResults[call], 0, table.getRowCount(), false);
     }
+    if (!hasSparseInput && reducedRowCount < MIN_REDUCTION_FACTOR * rowCount) {
+      sparseRowCount = SPARSE_ROWS_PER_SAMPLE * reducedRowCount;
+    }
+    hasSparseInput = false;
     reducedRowCount = 0;
     table.clear();
   }
