@@ -133,6 +133,7 @@ public final class ResultWriter implements Operator {
   /** Stores the positions of the changes that conflict with a row, and returns their number. */
   private int applyChanges(Batch changes) {
     table.findOrInsertRows(changes, rows);
+    table.prefetchRows(rows, changes.rowCount());
     long[][] words = new long[weightColumn][];
     for (int column = keyCount; column < weightColumn; column++) {
       words[column] = table.findWords(changes.getColumn(column), changes.rowCount());

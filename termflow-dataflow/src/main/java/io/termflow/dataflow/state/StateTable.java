@@ -317,6 +317,7 @@ public final class StateTable extends RowStore {
    */
   public void addWeightedRows(Batch batch, int[] rows) {
     findOrInsertRows(batch, rows);
+    prefetchRows(rows, batch.rowCount());
     int zeroCount = 0;
     for (int position = 0; position < batch.rowCount(); position++) {
       if (addWeight(rows[position], batch.getWeight(position)) == 0) {

@@ -113,6 +113,7 @@ final class ValueHeap extends DerivedIndex {
     Batch selected = batch.selectColumns(inputColumns);
     values.findOrInsertRows(
         count == batch.rowCount() ? selected : selected.gather(positions, count), rows);
+    values.prefetchRows(rows, count);
     int zeroCount = 0;
     for (int index = 0; index < count; index++) {
       int row = rows[index];
