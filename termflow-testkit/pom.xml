@@ -44,7 +44,7 @@
   </dependencies>
 
   <profiles>
-    <!-- Unless -Dtest selects tests, runs the simulations in parallel, after the other tests. -->
+    <!-- Unless -Dtest selects tests, runs the simulations in parallel, after the other tests, and the stream shapes again with small size thresholds. -->
     <profile>
       <id>parallel-simulations</id>
       <activation>
@@ -63,6 +63,19 @@
                   <excludes>
                     <exclude>io/termflow/testkit/simulation/*Test</exclude>
                   </excludes>
+                </configuration>
+              </execution>
+              <execution>
+                <id>small-thresholds</id>
+                <goals>
+                  <goal>test</goal>
+                </goals>
+                <configuration>
+                  <test>StreamShapesTest</test>
+                  <reportNameSuffix>small-thresholds</reportNameSuffix>
+                  <systemPropertyVariables>
+                    <termflow.smallThresholds>true</termflow.smallThresholds>
+                  </systemPropertyVariables>
                 </configuration>
               </execution>
               <execution>

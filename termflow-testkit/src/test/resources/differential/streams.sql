@@ -55,3 +55,18 @@ SELECT i.kind, count(e.id), avg(e.n) FROM events e LEFT JOIN items i ON i.code =
 SELECT e.code, i.bound, sum(e.amount) FILTER (WHERE e.n > 2) FROM events e JOIN items i USING (code) WHERE e.at BETWEEN now() - INTERVAL '9 seconds' AND now() - INTERVAL '2 seconds' GROUP BY 1, 2
 SELECT count(*), sum(e.n) FROM events e JOIN items i ON i.bound = e.id % 2 WHERE e.at > now() - INTERVAL '7 seconds' AND extract(second FROM e.at - now())::integer % 3 <> 0
 SELECT e.latitude * 0, count(*), sum(e.id), max(e.latitude) FROM events e JOIN items i USING (code) WHERE e.at > now() - INTERVAL '7 seconds' GROUP BY 1
+SELECT i.kind, count(*), sum(e.n), min(e.amount) FROM events e JOIN items i USING (code) WHERE e.at > now() - INTERVAL '35 seconds' GROUP BY 1, e.state, e.id % 16
+
+-- Candidates of a top-N over rows with a unique key
+SELECT code, count(*), min(n) FROM events WHERE at > now() - INTERVAL '6 seconds' GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 2
+SELECT code, n, sum(amount)::text FROM events WHERE at > now() - INTERVAL '12 seconds' GROUP BY 1, 2 ORDER BY sum(amount) NULLS FIRST, 1, 2 LIMIT 3 OFFSET 1
+SELECT id % 40, max(latitude) FROM events WHERE at > now() - INTERVAL '4 seconds' GROUP BY 1 ORDER BY 2 DESC FETCH FIRST 2 ROWS WITH TIES
+SELECT code, n, avg(amount)::text FROM events WHERE at > now() - INTERVAL '10 seconds' GROUP BY 1, 2 HAVING count(*) > 1 ORDER BY avg(amount) DESC NULLS LAST, 1, 2 LIMIT 3
+SELECT i.kind, s.total FROM (SELECT code, sum(n) AS total FROM events WHERE at > now() - INTERVAL '5 seconds' GROUP BY 1) s JOIN items i USING (code) ORDER BY s.total DESC, i.kind LIMIT 2
+SELECT code, id FROM (SELECT DISTINCT ON (code, n) code, n, id FROM events WHERE at > now() - INTERVAL '9 seconds' ORDER BY code, n, at DESC, id) s ORDER BY code DESC, id LIMIT 3
+SELECT bound FROM (SELECT bound FROM items UNION ALL SELECT bound + 1 FROM items) s ORDER BY bound LIMIT 5
+
+-- Columns that a result computes when they are read
+SELECT code, n, avg(amount), stddev_samp(id::integer), var_pop(amount) FROM events WHERE at > now() - INTERVAL '8 seconds' GROUP BY 1, 2 HAVING count(*) > 1
+SELECT code, i.kind, s.mean FROM (SELECT code, avg(n) AS mean FROM events WHERE at > now() - INTERVAL '5 seconds' GROUP BY 1) s JOIN items i USING (code)
+SELECT code, kind, bound::numeric(30,2) * 3 FROM items

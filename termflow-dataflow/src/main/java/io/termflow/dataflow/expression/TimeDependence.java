@@ -20,7 +20,7 @@ public final class TimeDependence {
               PlanNode.TableFunction _,
               PlanNode.RankFilter _,
               PlanNode.PartialAggregate _,
-              PlanNode.TopCandidates _,
+              PlanNode.Candidates _,
               PlanNode.AdditiveJoin _,
               PlanNode.KeyedTable _ ->
               false;

@@ -13,6 +13,9 @@ import java.util.function.DoubleUnaryOperator;
 
 /** Roots, powers, logarithms and trigonometry. StrictMath gives every node the same bits. */
 final class TranscendentalFunctions {
+  /** The square of such a sum is far below the limit of a numeric. */
+  private static final int MAX_SUM_PRECISION = 100;
+
   private static final double RADIANS_PER_DEGREE = Math.PI / 180;
 
   private static final String ROUNDED = Expressions.ROUNDED_PREFIX;
@@ -37,6 +40,9 @@ final class TranscendentalFunctions {
       case Expressions.SQRT_AT_SCALE ->
           functions
               .define(NUMERIC, NUMERIC)
+              .markInfallibleIf(
+                  call ->
+                      Expressions.isCall(call.arguments().getFirst(), Expressions.VARIANCE_OF_SUMS))
               .computeObject(
                   row -> {
                     BigDecimal value = row.getDecimal(0);
@@ -61,6 +67,11 @@ final class TranscendentalFunctions {
       case Expressions.VARIANCE_OF_SUMS ->
           functions
               .define(NUMERIC, TypeKind.BIGINT, NUMERIC, NUMERIC, TypeKind.BOOLEAN)
+              .markInfallibleIf(
+                  call ->
+                      call.arguments().subList(1, 3).stream()
+                          .map(sum -> sum.type().precision())
+                          .allMatch(precision -> precision >= 0 && precision <= MAX_SUM_PRECISION))
               .computeObject(
                   row ->
                       DecimalMath.computeVariance(

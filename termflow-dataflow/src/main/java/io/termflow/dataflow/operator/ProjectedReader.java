@@ -4,7 +4,9 @@ import io.termflow.core.batch.Vector;
 import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.expression.CompiledExpression;
 import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.expression.SumBounds;
 import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.state.RowReader;
 import io.termflow.dataflow.state.RowStore;
 import java.util.ArrayList;
@@ -23,11 +25,11 @@ public final class ProjectedReader implements RowReader {
   private final List<Computation> computations = new ArrayList<>();
   private final List<Integer> projectedColumns = new ArrayList<>();
 
-  /** {@code expressions} read the first {@code baseColumnCount} columns of {@code base}. */
+  /** {@code expressions} read the columns of {@code base}, which are the output of {@code node}. */
   public ProjectedReader(
-      RowReader base, int baseColumnCount, List<Expression> expressions, OperatorContext context) {
+      RowReader base, PlanNode node, List<Expression> expressions, OperatorContext context) {
     this.base = base;
-    this.baseColumnCount = baseColumnCount;
+    baseColumnCount = node.getOutputTypes().size();
     for (Expression expression : expressions) {
       if (expression instanceof Expression.Column column) {
         projectedColumns.add(column.index());
@@ -39,7 +41,7 @@ public final class ProjectedReader implements RowReader {
           new Computation(
               inputs,
               context.compileExpression(Expressions.remapColumns(expression, inputs::indexOf)),
-              Expressions.canFail(expression)));
+              SumBounds.canFail(expression, node)));
     }
   }
 

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
-import io.termflow.core.type.DataType;
 import io.termflow.dataflow.failure.FailureSearch;
 import io.termflow.dataflow.plan.ColumnLists;
 import io.termflow.dataflow.plan.Expression;
@@ -40,6 +39,8 @@ public abstract class TableOperator implements Operator {
 
   private final @Nullable ResultTable resultTable;
   private final @Nullable SharedTable sharedTable;
+  private final RowReader reader;
+  private @Nullable CandidateSet candidates;
   private boolean isExpiring;
 
   /** Whether the result could have failing rows when the epoch began. */
@@ -59,14 +60,13 @@ public abstract class TableOperator implements Operator {
       RowReader reader,
       List<Integer> keyColumns) {
     this.context = context;
+    this.reader = reader;
     failures = new OutputFailures(context, node, reader);
     failureTable = context.failures().getTable();
-    List<DataType> types = node.getOutputTypes();
 
     List<Expression> expressions = context.resultColumns();
     projection =
-        new ProjectedReader(
-            reader, types.size(), expressions == null ? List.of() : expressions, context);
+        new ProjectedReader(reader, node, expressions == null ? List.of() : expressions, context);
     List<Integer> resultColumns = projection.getProjectedColumns();
     // Otherwise the first result column would have no index.
     boolean isResult =
@@ -106,6 +106,14 @@ public abstract class TableOperator implements Operator {
     failures.setConsumer(consumer);
   }
 
+  /**
+   * Emits only the rows that {@code node} requires. The table is neither shared nor the result, and
+   * its last column is an unused word.
+   */
+  protected final void selectCandidates(PlanNode.Candidates node) {
+    candidates = new CandidateSet(node, this, reader, failures);
+  }
+
   /** Requires a context with {@link OperatorContext#lookupKeys}. */
   public final SharedTable getSharedTable() {
     return requireNonNull(sharedTable);
@@ -141,12 +149,12 @@ public abstract class TableOperator implements Operator {
 
   /** Returns whether {@link #isVisible} can be false. */
   protected boolean canHideRows() {
-    return false;
+    return candidates != null;
   }
 
   /** Returns whether an existing row yields output. */
   protected boolean isVisible(RowStore store, int row) {
-    return true;
+    return candidates == null || candidates.isCandidate(store, row);
   }
 
   /** Returns whether a row whose columns differ from its image yields the same output. */
@@ -173,13 +181,13 @@ public abstract class TableOperator implements Operator {
     }
     nextChange = table.getUndoLog().getChangeCount() > 0 ? 0 : -1;
     if (nextChange < 0) {
-      finishChanges();
+      finishEmission();
     }
   }
 
   @Override
   public boolean hasPendingWork() {
-    return isExpiring || nextChange >= 0;
+    return isExpiring || nextChange >= 0 || (candidates != null && candidates.isScanning());
   }
 
   @Override
@@ -187,6 +195,10 @@ public abstract class TableOperator implements Operator {
     if (isExpiring) {
       expireRows(table.pollExpiredRows(getEpochSecond(), rows));
       isExpiring = table.hasExpiredRows(getEpochSecond());
+      return;
+    }
+    if (candidates != null && candidates.isScanning()) {
+      candidates.runScanStep(rows);
       return;
     }
     if (resultTable != null && isInputAppendOnly() && !canImagesFail) {
@@ -211,15 +223,25 @@ public abstract class TableOperator implements Operator {
     }
     table.prefetchRows(rows, liveCount);
     finishRows(liveCount);
+    if (candidates != null) {
+      candidates.updateFlags(nextChange, endChange, rows);
+    }
     emitChanges(undoLog, endChange);
     nextChange = endChange == undoLog.getChangeCount() ? -1 : endChange;
     if (nextChange < 0) {
-      finishChanges();
+      finishEmission();
     }
   }
 
   protected final long getEpochSecond() {
     return OperatorContext.getEpochSecond(timeMicros);
+  }
+
+  private void finishEmission() {
+    finishChanges();
+    if (candidates != null) {
+      candidates.planScan();
+    }
   }
 
   /** Visits the changes in the order of their row ids, and leaves the undo log untouched. */

@@ -371,9 +371,21 @@ public sealed interface PlanNode {
     }
   }
 
-  /** May omit each row of an aggregate that follows {@code rankCount} others by {@code key}. */
+  /**
+   * May omit each row of its input's table that follows {@code rankCount} others by {@code key}.
+   */
+  sealed interface Candidates extends Unary {
+    SortKey key();
+
+    int rankCount();
+  }
+
   @StoredName("TopCandidates")
-  record TopCandidates(Aggregate input, SortKey key, int rankCount) implements Unary {}
+  record TopCandidates(Aggregate input, SortKey key, int rankCount) implements Candidates {}
+
+  /** {@code input} is a {@link SlidingAggregate} or a {@link KeyedTable}. */
+  @StoredName("TableCandidates")
+  record TableCandidates(PlanNode input, SortKey key, int rankCount) implements Candidates {}
 
   /**
    * An inner join whose left input selects columns of an append-only aggregate with bigint counts

@@ -18,6 +18,7 @@ public final class RowUpserter {
 
   private final StateTable table;
   private final int keyCount;
+  private final int columnCount;
 
   /** The derived word with the index of a changed row's first word in {@code sums}. */
   private final int offsetWord;
@@ -28,8 +29,12 @@ public final class RowUpserter {
   private final int[] offsets = new int[Batch.TARGET_ROW_COUNT];
   private int wordCount;
 
-  /** {@code table} has a unique key and one derived word. */
-  public RowUpserter(StateTable table) {
+  /**
+   * {@code table} has a unique key and one derived word. Changes have its first {@code columnCount}
+   * columns.
+   */
+  public RowUpserter(StateTable table, int columnCount) {
+    this.columnCount = columnCount;
     this.table = table;
     keyCount = table.spec.keyCount;
     offsetWord = table.types.size();
@@ -37,7 +42,7 @@ public final class RowUpserter {
     table.setDerivedWordCleaner(sums::freePages);
   }
 
-  /** Collects changes that have the table's columns. {@code rows} is scratch space. */
+  /** Collects changes. {@code rows} is scratch space. */
   public void addChanges(Batch batch, int[] rows) {
     int insertedCount = table.findOrInsertRows(Batches.selectFirstColumns(batch, keyCount), rows);
     for (int index = 0; index < insertedCount; index++) {
@@ -54,7 +59,7 @@ public final class RowUpserter {
       offsets[position] = (int) table.getWord(row, offsetWord);
       sums.addToWord(offsets[position], batch.getWeight(position));
     }
-    for (int column = keyCount; column < offsetWord; column++) {
+    for (int column = keyCount; column < columnCount; column++) {
       Vector vector = batch.getColumn(column);
       long[] words = vector instanceof LongVector longs ? longs.values() : new long[count];
       if (vector instanceof BytesVector bytes) {
@@ -82,7 +87,7 @@ public final class RowUpserter {
         continue;
       }
       Checks.checkState(sums.getWord(offset) == 1, "the weight of a unique key is not 0 or 1");
-      for (int column = keyCount; column < offsetWord; column++) {
+      for (int column = keyCount; column < columnCount; column++) {
         int index = getSumIndex(offset, column);
         if (sums.getWord(index + 1) != 0) {
           table.setNull(row, column);
@@ -104,11 +109,11 @@ public final class RowUpserter {
 
   private void startSums(int row, int weight) {
     int offset = wordCount;
-    wordCount = getSumIndex(offset, offsetWord);
+    wordCount = getSumIndex(offset, columnCount);
     sums.ensureCapacity(Integer.toUnsignedLong(wordCount));
     table.setWord(row, offsetWord, offset);
     sums.setWord(offset, weight);
-    for (int column = keyCount; column < offsetWord; column++) {
+    for (int column = keyCount; column < columnCount; column++) {
       boolean isNull = table.isNull(row, column);
       int index = getSumIndex(offset, column);
       sums.setWord(index, isNull ? 0 : weight * table.getWord(row, column));

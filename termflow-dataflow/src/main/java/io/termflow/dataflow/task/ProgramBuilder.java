@@ -250,18 +250,18 @@ final class ProgramBuilder {
       return addExchange(buildNode(exchange.input(), null), exchange.keys());
     }
     // Some nodes execute the node below them themselves.
+    PlanNode executed = node instanceof PlanNode.Candidates candidates ? candidates.input() : node;
     PlanNode consumer =
-        switch (node) {
-          case PlanNode.TopCandidates candidates -> candidates.input();
+        switch (executed) {
           case PlanNode.AdditiveJoin join -> join.getAggregate();
           case PlanNode.SlidingAggregate aggregate -> aggregate.getPanes();
           case PlanNode.Project project ->
               Objects.<PlanNode>requireNonNullElse(findGuard(project), node);
-          default -> node;
+          default -> executed;
         };
     // A sliding aggregate merges its input itself.
     BatchQueue reducedInput =
-        taskCount == 1 && node instanceof PlanNode.SlidingAggregate
+        taskCount == 1 && executed instanceof PlanNode.SlidingAggregate
             ? null
             : buildReducedInput(consumer);
     List<BatchQueue> nodeInputs = new ArrayList<>();
@@ -306,7 +306,15 @@ final class ProgramBuilder {
               context.withResultColumns(null), candidates.input(), candidates, isInputReduced);
       case PlanNode.AdditiveJoin join -> new AdditiveJoinOperator(context, join, isInputReduced);
       case PlanNode.SlidingAggregate aggregate ->
-          new SlidingAggregateOperator(context, aggregate, isInputReduced);
+          new SlidingAggregateOperator(context, aggregate, null, isInputReduced);
+      case PlanNode.TableCandidates candidates ->
+          candidates.input() instanceof PlanNode.SlidingAggregate aggregate
+              ? new SlidingAggregateOperator(
+                  context.withResultColumns(null), aggregate, candidates, isInputReduced)
+              : new KeyedTableOperator(
+                  context.withResultColumns(null),
+                  (PlanNode.KeyedTable) candidates.input(),
+                  candidates);
       case PlanNode.PartialAggregate aggregate -> new PartialAggregateOperator(context, aggregate);
       case PlanNode.Delay delay -> new DelayOperator(context, delay);
       case PlanNode.PackedJoin join -> new PackedJoinOperator(context, join);
@@ -325,7 +333,7 @@ final class ProgramBuilder {
               : new WindowOperator(context, window);
       case PlanNode.TableFunction function -> new TableFunctionOperator(context, function);
       case PlanNode.Expire expire -> new ExpireOperator(context, expire);
-      case PlanNode.KeyedTable table -> new KeyedTableOperator(context, table);
+      case PlanNode.KeyedTable table -> new KeyedTableOperator(context, table, null);
       case PlanNode.Scan _, PlanNode.Exchange _, PlanNode.LookupJoin _ ->
           throw new IllegalArgumentException(
               node.getClass().getSimpleName() + " is built with its inputs");

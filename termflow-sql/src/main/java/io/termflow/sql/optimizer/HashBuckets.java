@@ -14,6 +14,7 @@ import io.termflow.sql.analysis.PartialAggregation;
 import io.termflow.sql.analysis.PlanProperties;
 import io.termflow.sql.analysis.PlannerContext;
 import io.termflow.sql.analysis.Plans;
+import io.termflow.sql.analysis.RankedRows;
 import io.termflow.sql.logical.AggregateFunction;
 import io.termflow.sql.logical.LogicalPlan;
 import io.termflow.sql.logical.LogicalPlan.Aggregate;
@@ -32,8 +33,6 @@ import org.jspecify.annotations.Nullable;
  * key. The buckets do not depend on the parallelism, so their state moves like that of other keys.
  */
 public final class HashBuckets {
-  private static final int MAX_RANK_COUNT = 1024;
-
   private final PlannerContext context;
 
   public HashBuckets(PlannerContext context) {
@@ -83,7 +82,10 @@ public final class HashBuckets {
         join.markColumn());
   }
 
-  /** The first rows of all are among the first rows of their buckets. */
+  /**
+   * The first rows of all are among the first rows of their buckets. Rows with a unique key are
+   * pruned more cheaply.
+   */
   private LogicalPlan distributeTopN(TopN topN) {
     List<Expression> order = Lists.mapList(topN.order(), OrderKey::expression);
     Expression bucket = createBucket(topN.input(), order);
@@ -91,8 +93,9 @@ public final class HashBuckets {
         || !topN.keys().isEmpty()
         || topN.ranking() != Ranking.ROW_NUMBER
         || topN.limit() <= 0
-        || topN.limit() > MAX_RANK_COUNT - topN.offset()
+        || topN.limit() > RankedRows.MAX_RANK_COUNT - topN.offset()
         || !retractsManyRows(topN.input())
+        || (context.isEnabled(RankedRows.class) && RankedRows.find(topN, context) != null)
         // The operands of another key would break ties in the buckets, but not above them.
         || !order.stream().allMatch(Column.class::isInstance)
         || !areInfallible(order, topN.input())) {

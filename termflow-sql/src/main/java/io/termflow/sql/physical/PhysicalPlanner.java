@@ -17,6 +17,7 @@ import io.termflow.sql.analysis.PlanDefect;
 import io.termflow.sql.analysis.PlanProperties;
 import io.termflow.sql.analysis.PlannerContext;
 import io.termflow.sql.analysis.Plans;
+import io.termflow.sql.analysis.RankedRows;
 import io.termflow.sql.analysis.TemporalBounds;
 import io.termflow.sql.logical.Assignment;
 import io.termflow.sql.logical.LogicalPlan;
@@ -64,18 +65,22 @@ public final class PhysicalPlanner {
   public DataflowPlan planView(LogicalPlan root, List<Column> columns) {
     BitSet ids = Columns.collectIds(columns);
     Dataflow flow = planNode(root, ids).enforceBounds(null, ids);
-    List<Expression> outputs = Lists.mapList(columns, flow::resolveColumns);
-    List<Integer> uniqueKey =
+    BitSet uniqueIds =
         PlanProperties.getUniqueKeys(root).stream()
             .filter(key -> Columns.containsAll(ids, key))
             .findFirst()
-            .map(
-                key ->
-                    IntStream.range(0, columns.size())
-                        .filter(index -> key.get(columns.get(index).index()))
-                        .boxed()
-                        .toList())
             .orElse(null);
+    List<Integer> uniqueKey =
+        uniqueIds == null
+            ? null
+            : IntStream.range(0, columns.size())
+                .filter(index -> uniqueIds.get(columns.get(index).index()))
+                .boxed()
+                .toList();
+    if (uniqueIds != null && context.isEnabled(KeyedTables.class)) {
+      flow = KeyedTables.deferColumns(flow, columns, uniqueIds);
+    }
+    List<Expression> outputs = Lists.mapList(columns, flow::resolveColumns);
     List<DataType> types = flow.node().getOutputTypes();
     List<Integer> partitionKeys =
         flow.partitionings().stream()
@@ -182,13 +187,23 @@ public final class PhysicalPlanner {
   }
 
   private Dataflow planTopN(TopN topN, BitSet usedIds) {
-    Dataflow input = planInput(topN.input(), topN, usedIds);
+    RankedRows ranked =
+        isOneOff || !context.isEnabled(RankedRows.class) ? null : RankedRows.find(topN, context);
+    Dataflow input =
+        ranked == null
+            ? planInput(topN.input(), topN, usedIds)
+            : planInput(ranked.input(), topN, Columns.addIds(usedIds, ranked.listUniqueColumns()));
     Dataflow pruned =
         context.isEnabled(TopNPruning.class) ? TopNPruning.pruneGroups(input, topN) : input;
     if (!pruned.equals(input)
         && !Failures.allowsPruning(
             Lists.mapList(Plans.getExpressions(topN), input::resolveColumns), context)) {
       pruned = input;
+    }
+    if (ranked != null && pruned.equals(input)) {
+      pruned =
+          KeyedTables.pruneRows(
+              input, topN, ranked.uniqueIds(), Columns.addIds(usedIds, Plans.getExpressions(topN)));
     }
     return TopNPlanner.planTopN(pruned, topN, usedIds, context);
   }

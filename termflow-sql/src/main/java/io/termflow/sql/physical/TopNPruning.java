@@ -12,6 +12,7 @@ import io.termflow.dataflow.plan.Ranking;
 import io.termflow.dataflow.plan.SortKey;
 import io.termflow.sql.analysis.Lists;
 import io.termflow.sql.analysis.PlanProperties;
+import io.termflow.sql.analysis.RankedRows;
 import io.termflow.sql.analysis.TemporalBounds;
 import io.termflow.sql.logical.LogicalPlan;
 import io.termflow.sql.logical.OrderKey;
@@ -21,8 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps most groups of an aggregate, or most events, from reaching the top-N that ranks them. */
 public final class TopNPruning {
-  private static final int MAX_RANK_COUNT = 1024;
-
   private TopNPruning() {}
 
   /** Returns {@code source}, or a dataflow that lacks only rows which {@code topN} discards. */
@@ -33,7 +32,7 @@ public final class TopNPruning {
         || topN.ranking() == Ranking.DENSE_RANK
         || topN.order().isEmpty()
         || topN.limit() <= 0
-        || topN.limit() > MAX_RANK_COUNT - topN.offset()) {
+        || topN.limit() > RankedRows.MAX_RANK_COUNT - topN.offset()) {
       return source;
     }
     OrderKey key = topN.order().getFirst();
@@ -66,7 +65,7 @@ public final class TopNPruning {
         || Expressions.canFail(expiry)
         || topN.ranking() == Ranking.DENSE_RANK
         || topN.limit() <= 0
-        || topN.limit() > MAX_RANK_COUNT - topN.offset()) {
+        || topN.limit() > RankedRows.MAX_RANK_COUNT - topN.offset()) {
       return stream;
     }
     List<Expression> columns =

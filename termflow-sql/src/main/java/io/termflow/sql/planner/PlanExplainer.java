@@ -207,7 +207,7 @@ final class PlanExplainer {
               + " calls="
               + formatCalls(aggregate.toAggregate(), names);
       case PlanNode.AdditiveJoin _ -> "AdditiveJoin";
-      case PlanNode.TopCandidates candidates ->
+      case PlanNode.Candidates candidates ->
           "TopCandidates"
               + formatOrder(List.of(candidates.key()), names)
               + " ranks="
@@ -321,7 +321,7 @@ final class PlanExplainer {
               Exchange _,
               TemporalFilter _,
               PlanNode.AdditiveJoin _,
-              PlanNode.TopCandidates _,
+              PlanNode.Candidates _,
               PlanNode.Delay _,
               PlanNode.KeyedTable _,
               PlanNode.Expire _,

@@ -9,6 +9,7 @@ import io.termflow.protocol.model.Relation;
 import io.termflow.sql.analysis.PartialSums;
 import io.termflow.sql.analysis.PlanDefect;
 import io.termflow.sql.analysis.PlannerContext;
+import io.termflow.sql.analysis.RankedRows;
 import io.termflow.sql.logical.ColumnAllocator;
 import io.termflow.sql.logical.LogicalPlan;
 import io.termflow.sql.normalizer.ClockJoins;
@@ -34,6 +35,7 @@ import io.termflow.sql.optimizer.HashBuckets;
 import io.termflow.sql.optimizer.OperandDomains;
 import io.termflow.sql.physical.AdditiveJoins;
 import io.termflow.sql.physical.IgnoredDuplicates;
+import io.termflow.sql.physical.KeyedTables;
 import io.termflow.sql.physical.LookupJoinPlanner;
 import io.termflow.sql.physical.NearestJoins;
 import io.termflow.sql.physical.PhysicalPlanner;
@@ -60,16 +62,19 @@ public final class Planner {
           GroupingSets.class,
           HashBuckets.class,
           IgnoredDuplicates.class,
+          KeyedTables.class,
           LookupJoinPlanner.class,
           NearestJoins.class,
           OperandDomains.class,
           PartitionAggregates.class,
           RankLimits.class,
+          RankedRows.class,
           ScaledBranches.class,
           TopNPruning.class,
           WindowedCalls.class);
 
   private static final int PARTIAL_SUMS_VERSION = 3;
+  private static final int KEYED_TABLES_VERSION = 4;
 
   private Planner() {}
 
@@ -106,6 +111,9 @@ public final class Planner {
     if (stored.plannerVersion() < PARTIAL_SUMS_VERSION) {
       // Such a plan does not mark its partial sums, which must not make it differ from this one.
       context.disabledRules().add(PartialSums.class);
+    }
+    if (stored.plannerVersion() < KEYED_TABLES_VERSION) {
+      context.disabledRules().addAll(List.of(KeyedTables.class, RankedRows.class));
     }
     DataflowPlan current = planView(root, context);
     if (current.root().equals(stored.root()) && current.sources().equals(stored.sources())) {

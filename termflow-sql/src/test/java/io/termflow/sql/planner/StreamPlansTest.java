@@ -29,7 +29,11 @@ final class StreamPlansTest {
           SELECT i, count(*) FROM events, generate_series(1, 20) i GROUP BY i | Aggregate
           SELECT v, n FROM events JOIN (VALUES (1, 'a'), (2, 'b')) t (k, v) USING (k) WHERE RECENT | TemporalFilter
           SELECT i.k, count(*) FROM events JOIN items i ON n BETWEEN a AND b WHERE RECENT GROUP BY 1 | Aggregate Join ToOneTask ToOneTask
-          SELECT * FROM items ORDER BY a, k LIMIT 5 | TopN ToOneTask TopN
+          SELECT * FROM items ORDER BY a, k LIMIT 5 | TopN ToOneTask TableCandidates KeyedTable
+          SELECT b FROM items ORDER BY a LIMIT 5 | TopN ToOneTask TableCandidates KeyedTable
+          SELECT k, count(*) FROM events WHERE RECENT GROUP BY k ORDER BY 2 DESC LIMIT 5 | TopN ToOneTask TableCandidates SlidingAggregate
+          SELECT k, stddev(n) FROM events WHERE RECENT GROUP BY k HAVING count(*) > 5 | KeyedTable SlidingAggregate
+          SELECT k, max(n) FROM events WHERE RECENT GROUP BY k HAVING count(*) > 5 | SlidingAggregate
           SELECT max(a) FROM items | Aggregate ToOneTask Aggregate
           SELECT k, n FROM events WHERE RECENT ORDER BY n DESC LIMIT 5 | TopN ToOneTask RankFilter
           SELECT k, sum(CASE WHEN n > 0 THEN amount ELSE 0 END) FROM events WHERE RECENT GROUP BY k | SlidingAggregate

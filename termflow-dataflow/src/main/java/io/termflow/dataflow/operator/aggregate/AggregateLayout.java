@@ -129,10 +129,8 @@ final class AggregateLayout implements RowReader {
 
   /** Returns the specification of a table that has {@code extraWordCount} more columns. */
   TableSpec createSpec(int extraWordCount) {
-    List<DataType> allTypes = new ArrayList<>(types);
-    allTypes.addAll(Collections.nCopies(extraWordCount, TableSpec.WORD));
     TableSpec spec =
-        new TableSpec(allTypes)
+        new TableSpec(appendWords(extraWordCount))
             .setKeyCount(keyCount)
             .setPartitionColumns(partitionColumns)
             .setDerivedWordCount(heapAccumulators.size());
@@ -142,8 +140,8 @@ final class AggregateLayout implements RowReader {
   }
 
   /** Returns the specification of groups that expire with their latest row, and have panes. */
-  TableSpec createSlidingSpec(int derivedWordCount) {
-    return new TableSpec(types)
+  TableSpec createSlidingSpec(int extraWordCount, int derivedWordCount) {
+    return new TableSpec(appendWords(extraWordCount))
         .setKeyCount(keyCount)
         .setExpiryColumn(keyCount)
         .setPartitionColumns(partitionColumns)
@@ -215,6 +213,12 @@ final class AggregateLayout implements RowReader {
       }
     }
     return true;
+  }
+
+  private List<DataType> appendWords(int count) {
+    List<DataType> allTypes = new ArrayList<>(types);
+    allTypes.addAll(Collections.nCopies(count, TableSpec.WORD));
+    return allTypes;
   }
 
   private Accumulator getAccumulator(AggregateCall call) {

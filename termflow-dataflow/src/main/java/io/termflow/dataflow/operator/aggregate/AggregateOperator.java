@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 public final class AggregateOperator extends TableOperator {
   private final AggregateLayout layout;
   private final GroupWriter writer;
-  private final @Nullable CandidateSet candidates;
   private final List<ValueHeap> heaps = new ArrayList<>();
 
   /**
@@ -38,7 +37,9 @@ public final class AggregateOperator extends TableOperator {
         ColumnLists.createRange(layout.keyCount));
     this.layout = layout;
     writer = new GroupWriter(context, node, layout, table, isInputReduced);
-    candidates = selection == null ? null : new CandidateSet(context, selection, layout, table);
+    if (selection != null) {
+      selectCandidates(selection);
+    }
     for (ExtremeAccumulator accumulator : layout.heapAccumulators) {
       heaps.add(
           ValueHeap.obtainHeap(
@@ -73,37 +74,6 @@ public final class AggregateOperator extends TableOperator {
   }
 
   @Override
-  public boolean hasPendingWork() {
-    return super.hasPendingWork() || (candidates != null && candidates.isScanning());
-  }
-
-  @Override
-  public void runStep() {
-    if (candidates != null && candidates.isScanning()) {
-      candidates.runScanStep(rows);
-    } else {
-      super.runStep();
-    }
-  }
-
-  @Override
-  protected void finishChanges() {
-    if (candidates != null) {
-      candidates.planScan();
-    }
-  }
-
-  @Override
-  protected boolean canHideRows() {
-    return candidates != null;
-  }
-
-  @Override
-  protected boolean isVisible(RowStore store, int row) {
-    return candidates == null || candidates.isCandidate(store, row);
-  }
-
-  @Override
   protected boolean isInputAppendOnly() {
     return layout.rowCountColumn < 0;
   }
@@ -111,15 +81,12 @@ public final class AggregateOperator extends TableOperator {
   @Override
   protected void expireRows(int count) {
     heaps.forEach(heap -> heap.deleteGroups(rows, count));
-    deleteGroups(count);
+    table.deleteRows(rows, count);
   }
 
   @Override
   protected void finishRows(int count) {
     heaps.forEach(heap -> heap.storeExtremes(rows, count));
-    if (candidates != null) {
-      candidates.updateGroups(rows, count);
-    }
     if (layout.rowCountColumn < 0 || layout.keyCount == 0) {
       return;
     }
@@ -129,7 +96,7 @@ public final class AggregateOperator extends TableOperator {
         rows[emptyCount++] = rows[index];
       }
     }
-    deleteGroups(emptyCount);
+    table.deleteRows(rows, emptyCount);
   }
 
   @Override
@@ -140,12 +107,5 @@ public final class AggregateOperator extends TableOperator {
   @Override
   protected void checkOutput(RowStore store, int[] checkedRows, int count) {
     layout.checkOutputs(store, checkedRows, count);
-  }
-
-  private void deleteGroups(int count) {
-    if (candidates != null) {
-      candidates.removeGroups(rows, count);
-    }
-    table.deleteRows(rows, count);
   }
 }

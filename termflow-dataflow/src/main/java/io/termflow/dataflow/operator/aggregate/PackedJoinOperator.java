@@ -70,7 +70,7 @@ public final class PackedJoinOperator implements Operator {
             .state()
             .createTable(
                 layout
-                    .createSlidingSpec(1)
+                    .createSlidingSpec(0, 1)
                     .setChainColumns(ColumnLists.findIndexes(groupColumns, stream.keys())));
     panes = new RowPanes(context.state(), layout, groups, types, packedColumns);
     table = new KeyedRows(context, node.table(), false);

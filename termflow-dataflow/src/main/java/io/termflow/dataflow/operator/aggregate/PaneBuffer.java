@@ -120,12 +120,19 @@ final class PaneBuffer {
       start += part.groups.length;
     }
     PaneOrder order = PaneOrder.compute(groups, seconds, keptRowCount);
-    Panes panes = Panes.allocate(order, groups, seconds, fieldCount);
-    start = 0;
-    for (Part part : parts) {
-      System.arraycopy(order.paneIndexes(), start, paneIndexes, 0, part.groups.length);
-      calls.forEach(call -> call.addRows(part.batch, part.hasStates, paneIndexes, panes));
-      start += part.groups.length;
+    Panes keys = Panes.allocate(order, groups, seconds, 0);
+    Panes panes = new Panes(keys.groups(), keys.seconds(), new long[fieldCount][]);
+    // The fields of one call stay in the processor's cache from their allocation on.
+    for (PaneCall call : calls) {
+      for (int field = call.field; field < call.field + call.getFieldCount(); field++) {
+        panes.fields()[field] = new long[order.paneCount()];
+      }
+      start = 0;
+      for (Part part : parts) {
+        System.arraycopy(order.paneIndexes(), start, paneIndexes, 0, part.groups.length);
+        call.addRows(part.batch, part.hasStates, paneIndexes, panes);
+        start += part.groups.length;
+      }
     }
     parts.clear();
     keptRowCount = 0;

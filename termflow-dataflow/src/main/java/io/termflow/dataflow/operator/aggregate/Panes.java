@@ -74,19 +74,11 @@ record Panes(int[] groups, long[] seconds, long[][] fields) {
     return groups.length;
   }
 
-  /**
-   * Returns those of these panes, which are ordered by second, that expire after {@code second}.
-   */
-  Panes dropExpired(long second) {
-    int start = 0;
-    while (start < getCount() && seconds[start] <= second) {
-      start++;
-    }
-    return start == 0 ? this : copyRange(start, getCount(), fields.length);
-  }
-
-  /** Returns the panes {@code [start, end)} with their first {@code fieldCount} fields. */
+  /** Returns the panes {@code [start, end)} with their first {@code fieldCount} fields, to read. */
   Panes copyRange(int start, int end, int fieldCount) {
+    if (start == 0 && end == getCount()) {
+      return new Panes(groups, seconds, Arrays.copyOf(fields, fieldCount));
+    }
     long[][] copies = new long[fieldCount][];
     Arrays.setAll(copies, field -> Arrays.copyOfRange(fields[field], start, end));
     return new Panes(

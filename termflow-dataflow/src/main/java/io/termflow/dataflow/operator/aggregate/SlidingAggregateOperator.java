@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 public final class SlidingAggregateOperator extends TableOperator {
   private static final int ROWS_PER_TOLERATED_EXPIRED_ROW = Thresholds.selectValue(32, 2);
 
+  private static final int PART_PANE_COUNT = Thresholds.selectValue(Batch.TARGET_ROW_COUNT, 7);
+
   /** The expiry of a new group that so far has only expired rows. */
   private static final long UNUSED = Long.MIN_VALUE;
 
@@ -45,12 +47,15 @@ public final class SlidingAggregateOperator extends TableOperator {
    * of {@link PlanNode.SlidingAggregate#getPanes}.
    */
   public SlidingAggregateOperator(
-      OperatorContext context, PlanNode.SlidingAggregate node, boolean isInputReduced) {
+      OperatorContext context,
+      PlanNode.SlidingAggregate node,
+      PlanNode.@Nullable Candidates selection,
+      boolean isInputReduced) {
     SlidingLayout calls = new SlidingLayout(node);
     super(
         context,
         node,
-        calls.createGroupSpec(),
+        calls.createGroupSpec(selection == null ? 0 : 1),
         calls.groups,
         ColumnLists.createRange(calls.groups.keyCount));
     this.calls = calls;
@@ -62,10 +67,14 @@ public final class SlidingAggregateOperator extends TableOperator {
     buffer = new PaneBuffer(calls.paneCalls);
     log = calls.sums.calls.isEmpty() ? null : PaneLog.obtainLog(context.state(), table, calls.sums);
     for (PaneExtreme call : calls.extremes) {
-      int firstWord = layout.types.size() + ExtremeCandidates.GROUP_WORD_COUNT * extremes.size();
+      int firstWord =
+          table.getTypes().size() + ExtremeCandidates.GROUP_WORD_COUNT * extremes.size();
       extremes.add(ExtremeCandidates.obtainCandidates(context.state(), table, call, firstWord));
     }
     converter = new PaneConverter(context.state(), calls, table, log, extremes);
+    if (selection != null) {
+      selectCandidates(selection);
+    }
   }
 
   @Override
@@ -175,8 +184,27 @@ public final class SlidingAggregateOperator extends TableOperator {
     table.deleteRows(deletedGroups, deletedGroups.length);
   }
 
-  private void addPanes(Panes allPanes) {
-    Panes panes = allPanes.dropExpired(getEpochSecond());
+  /** Each call makes a pass over the groups, which stay in the processor's cache for a part. */
+  private void addPanes(Panes panes) {
+    long[] seconds = panes.seconds();
+    int start = 0;
+    while (start < seconds.length && seconds[start] <= getEpochSecond()) {
+      start++;
+    }
+    for (int end; start < seconds.length; start = end) {
+      end = Math.min(seconds.length, start + PART_PANE_COUNT);
+      // Dividing a short second would give it a further segment.
+      while (end < seconds.length
+          && seconds[start] != seconds[end]
+          && seconds[end - 1] == seconds[end]) {
+        end--;
+      }
+      addLivePanes(panes.copyRange(start, end, panes.fields().length));
+    }
+  }
+
+  private void addLivePanes(Panes panes) {
+    table.prefetchRows(panes.groups(), panes.getCount());
     layout.extendGroups(table, panes.groups(), panes.seconds(), panes.getCount());
     for (PaneExtreme call : calls.monotonicExtremes) {
       call.extreme.addValues(table, panes.groups(), panes.getCount(), call.readValues(panes));

@@ -61,9 +61,10 @@ final class SlidingLayout {
     }
   }
 
-  TableSpec createGroupSpec() {
+  /** Returns the specification of a table that has {@code extraWordCount} more columns. */
+  TableSpec createGroupSpec(int extraWordCount) {
     return groups
-        .createSlidingSpec(ExtremeCandidates.GROUP_WORD_COUNT * extremes.size())
+        .createSlidingSpec(extraWordCount, ExtremeCandidates.GROUP_WORD_COUNT * extremes.size())
         .setDerivedColumns(
             paneCalls.stream()
                 .filter(call -> !monotonicExtremes.contains(call))

@@ -1,25 +1,26 @@
-package io.termflow.dataflow.operator.aggregate;
+package io.termflow.dataflow.operator;
 
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.BytesVector;
 import io.termflow.core.batch.LongVector;
 import io.termflow.core.batch.Vector;
 import io.termflow.dataflow.failure.FailureSearch;
-import io.termflow.dataflow.operator.OperatorContext;
-import io.termflow.dataflow.operator.OutputFailures;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.plan.SortKey;
+import io.termflow.dataflow.state.RowReader;
 import io.termflow.dataflow.state.RowStore;
 import io.termflow.dataflow.state.StateTable;
 import io.termflow.dataflow.state.Thresholds;
+import io.termflow.dataflow.state.UndoLog;
 import io.termflow.dataflow.value.ValueOrder;
 import java.util.Arrays;
 import java.util.BitSet;
 
 /**
- * The groups that an aggregate emits for {@link PlanNode.TopCandidates}: those whose rank reaches a
- * threshold. A scan of the table moves the threshold when too few or too many reach it. Each group
- * has a checkpointed flag, so the first scan after a restore can choose any threshold.
+ * The groups, or other rows, that a {@link TableOperator} emits for {@link PlanNode.Candidates}:
+ * those whose rank reaches a threshold. A scan of the table moves the threshold when too few or too
+ * many reach it. Each group has a checkpointed flag, so the first scan after a restore can choose
+ * any threshold.
  */
 final class CandidateSet {
   /** At least one of this many groups is a candidate, which amortizes scans over deletions. */
@@ -50,8 +51,9 @@ final class CandidateSet {
     UPDATE_FLAGS
   }
 
-  private final PlanNode.TopCandidates node;
-  private final AggregateLayout layout;
+  private final PlanNode.Candidates node;
+  private final TableOperator operator;
+  private final RowReader reader;
   private final StateTable table;
   private final int flagColumn;
   private final OutputFailures failures;
@@ -74,17 +76,15 @@ final class CandidateSet {
 
   private int bestCount;
 
+  /** The last column of the operator's table is the flag. */
   CandidateSet(
-      OperatorContext context,
-      PlanNode.TopCandidates node,
-      AggregateLayout layout,
-      StateTable table) {
-
+      PlanNode.Candidates node, TableOperator operator, RowReader reader, OutputFailures failures) {
     this.node = node;
-    this.layout = layout;
-    this.table = table;
-    flagColumn = layout.types.size();
-    failures = new OutputFailures(context, node.input(), layout);
+    this.operator = operator;
+    this.reader = reader;
+    this.failures = failures;
+    table = operator.table;
+    flagColumn = table.getTypes().size() - 1;
     order = ValueOrder.of(node.getOutputTypes().get(node.key().column()));
   }
 
@@ -92,20 +92,26 @@ final class CandidateSet {
     return store.getWord(row, flagColumn) != 0;
   }
 
-  /** Updates the flags of changed groups. */
-  void updateGroups(int[] rows, int count) {
+  /**
+   * Follows the epoch's changes {@code [startChange, endChange)}; {@code rows} is scratch space.
+   */
+  void updateFlags(int startChange, int endChange, int[] rows) {
+    UndoLog undoLog = table.getUndoLog();
+    int count = 0;
+    for (int change = startChange; change < endChange; change++) {
+      int image = undoLog.getImage(change);
+      if (undoLog.isLive(image)) {
+        candidateCount -= undoLog.getImages().getWord(image, flagColumn) & CANDIDATE;
+      }
+      rows[count] = undoLog.getRow(image);
+      count += table.isLive(rows[count]) ? 1 : 0;
+    }
     Ranks ranks = computeRanks(rows, count);
     for (int index = 0; index < count; index++) {
       long flag = selectFlag(ranks, index);
-      setFlag(rows[index], flag);
+      table.setWord(rows[index], flagColumn, flag);
+      candidateCount += flag & CANDIDATE;
       changeCount += flag & CANDIDATE;
-    }
-  }
-
-  /** Announces the deletion of groups. */
-  void removeGroups(int[] rows, int count) {
-    for (int index = 0; index < count; index++) {
-      setFlag(rows[index], OMITTED);
     }
   }
 
@@ -186,15 +192,6 @@ final class CandidateSet {
     failures.emitRows(table, rows, count, weights);
   }
 
-  private void setFlag(int row, long flag) {
-    long oldFlag = table.getWord(row, flagColumn);
-    if (flag != oldFlag) {
-      table.markUpdated(row);
-      table.setWord(row, flagColumn, flag);
-      candidateCount += (flag & CANDIDATE) - (oldFlag & CANDIDATE);
-    }
-  }
-
   private long selectFlag(Ranks ranks, int index) {
     return ranks.failedIndexes.get(index)
         ? FAILING
@@ -225,12 +222,8 @@ final class CandidateSet {
   /** Fails if any output column of one of the groups fails. */
   private long[] readRanks(int[] rows, int count) {
     SortKey key = node.key();
-    for (int call = 0; call < layout.outputs.size(); call++) {
-      if (layout.keyCount + call != key.column()) {
-        layout.outputs.get(call).checkOutput(table, rows, count);
-      }
-    }
-    Vector vector = layout.readColumn(key.column(), table, rows, count);
+    operator.checkOutput(table, rows, count);
+    Vector vector = reader.readColumn(key.column(), table, rows, count);
     long mask = key.isDescending() ? 0 : -1;
     long[] ranks = new long[count];
     for (int index = 0; index < count; index++) {
