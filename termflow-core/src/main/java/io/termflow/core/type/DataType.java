@@ -3,8 +3,8 @@ package io.termflow.core.type;
 /**
  * A SQL type.
  *
- * @param precision digits of a numeric, length of a varchar or char, or fraction digits of a
- *     timestamp; -1 if unconstrained
+ * @param precision digits of a numeric, length of a varchar or char, fraction digits of a
+ *     timestamp, or an encoded {@link ShapeModifier}; -1 if unconstrained
  * @param scale fraction digits of a numeric; -1 if each value has its own
  */
 public record DataType(TypeKind kind, int precision, int scale) {
@@ -85,7 +85,10 @@ public record DataType(TypeKind kind, int precision, int scale) {
     if (precision < 0) {
       return kind.getSqlName();
     }
-    String modifiers = "(" + precision + (scale < 0 ? "" : "," + scale) + ")";
+    String modifiers =
+        kind.getElementKind().isShape()
+            ? "(" + ShapeModifier.decode(precision) + ")"
+            : "(" + precision + (scale < 0 ? "" : "," + scale) + ")";
     return kind.getSqlName().replaceFirst("( with.*|\\[])?$", modifiers + "$1");
   }
 }

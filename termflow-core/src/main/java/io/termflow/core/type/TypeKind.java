@@ -64,7 +64,13 @@ public enum TypeKind {
   UUID_ARRAY(UUID, 2951),
   BYTEA_ARRAY(BYTEA, 1001),
   JSONB_ARRAY(JSONB, 3807),
-  JSON_ARRAY(JSON, 199);
+  JSON_ARRAY(JSON, 199),
+
+  /** BYTES: little-endian EWKB. The OIDs of an extension's types are arbitrary. */
+  GEOMETRY("geometry", 9001),
+  GEOGRAPHY("geography", 9002),
+  GEOMETRY_ARRAY(GEOMETRY, 9003),
+  GEOGRAPHY_ARRAY(GEOGRAPHY, 9004);
 
   private final String sqlName;
   private final int oid;
@@ -84,6 +90,10 @@ public enum TypeKind {
 
   public boolean isArray() {
     return elementKind != null;
+  }
+
+  public boolean isShape() {
+    return this == GEOMETRY || this == GEOGRAPHY;
   }
 
   /** Returns the kind of an array's elements, or this kind if it is not an array. */

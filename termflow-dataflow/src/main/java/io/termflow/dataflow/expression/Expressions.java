@@ -78,6 +78,12 @@ public final class Expressions {
   /** Whether the evaluation of its argument raises an error; never NULL. */
   public static final String IS_FAILING = "is_failing";
 
+  /**
+   * A limit of a coordinate of all points near a geometry or geography; NULL if that is empty.
+   * Arguments: the shape, the axis, whether it is the upper limit, and the distance.
+   */
+  public static final String SHAPE_BOUND = "shape_bound";
+
   /** See {@link #canonicalizeKey}. */
   public static final String CANONICAL_KEY = "canonical_key";
 

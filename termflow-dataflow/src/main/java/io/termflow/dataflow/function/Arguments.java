@@ -13,6 +13,8 @@ import io.termflow.core.budget.CancellationScope;
 import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.plan.Expression.Call;
+import io.termflow.dataflow.spatial.Shape;
+import io.termflow.dataflow.spatial.Wkb;
 import io.termflow.dataflow.value.ArrayValue;
 import io.termflow.dataflow.value.Interval;
 import io.termflow.dataflow.value.Intervals;
@@ -155,6 +157,12 @@ public final class Arguments {
     return decodedConstants[index] instanceof Json cached
         ? cached
         : cacheConstant(index, Json.parse(getData(index), getStart(index), getEnd(index)));
+  }
+
+  Shape getShape(int index) {
+    return decodedConstants[index] instanceof Shape cached
+        ? cached
+        : cacheConstant(index, Wkb.decodeShape(getData(index), getStart(index), getEnd(index)));
   }
 
   /** Returns {@code parser} of a text argument; a constant is parsed once per batch. */

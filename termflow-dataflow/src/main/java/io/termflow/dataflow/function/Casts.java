@@ -52,6 +52,9 @@ final class Casts {
     if (source.kind().isArray() && target.kind().isArray()) {
       return isInfallible(createElementCast(Expressions.CAST, source, target));
     }
+    if (target.kind().isShape()) {
+      return ShapeConstructors.isInfallibleCast(cast);
+    }
     if (target.kind() == NUMERIC) {
       DataType exact = TypeRules.toNumericType(source);
       return (source.kind() == NUMERIC || TypeRules.isInteger(source))
@@ -81,7 +84,11 @@ final class Casts {
     return switch (source.kind()) {
       case TEXT, VARCHAR, CHAR, JSON -> parseTexts(arguments, /* isStrict= */ false);
       case UNKNOWN -> parseTexts(arguments, /* isStrict= */ true);
-      case BOOLEAN, UUID, BYTEA -> arguments.getVector(0);
+      case BOOLEAN, UUID -> arguments.getVector(0);
+      case BYTEA, GEOMETRY, GEOGRAPHY ->
+          target.kind().isShape()
+              ? ShapeConstructors.castShapes(arguments)
+              : arguments.getVector(0);
       case INTERVAL ->
           target.kind() == TypeKind.TIME
               ? RowKernels.computeLongs(

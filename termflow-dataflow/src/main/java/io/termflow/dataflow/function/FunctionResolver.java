@@ -45,7 +45,7 @@ public final class FunctionResolver {
 
   /** PostgreSQL's functions that need a missing type or are not implemented. */
   private static final String UNSUPPORTED_FUNCTIONS =
-      "(array|json|jsonb|regexp|ts|xml)_\\w+|row_to_json|to_number|to_tsvector|to_tsquery|convert|[gs]et_bit|set_byte|current_time|overlaps|factorial|quote_nullable";
+      "(array|json|jsonb|postgis|regexp|st|ts|xml)_\\w+|row_to_json|to_number|to_tsvector|to_tsquery|convert|[gs]et_bit|set_byte|current_time|overlaps|factorial|quote_nullable";
 
   /** The functions that see the padding of a char value as their first argument. */
   private static final Set<String> PADDING_FUNCTIONS =
@@ -250,6 +250,7 @@ public final class FunctionResolver {
   private Expression resolveOverload(String name, List<Expression> arguments) {
     if (name.equals(Expressions.CAST)
         || name.equals(Expressions.CANONICAL_KEY)
+        || name.equals(Expressions.SHAPE_BOUND)
         || name.equals(Expressions.MICROSECONDS_BETWEEN)
         || name.equals(Expressions.MICROSECONDS_TO_INTERVAL)
         || name.equals(CoreFunctions.ASSIGN_VARCHAR)) {

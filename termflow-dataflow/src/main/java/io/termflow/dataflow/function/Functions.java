@@ -70,6 +70,9 @@ public final class Functions {
     ArrayFunctions.defineOverloads(name, functions);
     QuantifiedComparison.defineOverloads(name, functions);
     ByteaFunctions.defineOverloads(name, functions);
+    ShapeConstructors.defineOverloads(name, functions);
+    ShapeAccessors.defineOverloads(name, functions);
+    ShapeMeasures.defineOverloads(name, functions);
     CatalogCasts.defineOverloads(name, functions);
     if (!functions.overloads.isEmpty()) {
       OVERLOADS.put(name, functions.overloads);

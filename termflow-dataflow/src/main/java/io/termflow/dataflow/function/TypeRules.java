@@ -77,8 +77,13 @@ final class TypeRules {
     if (source.isArray() && target.isArray()) {
       return canCast(source.getElementKind(), target.getElementKind(), context);
     }
-    if (source == TIME && target == INTERVAL) {
+    if ((source == TIME && target == INTERVAL)
+        || (target.isShape() && (source == TypeKind.GEOMETRY || source == TypeKind.BYTEA))
+        || (target == TypeKind.GEOMETRY && sourceCategory == TEXT)) {
       return true;
+    }
+    if (source.isShape() && (target == TypeKind.BYTEA || target == TypeKind.GEOMETRY)) {
+      return context == CastContext.EXPLICIT;
     }
     if (sourceCategory == targetCategory) {
       List<TypeKind> order = sourceCategory == DOUBLE ? NUMBER_KINDS : TIME_KINDS;

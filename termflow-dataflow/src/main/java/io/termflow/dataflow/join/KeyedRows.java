@@ -1,5 +1,7 @@
 package io.termflow.dataflow.join;
 
+import static java.util.Objects.requireNonNull;
+
 import io.termflow.core.Checks;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.LongVector;
@@ -59,6 +61,11 @@ public final class KeyedRows implements JoinSide {
   private long timeMicros;
   private final ChainWalker lookupWalker = new ChainWalker();
   private List<ValueRange> lookupRanges = List.of();
+
+  /** Null until a lookup without keys has several ranges. */
+  private @Nullable RangeIndex rangeIndex;
+
+  private boolean isRangeLookup;
   private boolean isRetractionPass;
   private int passIndex;
   private int passLimit;
@@ -210,6 +217,13 @@ public final class KeyedRows implements JoinSide {
 
   @Override
   public void startLookup(Batch lookupKeys, List<ValueRange> ranges) {
+    isRangeLookup =
+        keys.length == 0 && ranges.size() > 1 && table.getRowCount() >= RangeIndex.MIN_ROW_COUNT;
+    if (isRangeLookup) {
+      rangeIndex = rangeIndex == null ? new RangeIndex(table, weightColumn, ranges) : rangeIndex;
+      rangeIndex.startLookup(ranges, lookupKeys.rowCount());
+      return;
+    }
     lookupRanges = ranges;
     findChains(lookupKeys, lookupWalker.cursors);
     lookupWalker.startChains(lookupKeys.rowCount());
@@ -217,7 +231,11 @@ public final class KeyedRows implements JoinSide {
 
   /** Adds the row's change to its weight, and returns the new weight. */
   public long applyDelta(int row) {
-    long weight = table.addWeight(row, getDelta(row));
+    long delta = getDelta(row);
+    long weight = table.addWeight(row, delta);
+    if (rangeIndex != null && weight == delta) {
+      rangeIndex.recordInsertion(row);
+    }
     Checks.checkState(
         weight >= 0, "an operator received the retraction of a row that it does not store");
     int state = findState(row);
@@ -245,7 +263,9 @@ public final class KeyedRows implements JoinSide {
 
   @Override
   public int collectPairs(int[] probes, int[] rows) {
-    if (!lookupWalker.hasRows()) {
+    if (isRangeLookup) {
+      return requireNonNull(rangeIndex).collectPairs(probes, rows);
+    } else if (!lookupWalker.hasRows()) {
       return -1;
     }
     int count = collectPairs(lookupWalker);
@@ -318,6 +338,9 @@ public final class KeyedRows implements JoinSide {
 
   /** The list's pages also hold the rows that were taken but not finished. */
   private void clearTouchWords() {
+    if (rangeIndex != null) {
+      rangeIndex.freePages();
+    }
     touchStates.freePages();
     for (int index = 0; index < touchedRows.getCapacity(); index++) {
       int row = touchedRows.get(index);

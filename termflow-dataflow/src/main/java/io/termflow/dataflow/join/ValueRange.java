@@ -203,7 +203,7 @@ record ValueRange(
     return selectedCount;
   }
 
-  private static long computeKey(ValueOrder order, Vector vector, int row) {
+  static long computeKey(ValueOrder order, Vector vector, int row) {
     if (vector instanceof LongVector longs) {
       return order.toSortKey(longs.values()[row]);
     }

@@ -48,6 +48,7 @@ public abstract class ValueFormat {
       case INTERVAL -> new IntervalFormat(isStrict);
       case BYTEA -> new ByteaFormat();
       case UUID -> new UuidFormat();
+      case GEOMETRY, GEOGRAPHY -> new ShapeFormat(type);
       case JSONB -> new JsonbFormat(isStrict);
       case JSON -> new JsonFormat(isStrict);
       case TIME -> new TimeFormat(type, isStrict);

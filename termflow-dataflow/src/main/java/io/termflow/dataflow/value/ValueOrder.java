@@ -35,7 +35,7 @@ public enum ValueOrder {
       case INTERVAL -> INTERVAL;
       case JSONB -> JSONB;
       case CHAR -> PADDED;
-      case TEXT, VARCHAR, UUID, BYTEA, JSON, UNKNOWN -> BYTES;
+      case TEXT, VARCHAR, UUID, BYTEA, JSON, UNKNOWN, GEOMETRY, GEOGRAPHY -> BYTES;
       case BOOLEAN, SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ, TIME -> INTEGER;
       default -> ARRAY;
     };

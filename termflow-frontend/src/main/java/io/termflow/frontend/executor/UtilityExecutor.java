@@ -59,7 +59,7 @@ final class UtilityExecutor {
         session.getPendingWriteId().handleRollbackToSavepoint();
         yield Result.fromTag("ROLLBACK");
       }
-      case UtilityStatement.ReleaseResources(String tag) -> Result.fromTag(tag);
+      case UtilityStatement.NoOperation(String tag) -> Result.fromTag(tag);
       case UtilityStatement.Flush _ -> flushViews();
       case UtilityStatement.ChangeAccess change ->
           new AccessExecutor(session, change).executeStatement();

@@ -154,7 +154,11 @@ final class CatalogTables {
               "pg_range",
               "rngtypid bigint, rngsubtype bigint, rngmultitypid bigint",
               _ -> Stream.of()),
-          define(PG_CATALOG, "pg_extension", "oid bigint, extname, extversion", _ -> Stream.of()),
+          define(
+              PG_CATALOG,
+              "pg_extension",
+              "oid bigint, extname, extversion",
+              _ -> Stream.of(createRow(TypeKind.GEOMETRY.getOid() - 1, "postgis", "3.3"))),
           define(
               INFORMATION_SCHEMA,
               "tables",

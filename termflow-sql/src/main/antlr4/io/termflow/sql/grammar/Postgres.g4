@@ -85,6 +85,7 @@ utilityStatement
     | 'DEALLOCATE' 'PREPARE'? (identifier | 'ALL')                             # deallocate
     | 'DISCARD' label                                                          # discard
     | 'FLUSH'                                                                  # flush
+    | 'CREATE' 'EXTENSION' ifNotExists? name=identifier 'WITH'? ('SCHEMA' identifier)? 'CASCADE'? # createExtension
     | accessStatement                                                          # changeAccess
     ;
 
@@ -351,7 +352,7 @@ argument : (identifier ('=>' | ':' '='))? expression | 'VARIADIC' expression {re
 whenClause : 'WHEN' expression 'THEN' expression ;
 withinGroup : 'WITHIN' 'GROUP' '(' orderBy ')' ;
 
-typeName : (simpleType | 'INTERVAL' intervalFields) (array='[' INTEGER? ']' | array='ARRAY')* ;
+typeName : (simpleType shapeModifiers? | 'INTERVAL' intervalFields) (array='[' INTEGER? ']' | array='ARRAY')* ;
 
 simpleType
     : 'DOUBLE' precision='PRECISION'
@@ -361,6 +362,7 @@ simpleType
     ;
 
 typeModifiers : '(' INTEGER (',' negative='-'? INTEGER)? ')' ;
+shapeModifiers : '(' qualifiedName (',' INTEGER)? ')' ;
 intervalFields : intervalField ('TO' intervalField)? ;
 intervalField : 'YEAR' | 'MONTH' | 'DAY' | 'HOUR' | 'MINUTE' | 'SECOND' ;
 
@@ -374,6 +376,7 @@ label : identifier | reserved ;
 
 nonReserved
     : 'ADMIN' | 'CONNECTION' | 'DATABASE' | 'GRANTED' | 'OPTION' | 'OWNED' | 'OWNER' | 'PRIVILEGES' | 'REASSIGN' | 'REVOKE'
+    | 'EXTENSION'
     | 'ADD' | 'CLOSE' | 'COMMENT' | 'CONCURRENTLY' | 'INDEX' | 'RELEASE' | 'RENAME' | 'RESUME' | 'SAVEPOINT' | 'SINK' | 'UNLISTEN'
     | 'ABORT' | 'ALTER' | 'AT' | 'BEGIN' | 'BETWEEN' | 'BY' | 'CALL' | 'CASCADE' | 'CHAIN' | 'CHAR'
     | 'CHARACTER' | 'CHARACTERISTICS' | 'COMMIT' | 'COMMITTED' | 'CONFLICT' | 'COPY' | 'CSV' | 'CUBE'

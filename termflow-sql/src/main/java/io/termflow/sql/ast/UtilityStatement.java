@@ -41,8 +41,11 @@ public sealed interface UtilityStatement extends StatementNode {
 
   record RollbackToSavepoint(String name) implements UtilityStatement {}
 
-  /** CLOSE ALL or UNLISTEN, which pools send. A session has neither cursors nor channels. */
-  record ReleaseResources(String commandTag) implements UtilityStatement {}
+  /**
+   * CLOSE ALL or UNLISTEN, since a session has neither cursors nor channels, or CREATE EXTENSION of
+   * one that is built in.
+   */
+  record NoOperation(String commandTag) implements UtilityStatement {}
 
   record Flush() implements UtilityStatement {}
 

@@ -7,7 +7,10 @@ import static io.termflow.sql.binder.Errors.quoteName;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.type.DataType;
+import io.termflow.core.type.ShapeModifier;
 import io.termflow.core.type.TypeKind;
+import io.termflow.dataflow.spatial.Ellipsoid;
+import io.termflow.dataflow.spatial.Shape;
 import io.termflow.sql.ast.TypeName;
 import java.util.List;
 import java.util.Locale;
@@ -42,6 +45,8 @@ final class TypeBinder {
           Map.entry("jsonb", DataType.JSONB),
           Map.entry("json", DataType.JSON),
           Map.entry("time", DataType.TIME),
+          Map.entry("geometry", DataType.of(TypeKind.GEOMETRY)),
+          Map.entry("geography", DataType.of(TypeKind.GEOGRAPHY)),
           Map.entry("name", DataType.TEXT),
           Map.entry("char", DataType.TEXT),
           Map.entry("oid", DataType.BIGINT));
@@ -129,6 +134,13 @@ final class TypeBinder {
 
   private static DataType applyModifiers(DataType type, List<Integer> modifiers) {
     int precision = modifiers.getFirst();
+    if (type.kind().isShape() && precision < ShapeModifier.KIND_NAMES.size()) {
+      int srid = modifiers.size() == 2 ? Shape.clampSrid(modifiers.getLast()) : 0;
+      if (type.kind() == TypeKind.GEOGRAPHY) {
+        srid = Ellipsoid.toGeography(Shape.createPoint(0, 0, srid)).srid();
+      }
+      return new DataType(type.kind(), new ShapeModifier(precision, srid).encode(), -1);
+    }
     if (type.kind() == TypeKind.NUMERIC) {
       int scale = modifiers.size() == 2 ? modifiers.getLast() : 0;
       checkRange("NUMERIC precision", precision, MAX_NUMERIC_PRECISION);

@@ -186,7 +186,7 @@ public final class AggregateSignatures {
       case "mode" -> createSignature(type, type);
       case "min", "max" ->
           switch (kind) {
-            case BOOLEAN, UUID, BYTEA, JSONB, JSON, JSON_ARRAY -> null;
+            case BOOLEAN, UUID, BYTEA, JSONB, JSON, JSON_ARRAY, GEOMETRY, GEOGRAPHY -> null;
             case VARCHAR -> createSignature(DataType.TEXT, DataType.TEXT);
             default -> createSignature(type, type);
           };

@@ -2,6 +2,7 @@ package io.termflow.sql.parser;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.core.type.ShapeModifier;
 import io.termflow.sql.ast.QualifiedName;
 import io.termflow.sql.ast.TypeName;
 import io.termflow.sql.grammar.PostgresParser;
@@ -66,6 +67,9 @@ final class NameBuilder {
       throw TermflowException.createUnsupported("an interval type with a field list");
     }
     TypeName type = buildType(context.simpleType());
+    if (context.shapeModifiers() != null) {
+      type = new TypeName(type.name(), buildShapeModifiers(type, context.shapeModifiers()), false);
+    }
     boolean isOneCharacter =
         type.name().equals("bpchar")
             && type.modifiers().isEmpty()
@@ -88,7 +92,10 @@ final class NameBuilder {
     QualifiedName name = buildQualifiedName(context.qualifiedName());
     if (name.getQualifier() != null) {
       return new TypeName(
-          name.getQualifier().equals("pg_catalog") ? name.getName() : name.toString(),
+          name.getQualifier().equals("pg_catalog")
+                  || name.toString().matches("public[.]geo(metry|graphy)")
+              ? name.getName()
+              : name.toString(),
           modifiers,
           false);
     }
@@ -125,6 +132,26 @@ final class NameBuilder {
           SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "value " + digits + " is out of range");
     }
     return Long.parseLong(digits);
+  }
+
+  /** Returns the code of the kind, and the SRID. */
+  private static List<Integer> buildShapeModifiers(
+      TypeName type, PostgresParser.ShapeModifiersContext context) {
+    String kindName = buildQualifiedName(context.qualifiedName()).toString();
+    if (!type.name().matches("geometry|geography") || !type.modifiers().isEmpty()) {
+      throw new TermflowException(
+          SqlState.SYNTAX_ERROR, "the modifiers of type " + type.name() + " must be integers");
+    }
+    for (int code = 0; code < ShapeModifier.KIND_NAMES.size(); code++) {
+      if (ShapeModifier.KIND_NAMES.get(code).equalsIgnoreCase(kindName)) {
+        return List.of(
+            code,
+            context.INTEGER() == null
+                ? 0
+                : (int) parseInteger(context.INTEGER().getText(), Integer.MAX_VALUE));
+      }
+    }
+    throw TermflowException.createUnsupported("type " + type.name() + "(" + kindName + ")");
   }
 
   private static List<Integer> buildModifiers(@Nullable TypeModifiersContext context) {

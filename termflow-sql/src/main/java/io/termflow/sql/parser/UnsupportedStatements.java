@@ -109,6 +109,7 @@ final class UnsupportedStatements {
           "alter view",
           "create or replace materialized view",
           "alter default privileges",
+          "create extension",
           "create group",
           "drop group",
           "drop owned",

@@ -92,8 +92,14 @@ final class UtilityBuilder {
                 : new UtilityStatement.RollbackToSavepoint(name);
       }
       case PostgresParser.ReleaseResourcesContext release ->
-          new UtilityStatement.ReleaseResources(
-              release.close == null ? "UNLISTEN" : "CLOSE CURSOR ALL");
+          new UtilityStatement.NoOperation(release.close == null ? "UNLISTEN" : "CLOSE CURSOR ALL");
+      case PostgresParser.CreateExtensionContext create -> {
+        String name = buildName(create.name);
+        if (!name.equals("postgis")) {
+          throw TermflowException.createUnsupported("CREATE EXTENSION " + name);
+        }
+        yield new UtilityStatement.NoOperation("CREATE EXTENSION");
+      }
       case FlushContext _ -> new Flush();
       case PostgresParser.ChangeAccessContext change ->
           new UtilityStatement.ChangeAccess(AccessBuilder.buildStatement(change.accessStatement()));

@@ -55,10 +55,14 @@ final class JoinOperands {
             original.markColumn());
   }
 
-  /** Prepends {@code a BETWEEN b - c AND b + c} for each {@code abs(a - b) < c} on doubles. */
+  /**
+   * Prepends {@code a BETWEEN b - c AND b + c} for each {@code abs(a - b) < c} on doubles, and the
+   * {@link ShapeBounds}.
+   */
   private List<Expression> addImpliedBounds(List<Expression> conjuncts, BitSet leftIds) {
     List<Expression> bounds = new ArrayList<>();
     for (Expression conjunct : conjuncts) {
+      bounds.addAll(ShapeBounds.deriveBounds(conjunct, leftIds, context));
       if (conjunct instanceof Expression.Call comparison
           && Set.of("<", "<=").contains(comparison.name())
           && comparison.arguments().getLast()

@@ -1,0 +1,152 @@
+package io.termflow.dataflow.spatial;
+
+import static java.util.stream.Collectors.joining;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import java.io.IOException;
+import java.io.StringReader;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.io.ParseException;
+import org.locationtech.jts.io.WKTReader;
+
+/** Reads well-known text, and writes it and GeoJSON as PostGIS does. */
+public final class ShapeText {
+  public static final int WKT_DIGIT_COUNT = 15;
+  public static final int GEOJSON_DIGIT_COUNT = 9;
+
+  private static final int MAX_QUOTED_LENGTH = 60;
+  private static final Pattern START =
+      Pattern.compile("(?i)\\s*+(?:SRID=(-?\\d{1,9})\\s*+;\\s*+)?([a-z]*+)\\s*+(Z|M)?");
+  private static final Pattern OTHER_KINDS =
+      Pattern.compile("(?i).*(COLLECTION|CURVE|CIRCULARSTRING|SURFACE|TRIANGLE|TIN|CURVEPOLYGON)");
+
+  private ShapeText() {}
+
+  /** {@code text} can begin with SRID=n and a semicolon. */
+  public static Shape parseWkt(String text) {
+    Matcher start = START.matcher(text);
+    String name = start.lookingAt() ? start.group(2) : "";
+    if (ShapeKind.findByName(name) == null) {
+      throw ShapeKind.findByName(name.replaceFirst("(?i)(ZM|Z|M)$", "")) != null
+          ? Shape.createDimensionError()
+          : OTHER_KINDS.matcher(name).matches()
+              ? TermflowException.createUnsupported("a geometry collection, curve or surface")
+              : createSyntaxError(text, "expected a point, line or polygon");
+    } else if (start.group(3) != null) {
+      throw Shape.createDimensionError();
+    }
+    Geometry geometry;
+    try (StringReader input = new StringReader(text.substring(start.start(2)).strip())) {
+      geometry = new WKTReader().read(input);
+      // The reader stops at the end of the geometry, and takes # for the start of a comment.
+      if (input.read() >= 0 || text.indexOf('#') >= 0 || !endsWithGeometry(text.strip())) {
+        throw createSyntaxError(text, "text follows the geometry");
+      }
+    } catch (ParseException | IOException | IllegalArgumentException failure) {
+      throw createSyntaxError(text, abbreviateText(String.valueOf(failure.getMessage())));
+    }
+    for (Coordinate coordinate : geometry.getCoordinates()) {
+      if (!Double.isNaN(coordinate.getZ())) {
+        throw Shape.createDimensionError();
+      }
+    }
+    int srid = start.group(1) == null ? 0 : Integer.parseInt(start.group(1));
+    return Planar.toShape(geometry, Shape.clampSrid(srid)).checkPaths();
+  }
+
+  /** The reader consumes one character after a word. */
+  private static boolean endsWithGeometry(String text) {
+    return text.endsWith(")") || text.regionMatches(true, text.length() - 5, "EMPTY", 0, 5);
+  }
+
+  public static TermflowException createSyntaxError(String text, String reason) {
+    return new TermflowException(
+        SqlState.INVALID_TEXT_REPRESENTATION,
+        "invalid geometry \"" + abbreviateText(text) + "\": " + reason);
+  }
+
+  private static String abbreviateText(String text) {
+    return (text.length() > MAX_QUOTED_LENGTH ? text.substring(0, MAX_QUOTED_LENGTH) + "..." : text)
+        .replace('\0', '?');
+  }
+
+  /** {@code digitCount} limits the fraction digits. */
+  public static String formatWkt(Shape shape, int digitCount) {
+    ShapeKind kind = shape.kind();
+    if (kind.isMultiple() ? shape.parts().isEmpty() : shape.isEmpty()) {
+      return kind.name() + " EMPTY";
+    }
+    StringJoiner parts = kind.isMultiple() ? new StringJoiner(",", "(", ")") : new StringJoiner("");
+    for (List<double[]> part : shape.parts()) {
+      String paths =
+          part.stream()
+              .map(path -> "(" + formatPath(path, "", " ", "", digitCount) + ")")
+              .collect(joining(","));
+      parts.add(part.isEmpty() ? "EMPTY" : shape.isPolygonal() ? "(" + paths + ")" : paths);
+    }
+    return kind.name() + parts;
+  }
+
+  public static String formatGeoJson(Shape shape, int digitCount) {
+    ShapeKind kind = shape.kind();
+    StringJoiner parts = kind.isMultiple() ? new StringJoiner(",", "[", "]") : new StringJoiner("");
+    for (List<double[]> part : shape.parts()) {
+      String paths =
+          part.stream()
+              .map(path -> formatPath(path, "[", ",", "]", digitCount))
+              .map(path -> kind.getPartKind() == ShapeKind.POINT ? path : "[" + path + "]")
+              .collect(joining(","));
+      parts.add(part.isEmpty() || shape.isPolygonal() ? "[" + paths + "]" : paths);
+    }
+    String system =
+        shape.srid() == 0 || shape.srid() == Shape.WGS_84
+            ? ""
+            : "\"crs\":{\"type\":\"name\",\"properties\":{\"name\":\"EPSG:"
+                + shape.srid()
+                + "\"}},";
+    return "{\"type\":\""
+        + kind.getDisplayName()
+        + "\","
+        + system
+        + "\"coordinates\":"
+        + parts
+        + "}";
+  }
+
+  private static String formatPath(
+      double[] path, String prefix, String separator, String suffix, int digitCount) {
+    StringJoiner points = new StringJoiner(",");
+    for (int index = 0; index < path.length; index += 2) {
+      points.add(
+          prefix
+              + formatNumber(path[index], digitCount)
+              + separator
+              + formatNumber(path[index + 1], digitCount)
+              + suffix);
+    }
+    return points.toString();
+  }
+
+  private static String formatNumber(double value, int digitCount) {
+    BigDecimal decimal = BigDecimal.valueOf(value).stripTrailingZeros();
+    double magnitude = Math.abs(value);
+    int exponent =
+        magnitude == 0 || (magnitude > 1e-8 && magnitude < 1e15)
+            ? 0
+            : decimal.precision() - decimal.scale() - 1;
+    BigDecimal digits = decimal.movePointLeft(exponent);
+    return digits
+            .setScale(Math.min(digits.scale(), Math.max(0, digitCount)), RoundingMode.HALF_EVEN)
+            .stripTrailingZeros()
+            .toPlainString()
+        + (exponent == 0 ? "" : (exponent > 0 ? "e+" : "e") + exponent);
+  }
+}

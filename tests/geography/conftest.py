@@ -1,0 +1,8 @@
+import psycopg
+import pytest
+
+
+@pytest.fixture
+def postgis(postgres: psycopg.Connection) -> psycopg.Connection:
+    postgres.execute("CREATE EXTENSION postgis")
+    return postgres
