@@ -86,7 +86,7 @@ def test_expressions(connection: psycopg.Connection, postgis: psycopg.Connection
         assert isinstance(expected, str) == (expression in INVALID_EXPRESSIONS), (expression, expected)
         if not (actual in ("0A000", "22023", "22P02", "42883") if isinstance(expected, str) else actual == expected):
             differences.append((expression, actual, expected))
-    assert differences == []
+    assert not differences, "\n".join(map(str, differences))
     assert [fetch_outcome(connection, text) for text in UNSUPPORTED_STATEMENTS] == ["0A000"] * 8
 
 
@@ -133,7 +133,8 @@ def test_random_geographies(connection: psycopg.Connection, postgis: psycopg.Con
 
 def test_columns_keep_their_modifier(connection: psycopg.Connection, postgis: psycopg.Connection) -> None:
     statements = [
-        "CREATE TABLE t (a geometry(Point, 4326) DEFAULT ST_Point(3, 4), b geography(Polygon), c geometry(Geometry, 3857))",
+        "CREATE TABLE t (a geometry(Point, 4326) DEFAULT ST_Point(3, 4), b geography(Polygon) PRIMARY KEY,"
+        " c geometry(Geometry, 3857))",
         f"INSERT INTO t (b) VALUES ({SQUARE}), (ST_MakeEnvelope(1, 2, 3, 4))",
         "UPDATE t SET c = ST_AsText(b)",
         "TABLE t",
@@ -141,10 +142,11 @@ def test_columns_keep_their_modifier(connection: psycopg.Connection, postgis: ps
     ]
     for statement in statements:
         assert fetch_outcome(connection, statement) == fetch_outcome(postgis, statement), statement
-    assert fetch_outcome(connection, f"INSERT INTO t (a) VALUES ({SQUARE})") == "22023"
-    assert fetch_outcome(connection, "INSERT INTO t (a) SELECT b::geometry FROM t") == "22023"
+    assert fetch_outcome(connection, f"UPDATE t SET a = {SQUARE}") == "22023"
+    assert fetch_outcome(connection, "UPDATE t SET a = b::geometry") == "22023"
     with connection.cursor().copy("COPY t TO STDOUT (FORMAT binary)") as source:
         content = b"".join(source)
+    postgis.execute("ALTER TABLE t DROP CONSTRAINT t_pkey")
     with postgis.cursor().copy("COPY t FROM STDIN (FORMAT binary)") as target:
         target.write(content)
     assert postgis.execute("SELECT count(*), count(DISTINCT t::text) FROM t").fetchall() == [(4, 2)]

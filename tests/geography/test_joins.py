@@ -18,6 +18,7 @@ PLANAR_QUERIES = [
     "SELECT id FROM a WHERE NOT EXISTS (SELECT FROM b WHERE ST_Touches(b.g, a.g))",
     "SELECT a.id, b.id AS other FROM a JOIN b ON ST_Distance(a.g, b.g) < 1.5 AND a.radius = b.radius",
     "SELECT a.id, b.id AS other FROM a JOIN b ON ST_Covers(a.g, ST_MakePoint(b.id % 30, b.radius))",
+    "SELECT a.id, b.id AS other FROM a JOIN b ON ST_Intersects(a.g, ST_GeomFromText(ST_AsText(b.g)))",
 ]
 EARTH_QUERIES = [
     "SELECT a.id, b.id AS other FROM a JOIN b ON ST_Intersects(a.g, b.g)",
@@ -76,3 +77,11 @@ def test_views_follow_both_inputs(
                 assert fetch_outcome(connection, f"TABLE v{index}") == expected, (step, query)
                 if step == 0:
                     assert fetch_outcome(connection, query) == expected, query
+
+
+def test_invalid_shape_fails_only_in_a_pair(connection: psycopg.Connection) -> None:
+    connection.execute("CREATE TABLE a (g geometry); CREATE TABLE b (wkt text); INSERT INTO b VALUES ('POINT(1')")
+    query = "SELECT count(*) FROM a JOIN b ON ST_Intersects(a.g, ST_GeomFromText(wkt))"
+    assert connection.execute(query).fetchall() == [(0,)]
+    connection.execute("INSERT INTO a SELECT ST_Point(n, n) FROM generate_series(1, 100) AS n")
+    assert fetch_outcome(connection, query) == "22P02"

@@ -432,7 +432,8 @@ public final class Expressions {
   public static boolean canFail(Expression expression) {
     if (!(expression instanceof Call call)
         || call.name().equals(PREFILTER)
-        || call.name().equals(IS_FAILING)) {
+        || call.name().equals(IS_FAILING)
+        || isGuardedShapeBound(call)) {
       return false;
     }
     if (!isConditional(call) && Functions.getOverload(call).canFail(call)) {
@@ -444,6 +445,18 @@ public final class Expressions {
       }
     }
     return false;
+  }
+
+  /** Recognizes a {@link #SHAPE_BOUND} that yields a constant for the rows on which it fails. */
+  private static boolean isGuardedShapeBound(Call call) {
+    List<Expression> arguments = call.arguments();
+    return call.name().equals(CASE)
+        && arguments.size() == 3
+        && isCall(arguments.getLast(), SHAPE_BOUND)
+        && arguments.get(1) instanceof Literal
+        && arguments
+            .getFirst()
+            .equals(createCall(IS_FAILING, DataType.BOOLEAN, arguments.getLast()));
   }
 
   /** Returns whether {@code expression} costs at most a few nanoseconds per row and node. */

@@ -72,7 +72,8 @@ final class ShapeConstructors {
       case "st_geomfromgeojson" -> {
         for (TypeKind kind : List.of(TEXT, JSON, JSONB)) {
           computeShape(
-              functions.define(GEOMETRY, kind), row -> GeoJsonReader.readShape(row.getJson(0)));
+              functions.define(GEOMETRY, kind),
+              row -> GeoJsonReader.readShape(row.getJson(0), Shape.WGS_84));
         }
       }
       case "st_makeline" -> {

@@ -15,8 +15,8 @@ public final class GeoJsonReader {
 
   private GeoJsonReader() {}
 
-  /** The SRID is 4326 unless the member {@code crs} names another. */
-  public static Shape readShape(Json document) {
+  /** The member {@code crs} overrides {@code defaultSrid}. */
+  public static Shape readShape(Json document, int defaultSrid) {
     String name = findMember(document, "type") instanceof Json.JsonString(String text) ? text : "";
     if (name.equalsIgnoreCase("GeometryCollection")) {
       throw TermflowException.createUnsupported("a geometry collection");
@@ -33,13 +33,14 @@ public final class GeoJsonReader {
                   .map(part -> readPart(kind.getPartKind(), getElements(part)))
                   .toList()
               : List.of(readPart(kind, coordinates));
-      return new Shape(kind, readSrid(findMember(document, "crs")), parts).checkPaths();
+      return new Shape(kind, readSrid(findMember(document, "crs"), defaultSrid), parts)
+          .checkPaths();
     }
   }
 
-  private static int readSrid(@Nullable Json system) {
+  private static int readSrid(@Nullable Json system, int defaultSrid) {
     if (system == null || system instanceof Json.JsonNull) {
-      return Shape.WGS_84;
+      return defaultSrid;
     } else if (findMember(findMember(system, "properties"), "name")
             instanceof Json.JsonString(String name)
         && SYSTEM_NAME.matcher(name) instanceof Matcher match

@@ -42,7 +42,7 @@ public final class ShapeFormat extends ValueFormat {
     String text = Utf8.decode(source, start, end).strip();
     Shape shape;
     if (text.startsWith("{")) {
-      shape = GeoJsonReader.readShape(Json.parse(source, start, end));
+      shape = GeoJsonReader.readShape(Json.parse(source, start, end), /* defaultSrid= */ 0);
     } else if (text.startsWith("0")) {
       byte[] bytes;
       try {

@@ -62,7 +62,9 @@ final class JoinOperands {
   private List<Expression> addImpliedBounds(List<Expression> conjuncts, BitSet leftIds) {
     List<Expression> bounds = new ArrayList<>();
     for (Expression conjunct : conjuncts) {
-      bounds.addAll(ShapeBounds.deriveBounds(conjunct, leftIds, context));
+      for (Expression bound : ShapeBounds.deriveBounds(conjunct, leftIds, context)) {
+        bounds.add(ShapeBounds.guardFailures(bound, operand -> canFail(operand, leftIds)));
+      }
       if (conjunct instanceof Expression.Call comparison
           && Set.of("<", "<=").contains(comparison.name())
           && comparison.arguments().getLast()
@@ -94,14 +96,15 @@ final class JoinOperands {
       }
     }
     // The bounds precede the conjuncts that may guard their operands.
-    bounds.removeIf(
-        bound ->
-            Expressions.canFail(
-                Expressions.substituteColumns(
-                    bound,
-                    column ->
-                        (leftIds.get(column.index()) ? left : right).resolveColumns(column))));
+    bounds.removeIf(bound -> canFail(bound, leftIds));
     return Lists.concatenate(bounds, conjuncts);
+  }
+
+  private boolean canFail(Expression expression, BitSet leftIds) {
+    return Expressions.canFail(
+        Expressions.substituteColumns(
+            expression,
+            column -> (leftIds.get(column.index()) ? left : right).resolveColumns(column)));
   }
 
   private Expression extractOperands(Expression expression, BitSet leftIds, boolean isBound) {

@@ -6,11 +6,13 @@ import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.sql.analysis.Columns;
+import io.termflow.sql.analysis.Failures;
 import io.termflow.sql.analysis.PlannerContext;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Derives from a spatial join condition that the boxes of its two shapes overlap. The join can
@@ -59,6 +61,27 @@ final class ShapeBounds {
       }
     }
     return List.of();
+  }
+
+  /**
+   * Makes the bounds in {@code condition} unlimited where they fail. Such a row is then paired with
+   * every other, and the join's own condition raises its error.
+   */
+  static Expression guardFailures(Expression condition, Predicate<Expression> canFail) {
+    Expression.Call comparison = (Expression.Call) condition;
+    List<Expression> operands = new ArrayList<>();
+    for (Expression bound : comparison.arguments()) {
+      boolean isUpper = Expressions.getArguments(bound).get(2).equals(Expressions.TRUE);
+      double limit = isUpper ? Double.POSITIVE_INFINITY : Double.NEGATIVE_INFINITY;
+      operands.add(
+          canFail.test(bound)
+              ? Expressions.createIf(
+                  Failures.createIsFailing(List.of(bound)),
+                  new Expression.Literal(Value.of(Double.doubleToLongBits(limit)), DataType.DOUBLE),
+                  bound)
+              : bound);
+    }
+    return new Expression.Call(comparison.name(), operands, comparison.type());
   }
 
   private static List<Expression> createBounds(
