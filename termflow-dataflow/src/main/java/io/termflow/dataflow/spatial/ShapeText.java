@@ -64,7 +64,9 @@ public final class ShapeText {
 
   /** The reader consumes one character after a word. */
   private static boolean endsWithGeometry(String text) {
-    return text.endsWith(")") || text.regionMatches(true, text.length() - 5, "EMPTY", 0, 5);
+    return text.indexOf('(') >= 0
+        ? text.endsWith(")")
+        : text.regionMatches(true, text.length() - 5, "EMPTY", 0, 5);
   }
 
   public static TermflowException createSyntaxError(String text, String reason) {
