@@ -27,6 +27,9 @@ VALID_EXPRESSIONS = [
     "ST_AsText(ST_Point(1.234567890123e20, 123456789.123456789))",
     "ST_AsText(ST_Point(1.25, -0.004), 1)",
     "ST_AsText('POINT(1 2)')",
+    "to_json(ST_Point(1.5, 2, 4326)), json_build_object('p', ST_Point(1, 2)), to_json(ST_Point(1, 2)::geography)",
+    f"to_jsonb(ARRAY[{SQUARE}::geometry]), ST_Point(0.1234567890123, 2)::json, ST_Point(1, 2, 3857)::jsonb",
+    "'{LINESTRING(1 2,3 4):NULL:POINT(1 2)}'::geometry[]",
     "ST_AsEWKT(ST_Point(1, 2, 4326))",
     "ST_AsGeoJSON(ST_Point(1.0123456789012, 2, 3857))",
     "ST_AsGeoJSON(ST_Point(1.26, 2)::geography, 1)",
@@ -64,6 +67,8 @@ INVALID_EXPRESSIONS = [
     "ST_Contains(ST_Point(1, 2, 3857), ST_Point(1, 2))",
     "ST_DWithin(ST_Point(1, 2), ST_Point(1, 2), -1)",
     f"ST_X({SQUARE})",
+    "ST_Intersects(ST_MakeEnvelope(-180, -90, 180, 90)::geography, 'POINT(5 5)')",
+    "ST_Intersects('LINESTRING(-170 10,10 -10)'::geography, 'POINT(5 5)')",
     f"ST_Contains({SQUARE}::geography, 'POINT(1 1)')",
 ]
 UNSUPPORTED_STATEMENTS = [
@@ -74,6 +79,7 @@ UNSUPPORTED_STATEMENTS = [
     "SELECT 'GEOMETRYCOLLECTION(POINT(1 2))'::geometry",
     "SELECT NULL::geometry(PointZ)",
     "SELECT ST_Buffer(ST_Point(1, 2), 1)",
+    "SELECT ST_Centroid(ST_Point(1, 2)::geography)",
     "CREATE EXTENSION hstore",
 ]
 
@@ -87,7 +93,7 @@ def test_expressions(connection: psycopg.Connection, postgis: psycopg.Connection
         if not (actual in ("0A000", "22023", "22P02", "42883") if isinstance(expected, str) else actual == expected):
             differences.append((expression, actual, expected))
     assert not differences, "\n".join(map(str, differences))
-    assert [fetch_outcome(connection, text) for text in UNSUPPORTED_STATEMENTS] == ["0A000"] * 8
+    assert [fetch_outcome(connection, text) for text in UNSUPPORTED_STATEMENTS] == ["0A000"] * 9
 
 
 def compare_rows(

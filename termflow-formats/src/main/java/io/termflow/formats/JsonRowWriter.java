@@ -7,6 +7,7 @@ import io.termflow.core.batch.VectorBuilder;
 import io.termflow.core.codec.ByteWriter;
 import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
+import io.termflow.dataflow.spatial.ShapeText;
 import io.termflow.dataflow.value.ArrayValue;
 import io.termflow.dataflow.value.Utf8;
 import io.termflow.dataflow.value.ValueFormat;
@@ -99,6 +100,9 @@ public final class JsonRowWriter {
               writeQuoted(format, vector, row, output);
             }
           };
+      case GEOMETRY ->
+          (vector, row, output) ->
+              writeAll(Utf8.encode(ShapeText.formatJson(vector.getValue(row).getBytes())), output);
       case TIMESTAMP, TIMESTAMPTZ ->
           (vector, row, output) -> writeTimestamp(format, vector, row, output);
       default -> (vector, row, output) -> writeQuoted(format, vector, row, output);

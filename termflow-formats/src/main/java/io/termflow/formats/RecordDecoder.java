@@ -230,7 +230,8 @@ public final class RecordDecoder {
   /** Returns the array literal with the elements of a JSON array. */
   private String convertArray(int column, String json) {
     DataType elementType = types[column].getElementType();
-    StringJoiner literal = new StringJoiner(",", "{", "}");
+    StringJoiner literal =
+        new StringJoiner(String.valueOf(ArrayText.getDelimiter(elementType.kind())), "{", "}");
     for (JsonText.Child child : JsonText.listChildren(json)) {
       String text = JsonText.unquoteValue(child.text());
       if (text != null && !source.isDebezium() && JsonRecordSplitter.isDocumentType(elementType)) {

@@ -29,6 +29,7 @@ import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Call;
+import io.termflow.dataflow.spatial.ShapeText;
 import io.termflow.dataflow.value.DateTimes;
 import io.termflow.dataflow.value.Interval;
 import io.termflow.dataflow.value.Json;
@@ -80,6 +81,13 @@ final class Casts {
     if (target.kind() == TypeKind.TIME
         && TypeRules.getPreferredKind(source.kind()) == TIMESTAMPTZ) {
       return RowKernels.computeObjects(arguments, Casts::extractTime);
+    }
+    if (source.kind() == TypeKind.GEOMETRY && target.kind() == JSONB) {
+      return RowKernels.computeObjects(
+          arguments, row -> JsonFunctions.convertValue(row.getValue(0), source, row.getZone()));
+    } else if (source.kind() == TypeKind.GEOMETRY && target.kind() == TypeKind.JSON) {
+      return RowKernels.computeObjects(
+          arguments, row -> ShapeText.formatJson(row.getValue(0).getBytes()));
     }
     return switch (source.kind()) {
       case TEXT, VARCHAR, CHAR, JSON -> parseTexts(arguments, /* isStrict= */ false);

@@ -15,6 +15,7 @@ import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.plan.Expression.Call;
+import io.termflow.dataflow.spatial.ShapeText;
 import io.termflow.dataflow.value.ArrayValue;
 import io.termflow.dataflow.value.Json;
 import io.termflow.dataflow.value.Json.JsonArray;
@@ -285,6 +286,10 @@ final class JsonFunctions {
     TypeKind category = TypeRules.getPreferredKind(type.kind());
     if (category == JSONB || category == TypeKind.JSON) {
       return Json.parse(value.getBytes(), 0, value.getBytes().length);
+    }
+    if (category == TypeKind.GEOMETRY) {
+      byte[] document = Utf8.encode(ShapeText.formatJson(value.getBytes()));
+      return Json.parse(document, 0, document.length);
     }
     String text = formatScalar(value, type, zone);
     return category == BOOLEAN

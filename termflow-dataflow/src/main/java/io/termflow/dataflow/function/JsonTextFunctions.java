@@ -11,6 +11,7 @@ import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.spatial.ShapeText;
 import io.termflow.dataflow.value.ArrayValue;
 import io.termflow.dataflow.value.Json;
 import io.termflow.dataflow.value.JsonText;
@@ -179,6 +180,9 @@ final class JsonTextFunctions {
     }
     if (type.kind() == JSON || type.kind() == TypeKind.JSONB) {
       return value.getString();
+    }
+    if (type.kind() == TypeKind.GEOMETRY) {
+      return ShapeText.formatJson(value.getBytes());
     }
     if (type.kind().isArray()) {
       return joinTexts(

@@ -51,16 +51,17 @@ final class OverloadSelector {
 
   /** Recognizes the signatures that PostgreSQL has for {@code name}, beyond those defined here. */
   private boolean existsInPostgres(String name) {
-    return kinds.size() > 1
-        && switch (name) {
-          case "-" -> kinds.getFirst() == TypeKind.JSONB && kinds.getLast() != TypeKind.JSONB;
-          case "width_bucket" -> kinds.size() == 2 && kinds.getLast().isArray();
-          case "overlay", "position", "btrim", "ltrim", "rtrim", "~~", "!~~" ->
-              kinds.getFirst() == TypeKind.BYTEA;
-          case "regexp_count", "regexp_replace", "regexp_substr" ->
-              kinds.lastIndexOf(TypeKind.INTEGER) > 1;
-          default -> false;
-        };
+    return name.startsWith("st_")
+        || (kinds.size() > 1
+            && switch (name) {
+              case "-" -> kinds.getFirst() == TypeKind.JSONB && kinds.getLast() != TypeKind.JSONB;
+              case "width_bucket" -> kinds.size() == 2 && kinds.getLast().isArray();
+              case "overlay", "position", "btrim", "ltrim", "rtrim", "~~", "!~~" ->
+                  kinds.getFirst() == TypeKind.BYTEA;
+              case "regexp_count", "regexp_replace", "regexp_substr" ->
+                  kinds.lastIndexOf(TypeKind.INTEGER) > 1;
+              default -> false;
+            });
   }
 
   static TermflowException createError(SqlState state, String name, List<Expression> arguments) {

@@ -119,28 +119,26 @@ final class ShapeConstructors {
         row -> toValue(row.getType(0).kind() == BYTEA ? parseWkb(row) : row.getShape(0), row));
   }
 
-  /** Only the SRID can keep a geometry from becoming a geography. */
+  /** Its SRID or an edge between antipodes can keep a geometry from becoming a geography. */
   static boolean isInfallibleCast(Expression.Call cast) {
     Expression operand = cast.arguments().getFirst();
     DataType source = operand.type();
     if (!source.kind().isShape() || cast.type().precision() >= 0) {
       return false;
+    } else if (cast.type().kind() == GEOMETRY || source.kind() == GEOGRAPHY) {
+      return true;
     }
-    long srid =
-        Expressions.isCall(operand, "st_point") || Expressions.isCall(operand, "st_makepoint")
-            ? 0
-            : Expressions.isCall(operand, "st_setsrid")
-                    && Expressions.getArguments(operand).getLast()
-                        instanceof Expression.Literal(Value.LongValue(long value), _)
-                ? value
-                : source.precision() >= 0
-                        && ShapeModifier.decode(source.precision()).srid() == Shape.WGS_84
-                    ? Shape.WGS_84
-                    : -1;
-    return cast.type().kind() == GEOMETRY
-        || source.kind() == GEOGRAPHY
-        || srid == 0
-        || srid == Shape.WGS_84;
+    List<Expression> arguments = Expressions.getArguments(operand);
+    Expression point =
+        Expressions.isCall(operand, "st_setsrid")
+                && arguments.getLast() instanceof Expression.Literal(Value.LongValue(long srid), _)
+                && srid == Shape.WGS_84
+            ? arguments.getFirst()
+            : operand;
+    return Expressions.isCall(point, "st_point")
+        || Expressions.isCall(point, "st_makepoint")
+        || source.precision()
+            == new ShapeModifier(ShapeKind.POINT.getCode(), Shape.WGS_84).encode();
   }
 
   private static void computeShape(

@@ -82,7 +82,8 @@ final class TypeRules {
         || (target == TypeKind.GEOMETRY && sourceCategory == TEXT)) {
       return true;
     }
-    if (source.isShape() && (target == TypeKind.BYTEA || target == TypeKind.GEOMETRY)) {
+    if ((source.isShape() && (target == TypeKind.BYTEA || target == TypeKind.GEOMETRY))
+        || (source == TypeKind.GEOMETRY && (target == JSON || target == JSONB))) {
       return context == CastContext.EXPLICIT;
     }
     if (sourceCategory == targetCategory) {

@@ -38,14 +38,22 @@ public final class Ellipsoid {
           "a geography with SRID " + shape.srid() + " instead of " + Shape.WGS_84);
     }
     Shape result = shape.withSrid(Shape.WGS_84);
-    for (double[] path : shape.listPaths()) {
-      for (int index = 0; index < path.length; index += 2) {
-        if (!isInRange(path, index)) {
-          return result.mapPaths(Ellipsoid::wrapPath);
-        }
+    return result.findPoint() instanceof double[] point && isInRange(point, 0)
+        ? result
+        : result.mapPaths(path -> checkEdges(wrapPath(path)));
+  }
+
+  /** No single great circle connects two antipodes. */
+  private static double[] checkEdges(double[] path) {
+    for (int index = 2; index < path.length; index += 2) {
+      if (Math.abs(path[index + 1] + path[index - 1]) < BOUND_MARGIN
+          && (90 - Math.abs(path[index + 1]) < BOUND_MARGIN
+              || Math.abs(Math.abs(path[index] - path[index - 2]) - 180) < BOUND_MARGIN)) {
+        throw Shape.createError(
+            "geography has an edge between antipodal points, which is 180 degrees long; add a point between them");
       }
     }
-    return result;
+    return path;
   }
 
   private static boolean isInRange(double[] path, int index) {

@@ -97,7 +97,16 @@ public final class ShapeText {
     return kind.name() + parts;
   }
 
+  /** Returns the stored geometry {@code value} as a cast to json does, which names every SRID. */
+  public static String formatJson(byte[] value) {
+    return formatGeoJson(Wkb.decodeShape(value, 0, value.length), WKT_DIGIT_COUNT, 0);
+  }
+
   public static String formatGeoJson(Shape shape, int digitCount) {
+    return formatGeoJson(shape, digitCount, Shape.WGS_84);
+  }
+
+  private static String formatGeoJson(Shape shape, int digitCount, int defaultSrid) {
     ShapeKind kind = shape.kind();
     StringJoiner parts = kind.isMultiple() ? new StringJoiner(",", "[", "]") : new StringJoiner("");
     for (List<double[]> part : shape.parts()) {
@@ -109,7 +118,7 @@ public final class ShapeText {
       parts.add(part.isEmpty() || shape.isPolygonal() ? "[" + paths + "]" : paths);
     }
     String system =
-        shape.srid() == 0 || shape.srid() == Shape.WGS_84
+        shape.srid() == 0 || shape.srid() == defaultSrid
             ? ""
             : "\"crs\":{\"type\":\"name\",\"properties\":{\"name\":\"EPSG:"
                 + shape.srid()

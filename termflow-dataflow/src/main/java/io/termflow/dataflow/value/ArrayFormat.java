@@ -40,6 +40,7 @@ final class ArrayFormat extends ValueFormat {
     ArrayValue.Builder array = new ArrayValue.Builder(inputFormat.type);
     ArrayText.parseElements(
         Utf8.decode(source, start, end),
+        ArrayText.getDelimiter(type.kind()),
         text ->
             array.addElement(
                 text == null ? Value.NULL : inputFormat.parseValue(Utf8.encode(text), false)));
@@ -98,7 +99,7 @@ final class ArrayFormat extends ValueFormat {
     output.writeByte('{');
     for (int index = 0; index < array.size(); index++) {
       if (index > 0) {
-        output.writeByte(',');
+        output.writeByte(ArrayText.getDelimiter(type.kind()));
       }
       Value element = array.get(index);
       Utf8.write(

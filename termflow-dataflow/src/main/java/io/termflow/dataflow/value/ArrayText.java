@@ -2,6 +2,7 @@ package io.termflow.dataflow.value;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.core.type.TypeKind;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -14,15 +15,22 @@ public final class ArrayText {
       Pattern.compile("\\s*\\[(?:([+-]?\\d{1,9}):)?([+-]?\\d{1,9})]\\s*([=\\[])");
 
   private final String text;
+  private final char delimiter;
   private int position;
 
-  private ArrayText(String text) {
+  private ArrayText(String text, char delimiter) {
     this.text = text;
+    this.delimiter = delimiter;
+  }
+
+  /** Returns pg_type.typdelim. The text of a shape can have commas. */
+  public static char getDelimiter(TypeKind kind) {
+    return kind.getElementKind().isShape() ? ':' : ',';
   }
 
   /** Passes each element of {@code text} to {@code consumer}; null for NULL. */
-  static void parseElements(String text, Consumer<@Nullable String> consumer) {
-    new ArrayText(text).parseLiteral(consumer);
+  static void parseElements(String text, char delimiter, Consumer<@Nullable String> consumer) {
+    new ArrayText(text, delimiter).parseLiteral(consumer);
   }
 
   public static String quoteElement(String element) {
@@ -58,7 +66,7 @@ public final class ArrayText {
       do {
         consumer.accept(skipSymbol('"') ? readQuoted() : readUnquoted());
         count++;
-      } while (skipSymbol(','));
+      } while (skipSymbol(delimiter));
       checkSyntax(skipSymbol('}'));
     }
     skipSpaces();
@@ -80,7 +88,7 @@ public final class ArrayText {
     int trimmedLength = 0;
     boolean hasEscape = false;
     for (char character = readCharacter();
-        character != ',' && character != '}';
+        character != delimiter && character != '}';
         character = readCharacter()) {
       checkSyntax(character != '"' && character != '{');
       hasEscape |= character == '\\';

@@ -9,6 +9,7 @@ import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.function.Identifiers;
 import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.value.ArrayText;
 import io.termflow.dataflow.value.ArrayValue;
 import io.termflow.protocol.model.AccessCatalog;
 import io.termflow.protocol.model.Acl;
@@ -344,7 +345,7 @@ final class CatalogTables {
         0,
         kind.isArray() ? kind.getElementKind().getOid() : 0,
         kind.isArray() || kind == TypeKind.UNKNOWN ? 0 : kind.getArrayKind().getOid(),
-        ",",
+        String.valueOf(ArrayText.getDelimiter(kind)),
         PostgresTypes.getReceiveFunction(kind));
   }
 
