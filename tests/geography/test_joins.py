@@ -19,6 +19,8 @@ PLANAR_QUERIES = [
     "SELECT a.id, b.id AS other FROM a JOIN b ON ST_Distance(a.g, b.g) < 1.5 AND a.radius = b.radius",
     "SELECT a.id, b.id AS other FROM a JOIN b ON ST_Covers(a.g, ST_MakePoint(b.id % 30, b.radius))",
     "SELECT a.id, b.id AS other FROM a JOIN b ON ST_Intersects(a.g, ST_GeomFromText(ST_AsText(b.g)))",
+    """SELECT a.id, b.id AS other FROM a LEFT JOIN b ON b.id BETWEEN a.radius AND a.id AND a.radius > b.radius
+       AND b.g::text < a.g::text""",
 ]
 EARTH_QUERIES = [
     "SELECT a.id, b.id AS other FROM a JOIN b ON ST_Intersects(a.g, b.g)",
@@ -43,7 +45,8 @@ def test_views_follow_both_inputs(
     create_shape: Callable[[random.Random], str],
     queries: list[str],
 ) -> None:
-    cluster = start_cluster(workers=3)
+    # With small thresholds, the index has many blocks, and its lookups pause.
+    cluster = start_cluster(workers=3, java_options=f"-Dtermflow.smallThresholds={type_name == 'geometry'}")
     generator = random.Random(3)
     for table in "ab":
         definition = f"CREATE TABLE {table} (id int PRIMARY KEY, g {type_name}, radius int)"
@@ -51,7 +54,7 @@ def test_views_follow_both_inputs(
         postgis.execute(definition.encode())
     for index, query in enumerate(queries):
         plan = str(cluster.run_sql(f"EXPLAIN CREATE MATERIALIZED VIEW v{index} AS {query}"))
-        assert "shape_bound" in plan, plan
+        assert ("shape_bound" in plan) == ("ST_" in query), plan
         cluster.run_sql(f"CREATE MATERIALIZED VIEW v{index} AS {query}")
 
     for step, change_count in enumerate([ROW_COUNT, 1, 60, 3, ROW_COUNT, 20]):
