@@ -50,7 +50,8 @@ VALID_EXPRESSIONS = [
     "round(ST_DistanceSphere(ST_Point(7, 51), ST_Point(8, 50))::numeric, 4)",
     "round(ST_Distance('POINT(0 90)'::geography, 'POINT(77 -90)')::numeric, 4)",
     "ST_Distance('POINT(180 5)'::geography, 'POINT(-180 5)'), ST_Intersects('POINT(0 90)'::geography, 'POINT(9 90)')",
-    "round(ST_Azimuth(ST_Point(7, 51)::geography, ST_Point(6, 50))::numeric, 9), ST_Azimuth(ST_Point(0, 0), ST_Point(-1, 0))",
+    "round(ST_Azimuth(ST_Point(7, 51)::geography, ST_Point(6, 50))::numeric, 9)",
+    "ST_Azimuth(ST_Point(0, 0), ST_Point(-1, 0))",
 ]
 INVALID_EXPRESSIONS = [
     *[

@@ -25,7 +25,8 @@ PLANAR_QUERIES = [
 EARTH_QUERIES = [
     "SELECT a.id, b.id AS other FROM a JOIN b ON ST_Intersects(a.g, b.g)",
     "SELECT a.id, b.id AS other FROM a, b WHERE ST_DWithin(b.g, a.g, a.radius * 20000)",
-    "SELECT a.id, b.id AS other FROM a JOIN b ON ST_Covers(a.g, ST_Point(b.id / 50.0 + 177, -17.3 + b.radius)::geography)",
+    """SELECT a.id, b.id AS other FROM a
+       JOIN b ON ST_Covers(a.g, ST_Point(b.id / 50.0 + 177, -17.3 + b.radius)::geography)""",
     """SELECT a.id, n.id AS other FROM a, LATERAL (SELECT id FROM b WHERE ST_DWithin(a.g, b.g, 50000)
        ORDER BY round(ST_Distance(a.g, b.g)), id LIMIT 3) n""",
 ]

@@ -47,8 +47,9 @@ def test_measure_lag(start_cluster: Callable[..., LocalCluster], postgres: psyco
     postgres.execute("SELECT pg_reload_conf()")
     postgres.execute("CREATE TABLE target (id int PRIMARY KEY, event_count bigint) WITH (fillfactor = 80)")
     with contextlib.closing(HttpReceiver()) as receiver, ThreadPoolExecutor() as executor:
+        url = f"postgresql://termflow@127.0.0.1:{postgres.info.port}/termflow"
         options = {
-            "postgres": f"url = 'postgresql://termflow@127.0.0.1:{postgres.info.port}/termflow', table = target, key = id",
+            "postgres": f"url = '{url}', table = target, key = id",
             "http": f"url = '{receiver.url}'",
         }[connector]
         sink = SinkStatus(cluster, "s")
