@@ -1,4 +1,3 @@
-# Expected failure: CRASH-14
 """Exits 1 if a log server's heap grows with a table whose long keys differ only at their end."""
 from operator_support import *
 

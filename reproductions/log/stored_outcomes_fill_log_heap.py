@@ -1,4 +1,3 @@
-# Expected failure: CRASH-13
 """Exits 1 if a log server's heap grows with the statements of each producer's latest batch. With --control there is one producer."""
 import asyncio
 import asyncpg

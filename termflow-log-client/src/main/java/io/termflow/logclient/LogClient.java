@@ -1,5 +1,7 @@
 package io.termflow.logclient;
 
+import io.termflow.protocol.message.LogMessage.IndexRead;
+import io.termflow.protocol.message.LogMessage.IndexResults;
 import io.termflow.protocol.message.LogMessage.LogPositions;
 import io.termflow.protocol.message.LogMessage.Mutation;
 import io.termflow.protocol.message.LogMessage.PartitionData;
@@ -40,6 +42,14 @@ public interface LogClient {
    * Without tables, it waits for the leader of every log group.
    */
   CompletableFuture<List<PartitionRange>> getOffsets(List<Relation.Table> tables);
+
+  /**
+   * Reads a table with a primary key through the leader's index, after all writes acknowledged
+   * before. The response has one result, unless the index is unavailable.
+   */
+  default CompletableFuture<IndexResults> readIndex(Relation.Table table, IndexRead read) {
+    return CompletableFuture.completedFuture(IndexResults.UNAVAILABLE);
+  }
 
   /** Returns the same ranges, and the named producers as of the ends of those ranges. */
   CompletableFuture<LogPositions> getPositions(List<Relation.Table> tables);

@@ -14,6 +14,8 @@ import io.termflow.protocol.message.LogMessage.GetLogOffsets;
 import io.termflow.protocol.message.LogMessage.GetLogPositions;
 import io.termflow.protocol.message.LogMessage.GetSequences;
 import io.termflow.protocol.message.LogMessage.GetWriteFence;
+import io.termflow.protocol.message.LogMessage.IndexRead;
+import io.termflow.protocol.message.LogMessage.IndexResults;
 import io.termflow.protocol.message.LogMessage.InsertEncodedRows;
 import io.termflow.protocol.message.LogMessage.InsertRows;
 import io.termflow.protocol.message.LogMessage.LogOffsets;
@@ -29,6 +31,7 @@ import io.termflow.protocol.message.LogMessage.PauseWrites;
 import io.termflow.protocol.message.LogMessage.PreviousMutation;
 import io.termflow.protocol.message.LogMessage.ProducerHandover;
 import io.termflow.protocol.message.LogMessage.ProducerPosition;
+import io.termflow.protocol.message.LogMessage.ReadIndex;
 import io.termflow.protocol.message.LogMessage.RetainRows;
 import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.message.LogMessage.WriteResponse;
@@ -75,6 +78,7 @@ public final class RemoteLogClient implements LogClient {
   private final GroupRouter router;
   private final PartitionSelector selector;
   private final ProducerRouter producers;
+  private final IndexReadBatcher indexReads;
   private final SequencedSet<FenceWrites> completedFences = new LinkedHashSet<>();
 
   /**
@@ -93,6 +97,7 @@ public final class RemoteLogClient implements LogClient {
     router = new GroupRouter(loop, serverLookup);
     selector = new PartitionSelector(loop);
     producers = new ProducerRouter(loop, router);
+    indexReads = new IndexReadBatcher(loop, this::sendIndexReads);
   }
 
   @Override
@@ -274,6 +279,17 @@ public final class RemoteLogClient implements LogClient {
   @Override
   public CompletableFuture<List<PartitionRange>> getOffsets(List<Relation.Table> tables) {
     return routeQuery(tables, layout -> queryOffsets(createOffsetRequest(tables), tables, layout));
+  }
+
+  @Override
+  public CompletableFuture<IndexResults> readIndex(Relation.Table table, IndexRead read) {
+    return indexReads.submitRead(table, read);
+  }
+
+  private CompletableFuture<IndexResults> sendIndexReads(ReadIndex request) {
+    return routeQuery(
+        List.of(request.table()),
+        layout -> router.queryLeader(layout.getGroup(request.table().id(), 0), request));
   }
 
   private CompletableFuture<List<PartitionRange>> queryOffsets(

@@ -157,6 +157,8 @@ public final class LogNode {
                       filters,
                       backlog,
                       new ResponseMemory(budget)),
+                  new IndexReadService(
+                      requestLoop, replica, () -> new StatementMemory(budget, limits)),
                   new UploadBuffer(() -> new StatementMemory(budget, limits)))));
     }
     Address address = environment.listen(acceptors);

@@ -6,11 +6,14 @@ import io.termflow.client.node.CoordinatorClient;
 import io.termflow.consensus.GroupSeed;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.core.budget.Reservation;
 import io.termflow.core.codec.DiskFormat;
+import io.termflow.log.index.TableIndexes;
 import io.termflow.log.leader.BlockReplicator;
 import io.termflow.log.leader.DiskSpace;
 import io.termflow.log.leader.LogLeader;
 import io.termflow.log.limits.LogLimits;
+import io.termflow.log.limits.StatementMemory;
 import io.termflow.log.state.LogCommand;
 import io.termflow.log.state.LogState;
 import io.termflow.log.state.PartitionBounds;
@@ -19,7 +22,6 @@ import io.termflow.log.storage.PartitionId;
 import io.termflow.log.storage.PendingBlocks;
 import io.termflow.log.storage.SegmentStore;
 import io.termflow.log.storage.SegmentStores;
-import io.termflow.log.table.PageCache;
 import io.termflow.protocol.message.LogMessage.CopyBlocks;
 import io.termflow.protocol.message.LogMessage.GetLogProgress;
 import io.termflow.protocol.message.LogMessage.GetRecoveryTarget;
@@ -93,9 +95,10 @@ final class LogReplica implements ConsensusGroup.StateMachine {
   private final LogLimits limits;
   private final SegmentStores stores;
   private final LogState state;
+  private final Reservation outcomeMemory;
   private final ReadLease lease;
   private final DiskSpace diskSpace;
-  private final PageCache pageCache;
+  private final TableIndexes indexes;
   private final PartitionCopier copier;
   private final PendingBlocks pendingBlocks;
 
@@ -130,6 +133,8 @@ final class LogReplica implements ConsensusGroup.StateMachine {
     this.limits = limits;
     stores = new SegmentStores(environment, loop, limits.segmentBytes());
     state = new LogState(stores, limits.cacheBytes(), loop::getMonotonicMillis);
+    outcomeMemory =
+        environment.getMemoryBudget().createReservation(StatementMemory.STORED_OUTCOMES);
     lease = new ReadLease(loop, state);
     pendingBlocks =
         new PendingBlocks(
@@ -143,14 +148,15 @@ final class LogReplica implements ConsensusGroup.StateMachine {
     steps = new OrderedSteps(loop, environment::halt);
     diskSpace = new DiskSpace(loop, environment.getDisk(), limits);
     copier = new PartitionCopier(loop, stores, diskSpace);
-    pageCache =
-        new PageCache(
+    indexes =
+        new TableIndexes(
             environment.getDisk(),
             environment.getMemoryBudget(),
-            limits.keyedTableBytes(),
-            (tableName, byteCount) ->
-                diskSpace.consumeBytes(
-                    DiskSpace.Use.COMPACTION, DiskSpace.describeTable(tableName), byteCount));
+            limits,
+            state,
+            environment.getSeedSource(),
+            (target, byteCount) ->
+                diskSpace.consumeBytes(DiskSpace.Use.COMPACTION, target, byteCount));
   }
 
   /** Starts recovery. {@code address} is this server's entry in the configured log servers. */
@@ -221,6 +227,8 @@ final class LogReplica implements ConsensusGroup.StateMachine {
           reclaimer.reclaimSpace();
           copies.checkCopies();
         });
+    new IndexMaintainer(loop, state, indexes, diskSpace, this::isLeader)
+        .startWhen(lease::wasGranted);
   }
 
   /** Makes the state of a server that was the only one the seed of its replicated group. */
@@ -245,6 +253,10 @@ final class LogReplica implements ConsensusGroup.StateMachine {
 
   LogState getState() {
     return state;
+  }
+
+  TableIndexes getIndexes() {
+    return indexes;
   }
 
   SegmentStores getStores() {
@@ -449,6 +461,7 @@ final class LogReplica implements ConsensusGroup.StateMachine {
   private void finishEntry(long entryBytes) {
     backlogBytes -= entryBytes;
     state.finishEntry();
+    outcomeMemory.setReservedBytes(state.getProducers().getOutcomeBytes());
     lease.handleEntryApplied();
   }
 
@@ -534,7 +547,7 @@ final class LogReplica implements ConsensusGroup.StateMachine {
             coordinator,
             replicator,
             diskSpace,
-            pageCache,
+            indexes,
             limits);
     if (isSingle) {
       lease.grantPermanently();

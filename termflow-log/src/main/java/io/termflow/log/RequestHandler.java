@@ -24,6 +24,7 @@ import io.termflow.protocol.message.LogMessage.GetWriteFence;
 import io.termflow.protocol.message.LogMessage.MoveProducer;
 import io.termflow.protocol.message.LogMessage.PartitionRead;
 import io.termflow.protocol.message.LogMessage.PauseWrites;
+import io.termflow.protocol.message.LogMessage.ReadIndex;
 import io.termflow.protocol.message.LogMessage.RetainRows;
 import io.termflow.protocol.message.LogMessage.StoreBlock;
 import io.termflow.protocol.message.LogMessage.UploadPiece;
@@ -61,11 +62,18 @@ final class RequestHandler implements Connection.Handler {
   private final EventLoop loop;
   private final LogReplica replica;
   private final FetchService fetches;
+  private final IndexReadService indexReads;
   private final UploadBuffer uploads;
   private final FetchScheduler scheduler;
   private final Map<Connection, Integer> expectedGroups = new HashMap<>();
 
-  RequestHandler(EventLoop loop, LogReplica replica, FetchService fetches, UploadBuffer uploads) {
+  RequestHandler(
+      EventLoop loop,
+      LogReplica replica,
+      FetchService fetches,
+      IndexReadService indexReads,
+      UploadBuffer uploads) {
+    this.indexReads = indexReads;
     this.loop = loop;
     this.replica = replica;
     this.fetches = fetches;
@@ -109,6 +117,7 @@ final class RequestHandler implements Connection.Handler {
         yield CompletableFuture.completedFuture(Message.DONE);
       }
       case GetLogOffsets offsets -> replica.callLeader(loop, leader -> leader.getOffsets(offsets));
+      case ReadIndex read -> indexReads.readIndex(read);
       case FenceWrites fence -> replica.commitAtLeader(loop, leader -> leader.fenceWrites(fence));
       case GetWriteFence(long tableId) ->
           replica.callLeader(loop, leader -> leader.getWriteFence(tableId));

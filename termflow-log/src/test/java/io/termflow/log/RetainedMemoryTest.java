@@ -20,7 +20,7 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
-/** The data that a log server cannot evict: stored outcomes and page directories. */
+/** The stored outcomes of producers, which a log server cannot evict, and the keys of branches. */
 class RetainedMemoryTest {
   private static final Relation.Table TABLE = SimulatedLog.createTable(1, 1, false, -1);
 
@@ -47,6 +47,31 @@ class RetainedMemoryTest {
     var outcomes = Collections.nCopies(40_000, new StatementOutcome(1, null));
     var write = new LastWrite(new ProducerKey(1, "a"), 1, null, null, outcomes, null, null, null);
     assertEquals(PackedOutcomes.class, write.outcomes().getClass());
+  }
+
+  @Test
+  void refusesWritesBeforeOutcomesExceedTheBudget() {
+    SimulatedLog log = new SimulatedLog(1, 1);
+    log.servers.getFirst().setMemoryBytes(4 << 20);
+    log.restartAfterPowerLoss();
+    var largeWrite =
+        new RecordWriteId(1, Collections.nCopies(40_000, new StatementOutcome(300, null)));
+    for (int sequence = 1; sequence <= 20; sequence++) {
+      log.await(log.client.write(TABLE, largeWrite, new WriteId("reused", sequence)));
+    }
+    log.insertRows(TABLE, 0, 1);
+    for (int producer = 0; producer < 20; producer++) {
+      log.await(
+          log.client
+              .write(TABLE, largeWrite, new WriteId("p" + producer, 1))
+              .handle((_, _) -> true));
+    }
+    Relation.Table other = SimulatedLog.createTable(2, 1, false, -1);
+    var insert = SimulatedLog.createInsert(other, SimulatedLog.createRows(0, 1));
+    assertEquals(SqlState.OUT_OF_MEMORY, log.awaitError(log.client.write(other, insert, null)));
+    log.setRetention(other, 0, 0);
+    log.cluster.runFor(3_000);
+    log.insertRows(other, 0, 1);
   }
 
   @Test

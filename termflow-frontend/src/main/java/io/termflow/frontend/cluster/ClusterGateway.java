@@ -19,6 +19,8 @@ import io.termflow.protocol.message.CatalogMessage.CatalogChange;
 import io.termflow.protocol.message.CatalogMessage.CatalogChanged;
 import io.termflow.protocol.message.CatalogMessage.ChangeCatalog;
 import io.termflow.protocol.message.CatalogMessage.Epochs;
+import io.termflow.protocol.message.LogMessage.IndexRead;
+import io.termflow.protocol.message.LogMessage.IndexResults;
 import io.termflow.protocol.message.LogMessage.LogPositions;
 import io.termflow.protocol.message.LogMessage.Mutation;
 import io.termflow.protocol.message.LogMessage.PartitionData;
@@ -317,6 +319,10 @@ public final class ClusterGateway {
 
   public List<PartitionRange> getOffsets(List<Relation.Table> tables, Cancellation cancellation) {
     return tables.isEmpty() ? List.of() : callLog(log -> log.getOffsets(tables), cancellation);
+  }
+
+  public IndexResults readIndex(Relation.Table table, IndexRead read, Cancellation cancellation) {
+    return callLog(log -> log.readIndex(table, read), cancellation);
   }
 
   private <T> T callLog(

@@ -14,6 +14,7 @@ import io.termflow.frontend.cluster.ClusterGateway;
 import io.termflow.frontend.cluster.ProvisionalIds;
 import io.termflow.frontend.definition.StagedDefinitions;
 import io.termflow.frontend.query.BatchSource;
+import io.termflow.frontend.query.IndexScan;
 import io.termflow.frontend.query.QueryRunner;
 import io.termflow.frontend.query.TableSource;
 import io.termflow.frontend.read.CachedEpoch;
@@ -409,6 +410,12 @@ final class QueryExecutor {
       ScanSpec scan,
       Map<Long, List<PartitionRange>> tableRanges) {
     Relation.Table table = definitions.getStoredTable(visibleTable);
+    if (writes == null
+        && definitions.isEmpty()
+        && new IndexScan(cluster, execution.cancellation, runner, table, scan).openRows(tableRanges)
+            instanceof BatchSource rows) {
+      return rows;
+    }
     List<PartitionRange> ranges =
         tableRanges.computeIfAbsent(table.id(), _ -> getTableRanges(table));
     if (!definitions.isEmpty()) {

@@ -84,6 +84,18 @@ public final class TableSource implements BatchSource {
     return isFilterDeferred ? rows.applyScan(scan) : rows;
   }
 
+  /** Returns the changes in {@code range} through {@code scan}, whose filter cannot fail. */
+  static BatchSource openChanges(
+      ClusterGateway cluster,
+      Cancellation cancellation,
+      MemoryPool.Reservation memory,
+      Relation.Table table,
+      ScanSpec scan,
+      PartitionRange range) {
+    var logScan = new ScanSpec(scan.columns(), scan.filter(), List.of(), -1, scan.timeZone());
+    return new TableSource(cluster, cancellation, memory, table, logScan, List.of(range));
+  }
+
   /** Returns all columns of the logged rows in {@code range}, with their weights. */
   public static BatchSource openLog(
       ClusterGateway cluster,

@@ -37,6 +37,7 @@ final class CommandAppender {
   private final RetentionClock retentionClock;
   private List<LogCommand> commands = new ArrayList<>();
   private CompletableFuture<Done> applied = new CompletableFuture<>();
+  private CompletableFuture<Done> latestApplied = CompletableFuture.completedFuture(Message.DONE);
   private int byteCount;
   private int inFlightEntryCount;
   private final Deque<Runnable> pausedAppends = new ArrayDeque<>();
@@ -75,7 +76,13 @@ final class CommandAppender {
     }
     commands.add(command);
     byteCount += commandBytes;
+    latestApplied = applied;
     return applied;
+  }
+
+  /** Completes when every command submitted so far is applied here. */
+  CompletableFuture<Done> awaitCommands() {
+    return latestApplied;
   }
 
   /** Holds new entries back, in order, for {@code durationMillis} from now. */

@@ -266,7 +266,7 @@ final class Compactor {
       hasEnded = true;
       compactions.remove(queue);
       if (baseRowCount >= 0) {
-        table.finishBase();
+        table.finishBase(baseRowCount);
       }
       BlockAllocator files = allocator.join();
       files.closeFiles(definition.id());

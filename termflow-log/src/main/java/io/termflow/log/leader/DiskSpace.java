@@ -67,6 +67,11 @@ public final class DiskSpace {
     return getFreeBytes() < shortBytes || loop.getMonotonicMillis() < refusalExpiryMillis;
   }
 
+  /** Returns whether writing {@code byteCount} would not make the disk nearly full. */
+  public synchronized boolean isAmpleAfter(long byteCount) {
+    return getFreeBytes() - byteCount >= shortBytes;
+  }
+
   public synchronized boolean hasSpace(Use use, long byteCount) {
     return getFreeBytes() - byteCount >= limits.reservedDiskBytes() / use.reserveDivisor;
   }

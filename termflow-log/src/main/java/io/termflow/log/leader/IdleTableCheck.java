@@ -2,6 +2,7 @@ package io.termflow.log.leader;
 
 import io.termflow.log.limits.LogLimits;
 import io.termflow.log.state.LogState;
+import io.termflow.log.state.PartitionBounds;
 import io.termflow.log.state.RowFileTable;
 import io.termflow.log.storage.PartitionId;
 import io.termflow.protocol.message.Message;
@@ -89,10 +90,16 @@ final class IdleTableCheck {
     TableQueue queue = writer.obtainQueue(table.id());
     return queue.enqueueOperation(
         () -> {
+          PartitionBounds bounds = state.getBounds(new PartitionId(table.id(), 0));
+          if (!needsLoading && state.getIndexMarks().findLatestId(bounds) == null) {
+            // The replicas start to index a table that was moved here, or written before an
+            // upgrade.
+            return queue.markTable(table);
+          }
           if (!needsLoading || queue.getTable() != null) {
             return compactor.compactIdleTable(queue);
           }
-          // The pages of a table that is not compacted would only take more of the disk.
+          // Without a writer, the index of a table that is not compacted leaves a short disk.
           return queue
               .loadTable(table)
               .handle((loaded, failure) -> failure == null && compactor.isUrgent(loaded))

@@ -3,13 +3,13 @@ package io.termflow.log.leader;
 import io.termflow.client.node.CoordinatorClient;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.log.index.TableIndexes;
 import io.termflow.log.limits.LogLimits;
 import io.termflow.log.state.LogCommand;
 import io.termflow.log.state.LogState;
 import io.termflow.log.state.PartitionBounds;
 import io.termflow.log.state.RowFileTable;
 import io.termflow.log.storage.PartitionId;
-import io.termflow.log.table.PageCache;
 import io.termflow.protocol.message.LogMessage.FenceWrites;
 import io.termflow.protocol.message.LogMessage.GetLogOffsets;
 import io.termflow.protocol.message.LogMessage.LogOffsets;
@@ -63,7 +63,7 @@ public final class LogLeader {
       CoordinatorClient coordinator,
       BlockReplicator replicator,
       DiskSpace diskSpace,
-      PageCache pageCache,
+      TableIndexes indexes,
       LogLimits limits) {
     this.loop = loop;
     this.group = group;
@@ -81,7 +81,7 @@ public final class LogLeader {
     compactor = new Compactor(loop, appender, allocator, replicator, diskSpace, limits);
     writer =
         new StatementWriter(
-            loop, state, appender, allocator, replicator, diskSpace, pageCache, limits, compactor);
+            loop, state, appender, allocator, replicator, diskSpace, indexes, limits, compactor);
     var idleTables = new IdleTableCheck(loop, state, writer, compactor, diskSpace, limits);
     producers =
         new ProducerSequencer(

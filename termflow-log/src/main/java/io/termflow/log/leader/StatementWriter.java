@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Value;
+import io.termflow.log.index.TableIndexes;
 import io.termflow.log.limits.LogLimits;
 import io.termflow.log.state.LogCommand;
 import io.termflow.log.state.LogState;
@@ -12,7 +13,6 @@ import io.termflow.log.state.PartitionBounds;
 import io.termflow.log.state.ProducerTable;
 import io.termflow.log.storage.SegmentStore;
 import io.termflow.log.table.KeyedTable;
-import io.termflow.log.table.PageCache;
 import io.termflow.logclient.EncodedBatches;
 import io.termflow.protocol.message.LogMessage.BlockAddress;
 import io.termflow.protocol.message.LogMessage.Continuation;
@@ -70,7 +70,7 @@ final class StatementWriter {
   private final CompletableFuture<BlockAllocator> allocator;
   private final BlockReplicator replicator;
   private final DiskSpace diskSpace;
-  private final PageCache pageCache;
+  private final TableIndexes indexes;
   private final LogLimits limits;
 
   private final Compactor compactor;
@@ -86,7 +86,7 @@ final class StatementWriter {
       CompletableFuture<BlockAllocator> allocator,
       BlockReplicator replicator,
       DiskSpace diskSpace,
-      PageCache pageCache,
+      TableIndexes indexes,
       LogLimits limits,
       Compactor compactor) {
     this.compactor = compactor;
@@ -96,7 +96,7 @@ final class StatementWriter {
     this.allocator = allocator;
     this.replicator = replicator;
     this.diskSpace = diskSpace;
-    this.pageCache = pageCache;
+    this.indexes = indexes;
     this.limits = limits;
   }
 
@@ -146,14 +146,7 @@ final class StatementWriter {
 
   TableQueue obtainQueue(long tableId) {
     return tableQueues.computeIfAbsent(
-        tableId,
-        _ ->
-            new TableQueue(
-                loop,
-                state,
-                appender,
-                replicator,
-                table -> new KeyedTable(table, pageCache, limits)));
+        tableId, _ -> new TableQueue(loop, state, appender, replicator, indexes, tableId));
   }
 
   void removeTables() {

@@ -1,7 +1,12 @@
 package io.termflow.log.leader;
 
 import io.termflow.core.TermflowException;
+import io.termflow.log.index.IndexWriter;
+import io.termflow.log.index.TableIndex;
+import io.termflow.log.index.TableIndexes;
+import io.termflow.log.index.UnreadableLogException;
 import io.termflow.log.state.LogCommand;
+import io.termflow.log.state.LogCommand.KeyColumn;
 import io.termflow.log.state.LogState;
 import io.termflow.log.state.PartitionBounds;
 import io.termflow.log.storage.PartitionId;
@@ -15,32 +20,42 @@ import io.termflow.protocol.runtime.EventLoop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The index of a table with a primary key, and the order of the operations that use it. */
 final class TableQueue {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TableQueue.class);
+
   private final EventLoop loop;
   private final LogState state;
   private final CommandAppender appender;
   private final BlockReplicator replicator;
-  private final Function<Relation.Table, KeyedTable> tableFactory;
+  private final TableIndexes indexes;
+  private final PartitionId partition;
   private CompletableFuture<?> lastOperation = CompletableFuture.completedFuture(Message.DONE);
   private @Nullable KeyedTable table;
   private boolean isRemoved;
+  private boolean isMarked;
+
+  /** The end of the changes of {@link #table} whose commit is awaited. */
+  private long trackedOffset;
 
   TableQueue(
       EventLoop loop,
       LogState state,
       CommandAppender appender,
       BlockReplicator replicator,
-      Function<Relation.Table, KeyedTable> tableFactory) {
+      TableIndexes indexes,
+      long tableId) {
     this.loop = loop;
     this.state = state;
     this.appender = appender;
     this.replicator = replicator;
-    this.tableFactory = tableFactory;
+    this.indexes = indexes;
+    partition = new PartitionId(tableId, 0);
   }
 
   /**
@@ -49,7 +64,7 @@ final class TableQueue {
    */
   <T> CompletableFuture<T> enqueueOperation(Supplier<CompletableFuture<T>> operation) {
     CompletableFuture<T> result = lastOperation.thenComposeAsync(_ -> operation.get(), loop);
-    lastOperation = result.handle((_, _) -> Message.DONE);
+    lastOperation = result.handle((_, _) -> trackCommit());
     return result;
   }
 
@@ -69,7 +84,7 @@ final class TableQueue {
     return table;
   }
 
-  /** The next statement loads the index from the log again. */
+  /** Reverts the uncommitted changes of the index. The next statement waits for the log. */
   CompletableFuture<Done> discardTable() {
     KeyedTable discarded = table;
     table = null;
@@ -80,67 +95,101 @@ final class TableQueue {
 
   /** Indexes the rows that were copied for an adoption. After a failure, a statement loads them. */
   CompletableFuture<Done> preloadTable(Relation.Table definition, PartitionBounds copied) {
+    TableIndex index = indexes.obtainIndex(definition.id());
     return loop.runBlocking(
         () -> {
-          if (state.canAdopt(copied)) {
-            reuseOrReplace(definition, copied).preloadRows(state, copied);
-          }
+          index.preloadRows(KeyColumn.listColumns(definition), copied);
           return Message.DONE;
         });
   }
 
-  CompletableFuture<KeyedTable> loadTable(Relation.Table definition) {
-    KeyedTable loaded = table;
-    if (loaded != null && loaded.isLoaded() && !loaded.isClosed()) {
-      return loaded.isOlderThan(definition)
-          ? loop.runBlocking(
-              () -> {
-                loaded.updateDefinition(definition);
-                return loaded;
-              })
-          : CompletableFuture.completedFuture(loaded);
+  /** Completes when this term's mark, and every earlier command, is applied. */
+  CompletableFuture<Done> markTable(Relation.Table definition) {
+    if (isMarked) {
+      return appender.submitCommand(new LogCommand.NoOperation());
     }
-    // The table is loaded from the log, so the statements before this one must be applied.
+    Long markId = loop.getRandom().nextLong();
     return appender
-        .submitCommand(new LogCommand.NoOperation())
-        .thenCompose(_ -> continueLoading(definition, List.of()));
+        .submitCommand(
+            new LogCommand.MarkIndex(definition.id(), KeyColumn.listColumns(definition), markId))
+        .thenApply(
+            done -> {
+              // A sealed partition ignores the mark.
+              isMarked =
+                  markId.equals(state.getIndexMarks().findLatestId(state.getBounds(partition)));
+              return done;
+            });
   }
 
-  private CompletableFuture<KeyedTable> continueLoading(
+  CompletableFuture<KeyedTable> loadTable(Relation.Table definition) {
+    KeyedTable loaded = table;
+    if (loaded != null && !loaded.getIndex().isClosed()) {
+      return loaded.isOlderThan(definition)
+          ? loop.runBlocking(() -> loaded.updateDefinition(definition))
+          : CompletableFuture.completedFuture(loaded);
+    }
+    // The index continues from the log, so the statements before this one must be applied.
+    return discardTable()
+        .thenCompose(_ -> markTable(definition))
+        .thenCompose(_ -> openTable(definition, List.of()))
+        .thenApply(
+            opened -> {
+              table = opened;
+              trackedOffset = opened.getIndex().getEndOffset();
+              return opened;
+            });
+  }
+
+  private CompletableFuture<KeyedTable> openTable(
       Relation.Table definition, List<StoredBlock> peerBlocks) {
-    PartitionBounds bounds = state.getBounds(new PartitionId(definition.id(), 0));
+    state.getSeals().checkNotSealed(partition);
+    TableIndex index = indexes.obtainIndex(definition.id());
+    int generation = state.getBounds(partition).generation();
     return loop.runBlocking(
-            () -> {
-              KeyedTable loading = reuseOrReplace(definition, bounds);
-              loading.finishLoading(state, peerBlocks);
-              return loading;
-            })
+            () ->
+                new KeyedTable(
+                    definition, index.openWriter(KeyColumn.listColumns(definition), peerBlocks)))
         .exceptionallyCompose(
             failure -> {
-              if (!(TermflowException.from(failure)
-                  instanceof KeyedTable.UnreadableLogException unreadable)) {
+              if (!(TermflowException.from(failure) instanceof UnreadableLogException unreadable)) {
                 return CompletableFuture.failedFuture(failure);
               }
               return replicator
                   .copyBlocks(
-                      new CopyBlocks(
-                          definition.id(), 0, bounds.generation(), unreadable.getOffset()))
+                      new CopyBlocks(definition.id(), 0, generation, unreadable.getOffset()))
                   .thenCompose(
                       blocks ->
                           blocks.isEmpty()
                               ? CompletableFuture.failedFuture(failure)
-                              : continueLoading(definition, blocks));
+                              : openTable(definition, blocks));
             });
   }
 
-  private KeyedTable reuseOrReplace(Relation.Table definition, PartitionBounds bounds) {
-    if (table != null) {
-      if (table.canContinueLoading(definition, bounds)) {
-        return table;
-      }
-      table.close();
+  /** Follows each operation, which has submitted its changes, and reports their commit. */
+  private Done trackCommit() {
+    IndexWriter index = table == null ? null : table.getIndex();
+    if (index != null && index.getEndOffset() > trackedOffset) {
+      long offset = index.getEndOffset();
+      trackedOffset = offset;
+      var _ = appender.awaitCommands().thenRun(() -> recordCommit(index, offset));
     }
-    table = tableFactory.apply(definition);
-    return table;
+    return Message.DONE;
+  }
+
+  private void recordCommit(IndexWriter index, long offset) {
+    if (index.isClosed()
+        || state.getSeals().isSealed(partition)
+        || state.isDropped(partition.tableId())) {
+      return;
+    }
+    long endOffset = state.getBounds(partition).endOffset();
+    if (offset <= endOffset && endOffset <= index.getEndOffset()) {
+      index.recordCommit(offset);
+    } else {
+      LOGGER.error("{} ends at offset {}, and its index at {}", partition, endOffset, offset);
+      var _ =
+          enqueueOperation(
+              () -> loop.runBlocking(Executors.callable(index::discardIndex, Message.DONE)));
+    }
   }
 }

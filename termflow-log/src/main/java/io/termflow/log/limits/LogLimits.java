@@ -11,8 +11,7 @@ import io.termflow.protocol.runtime.ConsensusGroup;
  * @param maxInlineBytes the rows of a larger statement go to row files instead of its entry
  * @param minCompactionRowCount a table with a primary key is compacted after at least this many
  *     changes
- * @param keyedTableBytes the memory for the rows of all tables with a primary key; the rest is on
- *     disk
+ * @param keyedTableBytes the memory that the indexes of all tables with a primary key always have
  * @param reservedDiskBytes with less free space, writes are refused
  * @param shortDiskBytes with less free space, retention ignores suspended and stalled views
  */
@@ -53,6 +52,19 @@ public record LogLimits(
   /** Returns the memory for recent blocks and for those read from disk. */
   public long getBlockCacheBytes() {
     return cacheBytes + cacheBytes / 2;
+  }
+
+  /**
+   * Returns the memory that the indexes can have while statements leave it free. It adds three
+   * eighths of the heap beyond 1 GiB.
+   */
+  public long getMaxKeyedTableBytes() {
+    return keyedTableBytes + 3 * Math.max(0, keyedTableBytes - (128 << 20));
+  }
+
+  /** Returns the least size of the rows that are logged between two checkpoints of an index. */
+  public long getMinCheckpointBytes() {
+    return segmentBytes / 2;
   }
 
   /** Returns {@link #shortDiskBytes}, or less for a disk that would always be short. */

@@ -10,12 +10,21 @@ public final class StatementMemory implements AutoCloseable {
   /** The leader holds the rows, and their encoding or their copies in the followers' sockets. */
   private static final int ROW_COPY_COUNT = 2;
 
+  /** The budget's consumer for the outcomes of the producers' latest writes. */
+  public static final String STORED_OUTCOMES = "stored_outcomes";
+
   private final Reservation reservation;
   private final long limitBytes;
+  private final long outcomeBytes;
 
   public StatementMemory(Budget budget, LogLimits limits) {
     reservation = budget.createReservation("statements");
-    limitBytes = budget.getCapacityBytes() - limits.getBlockCacheBytes() - limits.keyedTableBytes();
+    outcomeBytes = budget.getUsedBytes(STORED_OUTCOMES);
+    limitBytes =
+        budget.getCapacityBytes()
+            - limits.getBlockCacheBytes()
+            - limits.keyedTableBytes()
+            - outcomeBytes;
   }
 
   /** Reserves what it takes to log {@code encodedBytes} of rows. */
@@ -32,8 +41,13 @@ public final class StatementMemory implements AutoCloseable {
       throw new TermflowException(
           SqlState.OUT_OF_MEMORY,
           "statement exceeds its memory limit of "
-              + (limitBytes >> 20)
-              + " MiB on the log server; split it into statements of fewer rows");
+              + (Math.max(0, limitBytes) >> 20)
+              + " MiB on the log server; "
+              + (outcomeBytes > limitBytes
+                  ? "the row counts of the producers' latest batches take "
+                      + (outcomeBytes >> 20)
+                      + " MiB, so drop a table with many producers, or raise the server's --memory"
+                  : "split it into statements of fewer rows"));
     }
     if (!reservation.tryReserveBytes(byteCount)) {
       throw new TermflowException(

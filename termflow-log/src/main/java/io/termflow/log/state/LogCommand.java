@@ -2,11 +2,13 @@ package io.termflow.log.state;
 
 import io.termflow.core.schema.Added;
 import io.termflow.core.schema.StoredName;
+import io.termflow.dataflow.value.ValueOrder;
 import io.termflow.log.storage.PartitionId;
 import io.termflow.protocol.message.LogMessage.BlockAddress;
 import io.termflow.protocol.message.LogMessage.StatementOutcome;
 import io.termflow.protocol.model.ConnectorPosition;
 import io.termflow.protocol.model.LegacyPosition;
+import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.WriteDigest;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -148,6 +150,22 @@ public sealed interface LogCommand {
   record RecordClockLag(long firstMicros, long endMicros, long lagMicros) implements LogCommand {
     /** As {@code endMicros} and {@code lagMicros}: the hosts have not confirmed the time yet. */
     public static final long UNKNOWN = Long.MAX_VALUE / 2;
+  }
+
+  /**
+   * Precedes a term's first statement on a table with a primary key. It tells the replicas how to
+   * index the table, and its random {@code markId} ties their checkpoints to this log's history.
+   */
+  @StoredName("MarkIndex")
+  record MarkIndex(long tableId, List<KeyColumn> key, long markId) implements LogCommand {}
+
+  /** A column of a primary key, by its index in the table. */
+  record KeyColumn(int column, ValueOrder order) {
+    public static List<KeyColumn> listColumns(Relation.Table table) {
+      return table.primaryKey().stream()
+          .map(column -> new KeyColumn(column, ValueOrder.of(table.columns().get(column).type())))
+          .toList();
+    }
   }
 
   /** Changes nothing. Once it is applied, so is every command submitted before it. */

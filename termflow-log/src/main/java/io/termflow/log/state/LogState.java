@@ -57,7 +57,8 @@ public final class LogState {
       @Added List<RowFileTable.RowFile> rowFiles,
       @Added List<LogCommand.SealGeneration> seals,
       @Added Map<Long, Long> writeFences,
-      @Added List<LogCommand.RecordClockLag> clockLags) {}
+      @Added List<LogCommand.RecordClockLag> clockLags,
+      @Added List<IndexMarks.MarkedTable> markedTables) {}
 
   private final SegmentStores stores;
   private final BlockCache cache;
@@ -68,6 +69,7 @@ public final class LogState {
   private volatile NavigableMap<PartitionId, Partition> partitions = new ConcurrentSkipListMap<>();
   private volatile PartitionSeals seals = new PartitionSeals(List.of());
   private final ClockLags clockLags = new ClockLags();
+  private final IndexMarks indexMarks = new IndexMarks();
   private final LongSupplier monotonicClock;
   private ProducerTable producers;
   private long entryCount;
@@ -100,6 +102,11 @@ public final class LogState {
 
   public ClockLags getClockLags() {
     return clockLags;
+  }
+
+  /** May be called from any thread. */
+  public IndexMarks getIndexMarks() {
+    return indexMarks;
   }
 
   public ProducerTable getProducers() {
@@ -197,6 +204,7 @@ public final class LogState {
       case LogCommand.AdoptGeneration adoption -> adoptGeneration(adoption.bounds());
       case LogCommand.ReleaseGeneration release -> releaseGeneration(release);
       case LogCommand.RecordClockLag lag -> clockLags.addLag(lag);
+      case LogCommand.MarkIndex mark -> addMark(mark);
       case NoOperation _ -> {}
     }
   }
@@ -230,7 +238,8 @@ public final class LogState {
                 List.copyOf(rowFiles.getFiles()),
                 seals.listSeals(),
                 writeFences,
-                clockLags.listLags()),
+                clockLags.listLags(),
+                List.copyOf(indexMarks.getTables())),
             1 << 12);
     return stores
         .submitChange(() -> current.forEach(partition -> partition.getStore().syncFiles()))
@@ -256,6 +265,7 @@ public final class LogState {
               producers = new ProducerTable(monotonicClock);
               producers.restoreWrites(snapshot.writes());
               clockLags.replaceLags(snapshot.clockLags());
+              indexMarks.replaceTables(snapshot.markedTables());
               writeFences.clear();
               writeFences.putAll(snapshot.writeFences());
               pieces.clear();
@@ -358,6 +368,13 @@ public final class LogState {
     }
   }
 
+  private void addMark(LogCommand.MarkIndex mark) {
+    var id = new PartitionId(mark.tableId(), 0);
+    if (!isDropped(mark.tableId()) && !seals.isSealed(id)) {
+      indexMarks.addMark(mark, getBounds(id));
+    }
+  }
+
   private void sealGeneration(LogCommand.SealGeneration seal) {
     if (!isDropped(seal.partition().tableId())
         && getBounds(seal.partition()).generation() <= seal.generation()) {
@@ -421,6 +438,7 @@ public final class LogState {
       }
     }
     producers.removeTable(tableId);
+    indexMarks.removeTable(tableId);
     for (LogCommand.SealGeneration seal : seals.listSeals()) {
       if (seal.partition().tableId() == tableId) {
         seals.removeSeal(seal.partition());

@@ -28,6 +28,8 @@ public final class ProducerTable {
   /** A generated producer is evicted after this many others have written. */
   static final int MAX_GENERATED_COUNT = 1 << 15;
 
+  private static final long SNAPSHOT_BYTES_PER_OUTCOME = 4;
+
   /**
    * It has either a {@code result} or a {@code refusal}. {@code owner} is null until the producer
    * first moves.
@@ -86,6 +88,8 @@ public final class ProducerTable {
 
   /** No evicted write was recorded after this time. It is local to this server. */
   private long evictedMillis = Long.MIN_VALUE;
+
+  private long outcomeBytes;
 
   ProducerTable(LongSupplier monotonicClock) {
     this.monotonicClock = monotonicClock;
@@ -167,13 +171,17 @@ public final class ProducerTable {
 
   void recordWrite(LastWrite write) {
     if (write.producer().tableId() != ProducerKey.GENERATED) {
-      named.put(write.producer(), write);
+      outcomeBytes += estimateBytes(write) - estimateBytes(named.put(write.producer(), write));
       return;
     }
-    generated.putLast(write.producer(), new GeneratedWrite(write, monotonicClock.getAsLong()));
+    GeneratedWrite replaced =
+        generated.putLast(write.producer(), new GeneratedWrite(write, monotonicClock.getAsLong()));
+    outcomeBytes +=
+        estimateBytes(write) - estimateBytes(replaced == null ? null : replaced.write());
     if (generated.size() > MAX_GENERATED_COUNT) {
-      evictedMillis =
-          Math.max(evictedMillis, generated.pollFirstEntry().getValue().recordedMillis());
+      GeneratedWrite evicted = generated.pollFirstEntry().getValue();
+      evictedMillis = Math.max(evictedMillis, evicted.recordedMillis());
+      outcomeBytes -= estimateBytes(evicted.write());
     }
   }
 
@@ -192,7 +200,22 @@ public final class ProducerTable {
   }
 
   void removeTable(long tableId) {
+    for (LastWrite write : named.values()) {
+      outcomeBytes -= write.producer().tableId() == tableId ? estimateBytes(write) : 0;
+    }
     named.keySet().removeIf(producer -> producer.tableId() == tableId);
+  }
+
+  /** Returns the memory of the stored outcomes, with their copies while a snapshot is taken. */
+  public long getOutcomeBytes() {
+    return outcomeBytes;
+  }
+
+  private static long estimateBytes(@Nullable LastWrite write) {
+    return write == null
+        ? 0
+        : PackedOutcomes.countPackedBytes(write.outcomes())
+            + SNAPSHOT_BYTES_PER_OUTCOME * write.outcomes().size();
   }
 
   /** Returns the writes in an order in which recording them reproduces this table. */

@@ -47,12 +47,16 @@ final class AddedColumns {
         action.filter() == null ? null : shiftColumns.apply(action.filter()));
   }
 
+  static TermflowException createConflict(Relation.Table table) {
+    return new TermflowException(
+        SqlState.WRITE_CONFLICT,
+        "a column was added to table \"" + table.name() + "\" during the statement");
+  }
+
   /** Fails if the rows have a column that {@code table} does not know yet. */
   static Batch decodeRows(EncodedBatch rows, Relation.Table table) {
     if (rows.columns().size() > table.columns().size()) {
-      throw new TermflowException(
-          SqlState.WRITE_CONFLICT,
-          "a column was added to table \"" + table.name() + "\" during the statement");
+      throw createConflict(table);
     }
     return EncodedBatches.decodeBatch(
         EncodedBatches.addMissingColumns(rows, table.listMissingValues()));

@@ -4,13 +4,16 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Value;
+import io.termflow.log.index.IndexWriter;
+import io.termflow.log.index.RowCodec;
+import io.termflow.log.index.RowTree;
 import io.termflow.logclient.EncodedBatches;
 import io.termflow.logclient.MixedBatches;
 import io.termflow.protocol.message.LogMessage.EncodedBatch;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
-import java.util.NavigableSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,16 +25,22 @@ import org.jspecify.annotations.Nullable;
 final class BaseCopy implements PieceSource {
   /** The progress in the rows or in the state. */
   private static final class Cursor {
+    final RowTree tree;
+    final RowCodec codec;
     final List<Batch> pending = new ArrayList<>();
-    Value @Nullable [] lastRow;
+    byte @Nullable [] lastRow;
     boolean isComplete;
+
+    Cursor(RowTree tree, RowCodec codec) {
+      this.tree = tree;
+      this.codec = codec;
+    }
   }
 
-  private final KeyedRows rows;
-  private final @Nullable KeyedRows state;
+  private final IndexWriter index;
   private final long stepBytes;
-  private final Cursor rowCursor = new Cursor();
-  private final Cursor stateCursor = new Cursor();
+  private final Cursor rowCursor;
+  private final Cursor stateCursor;
   private long pendingBytes;
 
   /** Copied rows less added changes, in bytes. */
@@ -39,16 +48,15 @@ final class BaseCopy implements PieceSource {
 
   private volatile boolean isAborted;
 
-  /** {@code state} is null if the table has none yet. */
-  BaseCopy(KeyedRows rows, @Nullable KeyedRows state, long stepBytes) {
-    this.rows = rows;
-    this.state = state;
+  BaseCopy(IndexWriter index, RowCodec rowCodec, RowCodec stateCodec, long stepBytes) {
+    this.index = index;
     this.stepBytes = stepBytes;
-    stateCursor.isComplete = state == null;
+    rowCursor = new Cursor(index.getRows(), rowCodec);
+    stateCursor = new Cursor(index.getState(), stateCodec);
     // Any row can fill the offset before the base, because no reader receives it.
-    var filler = new Value[rows.getTable().columns().size()];
+    var filler = new Value[rowCodec.getTable().columns().size()];
     Arrays.fill(filler, Value.NULL);
-    rowCursor.pending.add(RowBatcher.createBatch(rows.getTable(), List.<Value[]>of(filler)));
+    rowCursor.pending.add(rowCodec.unpackRows(List.of(rowCodec.packRow(filler)), 1));
   }
 
   /** Returns whether every row has been copied. Later pieces have only changes. */
@@ -65,49 +73,47 @@ final class BaseCopy implements PieceSource {
 
   @Override
   public List<EncodedBatch> readPiece() {
-    rows.lock.lock();
-    try {
-      if (isAborted) {
-        throw new TermflowException(SqlState.CANNOT_CONNECT_NOW, "the table's index was discarded");
-      }
-      copyRows(rows, rowCursor);
-      if (state != null && rowCursor.isComplete) {
-        copyRows(state, stateCursor);
-      }
-      List<EncodedBatch> piece = new ArrayList<>(EncodedBatches.encodeRows(rowCursor.pending));
-      piece.addAll(MixedBatches.encodeState(stateCursor.pending));
-      rowCursor.pending.clear();
-      stateCursor.pending.clear();
-      pendingBytes = 0;
-      return piece;
-    } finally {
-      rows.lock.unlock();
-    }
-  }
-
-  private void copyRows(KeyedRows source, Cursor cursor) {
-    if (cursor.isComplete) {
-      return;
-    }
-    List<Value[]> copied = source.listRowsAfter(cursor.lastRow, stepBytes);
-    cursor.isComplete = copied.stream().mapToLong(KeyedRows::estimateBytes).sum() < stepBytes;
-    cursor.lastRow = copied.isEmpty() ? cursor.lastRow : copied.getLast();
-    RowBatcher.forEachBatch(
-        source.getTable(),
-        copied::forEach,
-        (batch, _) -> {
-          cursor.pending.add(batch);
-          leadBytes += batch.estimateBytes();
+    return index.runLocked(
+        () -> {
+          if (isAborted) {
+            throw new TermflowException(SqlState.CANNOT_CONNECT_NOW, "the base was abandoned");
+          }
+          copyRows(rowCursor);
+          if (rowCursor.isComplete) {
+            copyRows(stateCursor);
+          }
+          List<EncodedBatch> piece = new ArrayList<>(EncodedBatches.encodeRows(rowCursor.pending));
+          piece.addAll(MixedBatches.encodeState(stateCursor.pending));
+          rowCursor.pending.clear();
+          stateCursor.pending.clear();
+          pendingBytes = 0;
+          return piece;
         });
   }
 
-  /** {@code batches} have the rows of {@code changedRows}, in that order. */
-  void recordChanges(boolean isState, NavigableSet<Value[]> changedRows, List<Batch> batches) {
-    Cursor cursor = isState ? stateCursor : rowCursor;
+  private void copyRows(Cursor cursor) {
+    if (cursor.isComplete) {
+      return;
+    }
+    List<byte[]> copied = cursor.tree.listRowsAfter(cursor.lastRow, stepBytes);
+    cursor.isComplete = copied.stream().mapToLong(RowCodec::estimateBytes).sum() < stepBytes;
+    cursor.lastRow = copied.isEmpty() ? cursor.lastRow : copied.getLast();
+    for (List<byte[]> part : RowCodec.splitRows(copied)) {
+      cursor.pending.add(cursor.codec.unpackRows(part, 1));
+      leadBytes += cursor.pending.getLast().estimateBytes();
+    }
+  }
+
+  /** {@code changedRows} are in key order, and {@code batches} have the same rows. */
+  void recordChanges(RowTree tree, List<byte[]> changedRows, List<Batch> batches) {
+    Cursor cursor = tree == stateCursor.tree ? stateCursor : rowCursor;
     int remainingCount =
         cursor.isComplete
             ? changedRows.size()
-            : cursor.lastRow == null ? 0 : changedRows.headSet(cursor.lastRow, true).size();
+            : cursor.lastRow == null
+                ? 0
+                : Math.abs(
+                    Collections.binarySearch(changedRows, cursor.lastRow, tree.getOrder()) + 1);
     for (int index = 0; remainingCount > 0; index++) {
       Batch batch = batches.get(index);
       Batch changes = batch.slice(0, Math.min(remainingCount, batch.rowCount()));

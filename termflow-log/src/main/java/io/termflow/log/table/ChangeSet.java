@@ -1,145 +1,100 @@
 package io.termflow.log.table;
 
+import static java.util.Objects.requireNonNull;
+
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Value;
-import io.termflow.core.budget.TemporaryMemory;
-import io.termflow.core.type.DataType;
+import io.termflow.core.batch.Vector;
+import io.termflow.core.codec.ByteWriter;
 import io.termflow.dataflow.expression.CompiledExpression;
 import io.termflow.dataflow.expression.CompiledPredicate;
-import io.termflow.dataflow.expression.ExpressionCompiler;
-import io.termflow.dataflow.expression.SlicedProjection;
 import io.termflow.dataflow.plan.Expression;
-import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.dataflow.value.ValueFormat;
+import io.termflow.log.index.KeyOrder;
+import io.termflow.log.index.PendingRows;
+import io.termflow.log.index.Prefetcher;
+import io.termflow.log.index.RowChange;
+import io.termflow.log.index.RowCodec;
 import io.termflow.log.limits.LogLimits;
-import io.termflow.log.limits.StatementMemory;
 import io.termflow.protocol.message.LogMessage.ConflictAction;
-import io.termflow.protocol.message.LogMessage.InsertRows;
 import io.termflow.protocol.message.LogMessage.MergeRows;
-import io.termflow.protocol.message.LogMessage.Mutation;
-import io.termflow.protocol.message.LogMessage.MutationStep;
-import io.termflow.protocol.message.LogMessage.ReturnRows;
-import io.termflow.protocol.message.LogMessage.ReturnedRows;
-import io.termflow.protocol.message.LogMessage.UpdateRows;
 import io.termflow.protocol.model.KeyLookup;
 import io.termflow.protocol.model.Relation;
-import java.time.ZoneId;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collection;
 import java.util.List;
-import java.util.NavigableSet;
-import java.util.Objects;
 import java.util.StringJoiner;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Computes and validates what one statement removes and adds, without changing the table. */
+/** Computes and validates one step of a statement, as changes of the statement's pending rows. */
 final class ChangeSet {
   private static final int MAX_SHOWN_LENGTH = 100;
-  private static final long MAX_RETURNED_BYTES = 32 << 20;
 
-  /** Each scan has its own limit, but all of them must fit in one message. */
-  private static final long MAX_RESPONSE_BYTES = 4 * MAX_RETURNED_BYTES;
+  /** Expressions are evaluated on about this many bytes of stored rows at once. */
+  private static final long MAX_BATCH_BYTES = 2 << 20;
 
-  /** The values, the growing buffer of their response, and its copy in the socket. */
-  private static final int RETURNED_COPY_COUNT = 5;
+  /** Keeps the position of a conflict among the affected rows until it is updated. */
+  private static final byte[] UNAFFECTED = new byte[0];
 
-  private final KeyedRows rows;
+  /** Receives an input row and the change of its key. */
+  private interface RowHandler {
+    void handleRow(int index, byte[] row, RowChange change);
+  }
+
+  private final PendingRows rows;
+  private final RowCodec codec;
+  private final KeyOrder order;
   private final Relation.Table table;
-  private final ZoneId zone;
-  private final StatementMemory memory;
-  private final NavigableSet<Value[]> removed;
-  private final NavigableSet<Value[]> added;
-  private long affectedRowCount;
-  private long returnedBytes;
-
-  /** The value of {@code returnedBytes} before the current scan. */
-  private long earlierScanBytes;
+  private final RowEvaluator evaluator;
+  private final int stepNumber;
+  private final ByteWriter scratch = new ByteWriter(128);
 
   /** The inserted, updated or deleted rows, in an order that does not depend on their storage. */
-  private final List<Value[]> affectedRows = new ArrayList<>();
+  private final List<byte[]> affectedRows = new ArrayList<>();
 
-  private @Nullable ReturnedRows returnedRows;
+  private long affectedRowCount;
 
-  ChangeSet(KeyedRows rows, String timeZone, StatementMemory memory) {
-    this.memory = memory;
+  /** {@code stepNumber} is positive, and differs for each step of the statement. */
+  ChangeSet(PendingRows rows, RowEvaluator evaluator, int stepNumber) {
     this.rows = rows;
-    table = rows.getTable();
-    zone = ZoneId.of(timeZone);
-    removed = rows.createKeySet();
-    added = rows.createKeySet();
+    this.evaluator = evaluator;
+    this.stepNumber = stepNumber;
+    codec = rows.getCodec();
+    order = rows.getTree().getOrder();
+    table = codec.getTable();
   }
 
-  RowChanges getChanges() {
-    return new RowChanges(rows, removed, added);
-  }
-
-  long getAffectedRowCount() {
-    return affectedRowCount;
+  StepResult getResult() {
+    return new StepResult(codec, evaluator, affectedRows, affectedRowCount);
   }
 
   /** Handles the rows in order, so each sees the effect of the earlier ones, as in PostgreSQL. */
   void insertRows(InputRows source, long maxRowCount, @Nullable ConflictAction onConflict) {
-    List<DataType> pairTypes = new ArrayList<>(table.getColumnTypes());
-    pairTypes.addAll(table.getColumnTypes());
-    CompiledPredicate filter = compileFilter(onConflict == null ? null : onConflict.filter());
-    List<CompiledExpression> newValues =
-        compileValues(onConflict == null ? List.of() : onConflict.newValues());
-    source.takeRows(
-        maxRowCount,
-        row -> {
-          checkNotNull(row);
-          Value[] existing = removed.contains(row) ? null : rows.findRow(row);
-          if (onConflict == null || (existing == null && !added.contains(row))) {
-            addRow(reserveRow(row));
-            affectedRows.add(row);
-            affectedRowCount++;
-          } else if (!newValues.isEmpty()) {
-            if (existing == null) {
-              throw new TermflowException(
-                  SqlState.CARDINALITY_VIOLATION,
-                  "ON CONFLICT DO UPDATE command cannot affect row a second time: key "
-                      + formatKey(row)
-                      + " of table \""
-                      + table.name()
-                      + "\"");
-            }
-            List<Value> pair = new ArrayList<>(Arrays.asList(existing));
-            pair.addAll(Arrays.asList(row));
-            Batch input = Batch.fromRows(pairTypes, List.of(pair));
-            if (filter == null || selectRows(filter, input, new int[1]) == 1) {
-              removed.add(reserveRow(existing));
-              affectedRows.add(
-                  reserveRow(
-                      KeyedRows.copyRow(
-                          computeSlice(new SlicedProjection(newValues, input, 0)).columns(), 0)));
-              checkGrowth(existing, affectedRows.getLast());
-              addRow(affectedRows.getLast());
-              affectedRowCount++;
-            }
-          }
-        });
+    source.takeBatches(maxRowCount, batch -> new Insertion(batch, onConflict).insertRows());
+    affectedRowCount = affectedRows.size();
   }
 
   void mergeRows(InputRows source, long rowCount, MergeRows merge) {
-    source.takeRows(
+    source.takeBatches(
         rowCount,
-        row -> {
-          Value[] existing = rows.findRow(row);
-          boolean isRemoved = existing != null && !removed.add(reserveRow(existing));
-          Value[] current = added.contains(row) ? added.floor(row) : isRemoved ? null : existing;
-          added.remove(row);
-          if (!merge.isDeletion()) {
-            addRow(reserveRow(row));
-          } else if (current != null) {
-            affectedRows.add(current);
+        batch -> {
+          int nullRow = merge.isDeletion() ? -1 : findNullViolation(batch);
+          if (nullRow >= 0) {
+            throw createNullError(batch, nullRow);
           }
-          affectedRowCount++;
+          forEachRow(
+              batch,
+              (_, row, change) -> {
+                if (merge.isDeletion() && change.getNewRow() != null) {
+                  affectedRows.add(change.getNewRow());
+                }
+                rows.setRow(change, merge.isDeletion() ? null : row);
+              });
+          affectedRowCount += batch.rowCount();
         });
   }
 
@@ -147,202 +102,224 @@ final class ChangeSet {
    * Deletes the rows that pass {@code filter}, and replaces them unless {@code newValues} is empty.
    */
   void replaceRows(@Nullable Expression filter, List<Expression> newValues) {
-    List<Value[]> keys = KeyLookup.findKeys(table, filter);
-    Consumer<Consumer<Value[]>> candidates = rows::forEachRow;
-    if (keys != null) {
-      Collection<Value[]> matches = rows.createKeySet();
-      keys.stream()
-          .map(rows::findRow)
-          .filter(Objects::nonNull)
-          .map(this::reserveRow)
-          .forEach(matches::add);
-      candidates = matches::forEach;
-    }
-    CompiledPredicate predicate = compileFilter(filter);
-    List<CompiledExpression> evaluators = compileValues(newValues);
-    List<Value[]> replacements = new ArrayList<>();
-    RowBatcher.forEachBatch(
-        table,
-        candidates,
-        (batch, batchRows) -> {
-          int[] selected = IntStream.range(0, batch.rowCount()).toArray();
-          int count = predicate == null ? selected.length : selectRows(predicate, batch, selected);
-
-          for (int index = 0; index < count; index++) {
-            removed.add(reserveRow(batchRows.get(selected[index])));
-          }
-          var slices = new SlicedProjection(evaluators, batch.gather(selected, count), 0);
-          for (int position = 0; !evaluators.isEmpty() && slices.hasRows(); ) {
-            Batch slice = computeSlice(slices);
-            for (int index = 0; index < slice.rowCount(); index++) {
-              replacements.add(reserveRow(KeyedRows.copyRow(slice.columns(), index)));
-              checkGrowth(batchRows.get(selected[position++]), replacements.getLast());
+    CompiledPredicate predicate = evaluator.compileFilter(filter);
+    List<CompiledExpression> values = evaluator.compileValues(newValues);
+    List<byte[]> removed = new ArrayList<>();
+    List<byte[]> replacements = new ArrayList<>();
+    long initialBytes = evaluator.getReservedBytes();
+    scanCandidates(
+        filter,
+        candidates -> {
+          for (List<byte[]> part : RowCodec.splitRows(candidates)) {
+            Batch batch = codec.unpackRows(part, 1);
+            int[] selected = evaluator.selectRows(predicate, batch);
+            for (int index : selected) {
+              removed.add(evaluator.reserveRow(part.get(index)));
             }
+            computeRows(
+                values,
+                batch.gather(selected, selected.length),
+                row -> {
+                  checkGrowth(removed.get(replacements.size()), row);
+                  replacements.add(evaluator.reserveRow(row));
+                });
           }
         });
+    // The pending rows reserve them from here on.
+    evaluator.releaseBytes(evaluator.getReservedBytes() - initialBytes);
+    for (int index = 0; index < removed.size(); index++) {
+      RowChange change = rows.obtainChange(removed.get(index));
+      removed.set(index, requireNonNull(change.getNewRow()));
+      rows.setRow(change, null);
+    }
+    replacements.forEach(row -> addRow(rows.obtainChange(row), row));
+    replacements.sort(order);
+    affectedRows.addAll(newValues.isEmpty() ? removed : replacements);
     affectedRowCount = removed.size();
-    replacements.forEach(this::addRow);
-    affectedRows.addAll(newValues.isEmpty() ? removed : added);
   }
 
-  /** Returns the values of a final {@link ReturnRows}. */
-  ReturnedRows getReturnedRows() {
-    return returnedRows != null ? returnedRows : new ReturnedRows(List.of());
-  }
-
-  void setReturnedRows(ReturnedRows report) {
-    returnedRows = report;
-  }
-
-  /**
-   * Covers the keys of the affected rows, and the columns that {@code mutation} computes. Columns
-   * that were added since it was bound are excluded.
-   */
-  String computeDigest(Mutation mutation) {
-    int computedCount =
-        switch (mutation instanceof ReturnRows returning ? returning.mutation() : mutation) {
-          case UpdateRows update -> update.newValues().size();
-          case InsertRows insert when insert.onConflict() != null ->
-              insert.onConflict().newValues().size();
-          default -> 0;
-        };
-    List<Integer> columns =
-        computedCount == 0
-            ? table.primaryKey()
-            : IntStream.range(0, computedCount).boxed().toList();
-    String digest = "";
-    for (Value[] row : affectedRows) {
-      digest =
-          new ReturnedRows(
-                  List.of(
-                      List.of(Value.of(digest)),
-                      columns.stream().map(column -> row[column]).toList()))
-              .computeDigest();
+  /** Passes the rows that can pass {@code filter}, in key order. */
+  private void scanCandidates(@Nullable Expression filter, Consumer<List<byte[]>> consumer) {
+    List<Value[]> keys = KeyLookup.findKeys(table, filter);
+    if (keys == null) {
+      rows.scanRows(consumer);
+      return;
     }
-    return digest;
-  }
-
-  void checkDigest(MutationStep step) {
-    if (step.expectedDigest() != null
-        && !step.expectedDigest().equals(computeDigest(step.mutation()))) {
-      throw new TermflowException(
-          SqlState.WRITE_CONFLICT,
-          "could not serialize access to table \""
-              + table.name()
-              + "\" due to a concurrent write: the transaction has read its own changes, which would now differ");
-    }
-  }
-
-  void collectReturnedRows(ReturnRows step) {
-    List<List<Value>> values = new ArrayList<>();
-    if (step.scans().isEmpty()) {
-      affectedRows.forEach(row -> values.add(selectReturnedRow(List.of(), row, step.columns())));
-    }
-    for (int scanIndex = 0; scanIndex < step.scans().size(); scanIndex++) {
-      earlierScanBytes = returnedBytes;
-      ScanSpec scan = step.scans().get(scanIndex);
-      List<Value> prefix = List.of(Value.of(scanIndex));
-      CompiledPredicate predicate = compileFilter(scan.filter());
-      RowBatcher.forEachBatch(
-          table,
-          affectedRows::forEach,
-          (batch, batchRows) -> {
-            int[] selected = IntStream.range(0, batch.rowCount()).toArray();
-            int count =
-                predicate == null ? selected.length : selectRows(predicate, batch, selected);
-            for (int index = 0; index < count; index++) {
-              values.add(selectReturnedRow(prefix, batchRows.get(selected[index]), scan.columns()));
-            }
-          });
-    }
-    if (!step.checks().isEmpty()) {
-      List<CompiledExpression> checks = compileValues(step.checks());
-      RowBatcher.forEachBatch(
-          table,
-          affectedRows::forEach,
-          (batch, _) -> {
-            for (var slices = new SlicedProjection(checks, batch, 0); slices.hasRows(); ) {
-              computeSlice(slices);
-            }
-          });
-    }
-    returnedRows = new ReturnedRows(values);
-    if (step.digest() != null && !step.digest().equals(returnedRows.computeDigest())) {
-      throw new TermflowException(
-          SqlState.WRITE_CONFLICT,
-          "could not serialize access to table \""
-              + table.name()
-              + "\" due to a concurrent write: RETURNING would now yield other rows");
-    }
-  }
-
-  private List<Value> selectReturnedRow(List<Value> prefix, Value[] row, List<Integer> columns) {
-    Value[] selected =
-        Stream.concat(prefix.stream(), columns.stream().map(column -> row[column]))
-            .toArray(Value[]::new);
-    memory.reserveBytes(RETURNED_COPY_COUNT * KeyedRows.estimateBytes(selected));
-    returnedBytes +=
-        KeyedRows.estimateBytes(Arrays.copyOfRange(selected, prefix.size(), selected.length));
-    if (returnedBytes - earlierScanBytes > MAX_RETURNED_BYTES
-        || returnedBytes > MAX_RESPONSE_BYTES) {
-      throw new TermflowException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "RETURNING reads more than "
-              + (MAX_RETURNED_BYTES >> 20)
-              + " MiB of table \""
-              + table.name()
-              + "\"; split the statement");
-    }
-    return Arrays.asList(selected);
-  }
-
-  /**
-   * Fails with 40001 unless the statement affects {@code expectedRowCount} rows, or that is
-   * negative.
-   */
-  void checkRowCount(long expectedRowCount) {
-    if (expectedRowCount >= 0 && expectedRowCount != affectedRowCount) {
-      throw new TermflowException(
-          SqlState.WRITE_CONFLICT,
-          "could not serialize access to table \""
-              + table.name()
-              + "\" due to a concurrent write: the statement reported "
-              + expectedRowCount
-              + " rows, but would now affect "
-              + affectedRowCount);
-    }
-  }
-
-  /** Adds the changes of a statement that saw these ones. */
-  void addChanges(ChangeSet later) {
-    for (Value[] row : later.removed) {
-      if (!added.remove(row)) {
-        removed.add(row);
+    var distinctKeys = new TreeSet<byte[]>(order);
+    keys.forEach(key -> distinctKeys.add(codec.packKey(key)));
+    List<byte[]> matches = new ArrayList<>();
+    long byteCount = 0;
+    for (byte[] key : distinctKeys) {
+      if (rows.findPackedRow(key) instanceof byte[] row) {
+        matches.add(row);
+        byteCount += row.length;
+      }
+      if (byteCount >= MAX_BATCH_BYTES || key == distinctKeys.last()) {
+        consumer.accept(matches);
+        matches = new ArrayList<>();
+        byteCount = 0;
       }
     }
-    added.addAll(later.added);
-    affectedRowCount += later.affectedRowCount;
-    returnedRows = later.returnedRows;
   }
 
-  void applyChanges() {
-    removed.forEach(rows::removeRow);
-    added.forEach(rows::addRow);
+  /**
+   * Passes the packed result of {@code values}, if there are any, for each row of {@code input}.
+   */
+  private void computeRows(
+      List<CompiledExpression> values, Batch input, Consumer<byte[]> consumer) {
+    if (values.isEmpty()) {
+      return;
+    }
+    evaluator.computeSlices(
+        values,
+        input,
+        slice -> {
+          int nullRow = findNullViolation(slice);
+          for (int index = 0; index < slice.rowCount(); index++) {
+            if (index == nullRow) {
+              throw createNullError(slice, index);
+            }
+            consumer.accept(codec.packRow(slice, index, scratch));
+          }
+        });
   }
 
-  void revertChanges() {
-    added.forEach(rows::removeRow);
-    removed.forEach(rows::addRow);
+  private void forEachRow(Batch batch, RowHandler handler) {
+    int groupSize = Math.min(batch.rowCount(), Prefetcher.MAX_KEY_COUNT);
+    byte[][] packed = new byte[groupSize][];
+    long[] prefixes = new long[groupSize];
+    for (int start = 0; start < batch.rowCount(); start += groupSize) {
+      int count = Math.min(groupSize, batch.rowCount() - start);
+      for (int index = 0; index < count; index++) {
+        packed[index] = codec.packRow(batch, start + index, scratch);
+        prefixes[index] = order.computePrefix(packed[index]);
+      }
+      rows.getTree().prefetchRows(prefixes, count);
+      for (int index = 0; index < count; index++) {
+        handler.handleRow(
+            start + index, packed[index], rows.obtainChange(prefixes[index], packed[index]));
+      }
+    }
   }
 
-  /** Drops the pairs that replace a row by identical values. */
-  void removeUnchangedRows() {
-    added.removeIf(row -> Arrays.equals(row, rows.findRow(row)) && removed.remove(row));
+  /**
+   * Inserts one batch. It evaluates ON CONFLICT for many rows at once, where none affects another.
+   */
+  private final class Insertion {
+    private final Batch input;
+    private final @Nullable ConflictAction onConflict;
+    private final boolean canChangeKeys;
+    private final int nullRow;
+
+    /** The conflicts that are not updated yet: their input rows, changes and affected rows. */
+    private final int[] inputRows;
+
+    private final List<RowChange> conflicts = new ArrayList<>();
+    private final int[] affectedIndexes;
+    private long conflictBytes;
+
+    Insertion(Batch input, @Nullable ConflictAction onConflict) {
+      this.input = input;
+      this.onConflict = onConflict;
+      canChangeKeys = onConflict != null && canChangeKeys(onConflict.newValues());
+      nullRow = findNullViolation(input);
+      inputRows = new int[input.rowCount()];
+      affectedIndexes = new int[input.rowCount()];
+    }
+
+    void insertRows() {
+      forEachRow(input, this::insertRow);
+      updateConflicts();
+    }
+
+    private void insertRow(int index, byte[] row, RowChange found) {
+      RowChange change = found;
+      if (index == nullRow || change.getStepNumber() == -stepNumber) {
+        updateConflicts();
+        change = rows.obtainChange(row);
+      }
+      if (index == nullRow) {
+        throw createNullError(input, index);
+      }
+      byte[] existing = change.getNewRow();
+      if (onConflict == null || existing == null) {
+        addRow(change, row);
+        affectedRows.add(row);
+      } else if (onConflict.newValues().isEmpty()) {
+        rows.releaseIfUnchanged(change);
+      } else if (change.getStepNumber() == stepNumber) {
+        updateConflicts();
+        throw new TermflowException(
+            SqlState.CARDINALITY_VIOLATION,
+            "ON CONFLICT DO UPDATE command cannot affect row a second time: key "
+                + formatKey(row)
+                + " of table \""
+                + table.name()
+                + "\"");
+      } else {
+        // A negative number marks the key until its conflict is updated.
+        change.setStepNumber(-stepNumber);
+        inputRows[conflicts.size()] = index;
+        affectedIndexes[conflicts.size()] = affectedRows.size();
+        conflicts.add(change);
+        affectedRows.add(UNAFFECTED);
+        conflictBytes += existing.length;
+        if (canChangeKeys || conflictBytes >= MAX_BATCH_BYTES) {
+          updateConflicts();
+        }
+      }
+    }
+
+    private void updateConflicts() {
+      if (conflicts.isEmpty() || onConflict == null) {
+        return;
+      }
+      List<byte[]> oldRows = new ArrayList<>(conflicts.size());
+      conflicts.forEach(change -> oldRows.add(requireNonNull(change.getNewRow())));
+      List<Vector> columns = new ArrayList<>(codec.unpackRows(oldRows, 1).columns());
+      columns.addAll(input.gather(inputRows, conflicts.size()).columns());
+      var pairs = new Batch(conflicts.size(), columns, null);
+      int[] selected = evaluator.selectRows(evaluator.compileFilter(onConflict.filter()), pairs);
+      var remaining = IntStream.of(selected).iterator();
+      computeRows(
+          evaluator.compileValues(onConflict.newValues()),
+          selected.length == pairs.rowCount() ? pairs : pairs.gather(selected, selected.length),
+          row -> {
+            int conflict = remaining.nextInt();
+            RowChange change = conflicts.get(conflict);
+            checkGrowth(oldRows.get(conflict), row);
+            rows.setRow(change, null);
+            addRow(canChangeKeys ? rows.obtainChange(row) : change, row);
+            affectedRows.set(affectedIndexes[conflict], row);
+          });
+      if (selected.length < conflicts.size()) {
+        affectedRows
+            .subList(affectedIndexes[0], affectedRows.size())
+            .removeIf(row -> row == UNAFFECTED);
+      }
+      for (RowChange change : conflicts) {
+        if (change.getStepNumber() == -stepNumber) {
+          change.setStepNumber(0);
+          rows.releaseIfUnchanged(change);
+        }
+      }
+      conflicts.clear();
+      conflictBytes = 0;
+    }
   }
 
-  private void addRow(Value[] row) {
-    checkNotNull(row);
-    if ((rows.findRow(row) != null && !removed.contains(row)) || !added.add(row)) {
+  /** Returns false if each key column gets its value from the existing or the excluded row. */
+  private boolean canChangeKeys(List<Expression> newValues) {
+    return !newValues.isEmpty()
+        && !table.primaryKey().stream()
+            .allMatch(
+                column ->
+                    newValues.get(column) instanceof Expression.Column source
+                        && source.index() % newValues.size() == column);
+  }
+
+  private void addRow(RowChange change, byte[] row) {
+    if (change.getNewRow() != null) {
       throw new TermflowException(
           SqlState.UNIQUE_VIOLATION,
           "duplicate key value violates unique constraint \""
@@ -351,12 +328,14 @@ final class ChangeSet {
               + formatKey(row)
               + " already exists");
     }
+    change.setStepNumber(stepNumber);
+    rows.setRow(change, row);
   }
 
   /** A frontend bounds an inserted row, but only the log knows the size of an updated one. */
-  private void checkGrowth(Value[] oldRow, Value[] newRow) {
-    long rowBytes = KeyedRows.estimateBytes(newRow);
-    if (rowBytes > LogLimits.MAX_ROW_BYTES && rowBytes > KeyedRows.estimateBytes(oldRow)) {
+  private void checkGrowth(byte[] oldRow, byte[] newRow) {
+    long rowBytes = RowCodec.estimateBytes(newRow);
+    if (rowBytes > LogLimits.MAX_ROW_BYTES && newRow.length > codec.extendRow(oldRow).length) {
       throw new TermflowException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "the row with key "
@@ -370,53 +349,50 @@ final class ChangeSet {
     }
   }
 
-  private void checkNotNull(Value[] row) {
-    for (int column = 0; column < row.length; column++) {
-      if (row[column].isNull()
-          && (table.columns().get(column).isNotNull() || table.primaryKey().contains(column))) {
-        throw new TermflowException(
-            SqlState.NOT_NULL_VIOLATION,
-            "null value in column \""
-                + table.columns().get(column).name()
-                + "\" of relation \""
-                + table.name()
-                + "\" violates not-null constraint");
+  /** Returns the first row of {@code batch} that violates NOT NULL, or -1. */
+  private int findNullViolation(Batch batch) {
+    int endRow = batch.rowCount();
+    for (int column = 0; column < batch.columns().size(); column++) {
+      boolean[] nulls = batch.getColumn(column).nulls();
+      if (nulls != null && isNotNull(column)) {
+        for (int row = 0; row < endRow; row++) {
+          endRow = nulls[row] ? row : endRow;
+        }
       }
     }
+    return endRow < batch.rowCount() ? endRow : -1;
   }
 
-  private String formatKey(Value[] row) {
+  private boolean isNotNull(int column) {
+    return table.columns().get(column).isNotNull() || table.primaryKey().contains(column);
+  }
+
+  private TermflowException createNullError(Batch batch, int row) {
+    int column = 0;
+    while (!isNotNull(column) || !batch.getColumn(column).isNull(row)) {
+      column++;
+    }
+    return new TermflowException(
+        SqlState.NOT_NULL_VIOLATION,
+        "null value in column \""
+            + table.columns().get(column).name()
+            + "\" of relation \""
+            + table.name()
+            + "\" violates not-null constraint");
+  }
+
+  private String formatKey(byte[] packedRow) {
+    Value[] row = codec.unpackRow(packedRow);
     StringJoiner names = new StringJoiner(", ", "(", ")");
     StringJoiner values = new StringJoiner(", ", "(", ")");
     for (int column : table.primaryKey()) {
       names.add(table.columns().get(column).name());
       String text =
-          ValueFormat.create(table.columns().get(column).type(), zone).formatValue(row[column]);
+          ValueFormat.create(table.columns().get(column).type(), evaluator.getZone())
+              .formatValue(row[column]);
       values.add(
           text.length() <= MAX_SHOWN_LENGTH ? text : text.substring(0, MAX_SHOWN_LENGTH) + "...");
     }
     return names + "=" + values;
-  }
-
-  private @Nullable CompiledPredicate compileFilter(@Nullable Expression filter) {
-    return filter == null ? null : ExpressionCompiler.compilePredicate(filter, zone);
-  }
-
-  private List<CompiledExpression> compileValues(List<Expression> values) {
-    return values.stream().map(value -> ExpressionCompiler.compile(value, zone)).toList();
-  }
-
-  private Value[] reserveRow(Value[] row) {
-    memory.reserveBytes(KeyedRows.estimateBytes(row));
-    return row;
-  }
-
-  private int selectRows(CompiledPredicate predicate, Batch input, int[] selectedRows) {
-    return TemporaryMemory.runStep(
-        memory::reserveBytes, () -> predicate.selectRows(input, 0, selectedRows));
-  }
-
-  private Batch computeSlice(SlicedProjection slices) {
-    return TemporaryMemory.runStep(memory::reserveBytes, slices::computeSlice);
   }
 }

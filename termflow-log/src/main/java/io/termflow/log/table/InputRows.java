@@ -5,6 +5,7 @@ import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Value;
 import io.termflow.protocol.message.LogMessage.EncodedBatch;
 import io.termflow.protocol.model.Relation;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -21,16 +22,25 @@ final class InputRows {
     this.table = table;
   }
 
+  static Value[] copyRow(Batch batch, int row) {
+    Value[] values = new Value[batch.columns().size()];
+    Arrays.setAll(values, column -> batch.getColumn(column).getValue(row));
+    return values;
+  }
+
   /** Passes the next {@code maxRowCount} rows, or all that are left, to {@code consumer}. */
-  void takeRows(long maxRowCount, Consumer<Value[]> consumer) {
-    for (long count = 0; count < maxRowCount && hasRow(); count++) {
-      consumer.accept(takeRow());
+  void takeBatches(long maxRowCount, Consumer<Batch> consumer) {
+    for (long remainingCount = maxRowCount; remainingCount > 0 && hasRow(); ) {
+      int startRow = nextRow;
+      nextRow += (int) Math.min(remainingCount, batch.rowCount() - nextRow);
+      remainingCount -= nextRow - startRow;
+      consumer.accept(batch.slice(startRow, nextRow));
     }
   }
 
   Value[] takeRow() {
     Checks.checkState(hasRow(), "the write has fewer rows than its changes need");
-    return KeyedRows.copyRow(batch.columns(), nextRow++);
+    return copyRow(batch, nextRow++);
   }
 
   private boolean hasRow() {

@@ -3,7 +3,7 @@ package io.termflow.log.table;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Value;
-import io.termflow.log.limits.StatementMemory;
+import io.termflow.log.index.PendingRows;
 import io.termflow.log.merge.ChangeMerger;
 import io.termflow.log.merge.RowSweep;
 import io.termflow.log.merge.TableCheck;
@@ -16,28 +16,29 @@ import io.termflow.protocol.message.LogMessage.ReturnedRows;
 import io.termflow.protocol.message.LogMessage.SourceMutation;
 import io.termflow.protocol.message.LogMessage.StoreState;
 import io.termflow.protocol.message.LogMessage.SweepRows;
+import io.termflow.protocol.model.Relation;
 import java.util.List;
 
 /** Computes what a {@link SourceMutation} changes in a table's rows and state. */
 final class MergeExecution {
   private static final long MAX_CHECK_BYTES = 8 << 20;
 
-  private final KeyedRows table;
+  private final Relation.Table table;
   private final PendingRows rows;
   private final PendingRows state;
 
-  MergeExecution(KeyedRows rows, KeyedRows state, StatementMemory memory) {
-    table = rows;
-    this.rows = new PendingRows(rows, memory);
-    this.state = new PendingRows(state, memory);
+  MergeExecution(PendingRows rows, PendingRows state) {
+    table = rows.getCodec().getTable();
+    this.rows = rows;
+    this.state = state;
   }
 
-  List<RowChanges> listChanges() {
-    return List.of(rows.getChanges(), state.getChanges());
+  List<PendingRows> listChanges() {
+    return List.of(rows, state);
   }
 
   private long getReservedBytes() {
-    return rows.getReservedBytes() + state.getReservedBytes();
+    return rows.getUsedBytes() + state.getUsedBytes();
   }
 
   /** Returns the problems, each as {@link MergeProblem#toRow}. */
@@ -45,16 +46,12 @@ final class MergeExecution {
     List<MergeProblem> problems =
         switch (mutation) {
           case MergeChanges merge ->
-              ChangeMerger.mergeChanges(table.getTable(), rows, state, merge, input::takeRow);
+              ChangeMerger.mergeChanges(table, rows, state, merge, input::takeRow);
           case MergeUpserts merge ->
-              UpsertMerger.mergeUpserts(table.getTable(), rows, state, merge, input::takeRow);
+              UpsertMerger.mergeUpserts(table, rows, state, merge, input::takeRow);
           case CheckChanges check ->
               TableCheck.checkTable(
-                  table.getTable(),
-                  rows,
-                  state,
-                  check,
-                  () -> getReservedBytes() >= MAX_CHECK_BYTES);
+                  table, rows, state, check, () -> getReservedBytes() >= MAX_CHECK_BYTES);
           case StoreState store -> storeState(store);
           case SweepRows _ ->
               throw new TermflowException(
@@ -65,12 +62,12 @@ final class MergeExecution {
 
   /** Advances {@code sweep} until its changes have {@code stepBytes}, or it is complete. */
   void runSweep(RowSweep sweep, long stepBytes) {
-    sweep.runStep(table.getTable(), rows, state, () -> getReservedBytes() >= stepBytes);
+    sweep.runStep(table, rows, state, () -> getReservedBytes() >= stepBytes);
   }
 
   private List<MergeProblem> storeState(StoreState store) {
     for (int index = 0; index < store.rows().rowCount(); index++) {
-      Value[] row = KeyedRows.copyRow(store.rows().columns(), index);
+      Value[] row = InputRows.copyRow(store.rows(), index);
       if (store.isDeletion()) {
         state.removeRow(row);
       } else {

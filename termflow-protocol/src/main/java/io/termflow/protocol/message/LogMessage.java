@@ -627,6 +627,28 @@ public sealed interface LogMessage extends Message {
 
   record CacheDecision(boolean shouldUseCache) implements LogMessage {}
 
+  /** To the leader; linearizable. Reads a table with a primary key through its index. */
+  record ReadIndex(Relation.Table table, List<IndexRead> reads)
+      implements LogMessage, Request<IndexResults> {}
+
+  /**
+   * Reads {@code columns} of the rows with {@code keys}, or if {@code firstRowCount} is positive,
+   * of up to that many rows with the lowest keys.
+   */
+  record IndexRead(List<List<Value>> keys, int firstRowCount, List<Integer> columns) {}
+
+  /**
+   * @param range ends where the table has the rows; null if the index cannot serve reads now
+   * @param results of the first reads, and at least of one
+   */
+  record IndexResults(@Nullable PartitionRange range, List<IndexResult> results)
+      implements LogMessage {
+    public static final IndexResults UNAVAILABLE = new IndexResults(null, List.of());
+  }
+
+  /** {@code isComplete} if the rows are all that have the keys, or all of the table. */
+  record IndexResult(List<EncodedBatch> rows, boolean isComplete) {}
+
   /** To the leader; linearizable. */
   record GetLogOffsets(List<Long> tableIds, List<Integer> partitionCounts)
       implements LogMessage, Request<LogOffsets> {}

@@ -1,31 +1,50 @@
 package io.termflow.protocol.message;
 
+import io.termflow.core.SqlState;
 import io.termflow.protocol.message.LogMessage.StatementOutcome;
 import java.util.AbstractList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.RandomAccess;
-import java.util.stream.IntStream;
 
-/** An immutable list that stores a successful outcome with a small row count in one byte. */
+/**
+ * An immutable list that stores each outcome in the bytes that the largest row count needs, and in
+ * two more if any statement has failed.
+ */
 public final class PackedOutcomes extends AbstractList<StatementOutcome> implements RandomAccess {
   private static final int MIN_PACKED_COUNT = 4;
-  private static final byte UNPACKED = -1;
+  private static final SqlState[] ERRORS = SqlState.values();
 
+  private final int outcomeCount;
+  private final int rowCountWidth;
+
+  /** In little-endian order. */
   private final byte[] rowCounts;
-  private final int[] unpackedIndexes;
-  private final List<StatementOutcome> unpackedOutcomes;
+
+  /** The ordinal of each error plus 1, or 0. It is empty if there is no error. */
+  private final char[] errors;
 
   private PackedOutcomes(List<StatementOutcome> outcomes) {
-    byte[] counts = new byte[outcomes.size()];
-    for (int index = 0; index < counts.length; index++) {
-      StatementOutcome outcome = outcomes.get(index);
-      counts[index] = isPackable(outcome) ? (byte) outcome.rowCount() : UNPACKED;
+    outcomeCount = outcomes.size();
+    long usedBits = 0;
+    boolean hasError = false;
+    for (StatementOutcome outcome : outcomes) {
+      usedBits |= outcome.rowCount();
+      hasError |= outcome.error() != null;
     }
-    rowCounts = counts;
-    unpackedIndexes =
-        IntStream.range(0, counts.length).filter(index -> counts[index] == UNPACKED).toArray();
-    unpackedOutcomes = Arrays.stream(unpackedIndexes).mapToObj(outcomes::get).toList();
+    rowCountWidth = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(usedBits), Byte.SIZE);
+    rowCounts = new byte[rowCountWidth * outcomeCount];
+    errors = new char[hasError ? outcomeCount : 0];
+    for (int index = 0; index < outcomeCount; index++) {
+      StatementOutcome outcome = outcomes.get(index);
+      for (int digit = 0; digit < rowCountWidth; digit++) {
+        rowCounts[rowCountWidth * index + digit] =
+            (byte) (outcome.rowCount() >> (Byte.SIZE * digit));
+      }
+      if (outcome.error() instanceof SqlState error) {
+        errors[index] = (char) (1 + error.ordinal());
+      }
+    }
   }
 
   /** Returns a list that equals {@code outcomes}. */
@@ -35,21 +54,26 @@ public final class PackedOutcomes extends AbstractList<StatementOutcome> impleme
         : new PackedOutcomes(outcomes);
   }
 
-  private static boolean isPackable(StatementOutcome outcome) {
-    return outcome.error() == null
-        && outcome.rowCount() >= 0
-        && outcome.rowCount() <= Byte.MAX_VALUE;
+  /** Returns the size of the result of {@link #packOutcomes}; 0 for a few outcomes. */
+  public static long countPackedBytes(List<StatementOutcome> outcomes) {
+    return packOutcomes(outcomes) instanceof PackedOutcomes packed
+        ? packed.rowCounts.length + (long) Character.BYTES * packed.errors.length
+        : 0;
   }
 
   @Override
   public StatementOutcome get(int index) {
-    return rowCounts[index] == UNPACKED
-        ? unpackedOutcomes.get(Arrays.binarySearch(unpackedIndexes, index))
-        : new StatementOutcome(rowCounts[index], null);
+    Objects.checkIndex(index, outcomeCount);
+    long rowCount = 0;
+    for (int digit = 0; digit < rowCountWidth; digit++) {
+      rowCount |= (rowCounts[rowCountWidth * index + digit] & 0xFFL) << (Byte.SIZE * digit);
+    }
+    int error = errors.length == 0 ? 0 : errors[index];
+    return new StatementOutcome(rowCount, error == 0 ? null : ERRORS[error - 1]);
   }
 
   @Override
   public int size() {
-    return rowCounts.length;
+    return outcomeCount;
   }
 }
