@@ -8,6 +8,7 @@ import io.termflow.consensus.GroupSeed;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.budget.Budget;
+import io.termflow.log.index.TableIndexes;
 import io.termflow.log.limits.LogLimits;
 import io.termflow.log.limits.StatementMemory;
 import io.termflow.log.scan.FetchService;
@@ -126,6 +127,11 @@ public final class LogNode {
             LogReplica.Witness.NONE,
             new GroupAssignment(false));
     return serveReplica(environment, loop, consensus, replica, limits);
+  }
+
+  /** Returns the memory that the indexes of tables with a primary key use now. */
+  public static long getIndexBytes(NodeEnvironment environment) {
+    return environment.getMemoryBudget().getUsedBytes(TableIndexes.MEMORY_CONSUMER);
   }
 
   private static Address serveReplica(

@@ -42,7 +42,10 @@ public final class NodeMain {
       haltOnUnhandledOutOfMemory(environment);
       switch (config.role()) {
         case COORDINATOR -> CoordinatorNode.start(environment, createConsensus()).startWarmUp();
-        case LOG -> LogNode.start(environment, createConsensus());
+        case LOG -> {
+          LogNode.start(environment, createConsensus());
+          SoftHeapLimit.startAdjusting(() -> LogNode.getIndexBytes(environment));
+        }
         case WORKER -> WorkerNode.start(environment);
         case FRONTEND -> FrontendNode.start(environment);
       }

@@ -29,7 +29,7 @@ final class PageCache {
     guaranteedBytes = limits.keyedTableBytes();
     maxBytes = limits.getMaxKeyedTableBytes();
     excessBytes = -guaranteedBytes;
-    reservation = budget.createReservation("keyed_tables");
+    reservation = budget.createReservation(TableIndexes.MEMORY_CONSUMER);
     budget.addReclaimer(this::reclaimBytes);
   }
 

@@ -20,6 +20,9 @@ import org.slf4j.LoggerFactory;
 
 /** The indexes of one log server, and their files. */
 public final class TableIndexes {
+  /** The name of the pages in the memory budget. */
+  public static final String MEMORY_CONSUMER = "keyed_tables";
+
   private static final Logger LOGGER = LoggerFactory.getLogger(TableIndexes.class);
   private static final String PAGE_DIRECTORY = "pages";
   private static final String CHECKPOINT_DIRECTORY = "indexes";
