@@ -53,6 +53,7 @@ attempts. Its figures are those of the code at that time. [docs/](../docs) descr
 - [TLS without the optimizing compiler](native-tls.md)
 - [The log's fetch path](log-fetch-path.md)
 - [Removing rows under readers that have only an offset](log-compaction-and-retention.md)
+- [The index of a table with a primary key](keyed-table-index.md)
 - [Log groups, and the first runs on separate machines](log-groups.md)
 - [Distributing the log to the workers](log-fan-out.md)
 

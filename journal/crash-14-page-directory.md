@@ -12,8 +12,9 @@ An independent tester of client histories found it.
 of the same size then could not restore a backup, that a query of two small writes committed only the first, and that 300 small tables
 bypassed the limit. Those effects are worse than the exit, so the limit was undone.
 
-**Remaining.** Long keys that differ only at their end still fill the heap. The directory must be paged to disk.
+**Fix.** The [index](keyed-table-index.md) is a B+ tree whose branches are pages like its leaves. They count in the same budget, and are
+evicted by the same clock. Only the map of the file's blocks stays in memory, with about 4 bits per 4 KiB.
 
 **Tests.** `page_directory_exhausts_log_heap.py` in `reproductions/log/`. `RetainedMemoryTest.findsCompositeKeysThroughTruncatedSeparators`
 checks the lookups, and also passes without the fix.
-`common_key_prefixes_fill_log_heap.py` is an expected failure.
+`common_key_prefixes_fill_log_heap.py` has keys that differ only at their end, and `RowTreeTest` bounds the memory of such a tree.

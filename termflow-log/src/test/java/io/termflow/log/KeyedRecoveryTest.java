@@ -65,6 +65,23 @@ class KeyedRecoveryTest {
   }
 
   @Test
+  void statementsBehindARefusedOneDoNotKeepItsChanges() {
+    log = new SimulatedLog(1, 3);
+    storeRows(0, 200, 100);
+    listFollowers().forEach(follower -> setFreeBytes(follower, 200 << 10));
+    CompletableFuture<WriteResult> refused = startUpdate(200, 1);
+    var delete =
+        new DeleteRows(ScanTest.compare("=", new Expression.Column(2, DataType.BIGINT), 1), "UTC");
+    CompletableFuture<WriteResult> deletion = log.client.write(TABLE, delete, null);
+    CompletableFuture<WriteResult> small = startUpdate(2, 2);
+    assertEquals(SqlState.DISK_FULL, log.awaitError(refused));
+    assertEquals(0, log.await(deletion).rowCount());
+    assertEquals(2, log.await(small).rowCount());
+    updateRows(2, 2);
+    assertContent();
+  }
+
+  @Test
   void statementWhoseEntryIsTooLargeLeavesTheIndex() {
     log = new SimulatedLog(1, 3);
     storeRows(0, 2, 10);

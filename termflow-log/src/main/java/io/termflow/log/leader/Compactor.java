@@ -99,7 +99,10 @@ final class Compactor {
         .thenCompose(
             _ ->
                 compaction.copy.isComplete()
-                    ? compaction.commitBase(rows, committer).thenApply(Optional::of)
+                    ? queue
+                        .awaitSubmissions()
+                        .thenCompose(_ -> compaction.commitBase(rows, committer))
+                        .thenApply(Optional::of)
                     : CompletableFuture.completedFuture(Optional.<CompletableFuture<Done>>empty()))
         .exceptionally(
             failure -> {

@@ -30,6 +30,7 @@ import io.termflow.protocol.message.Message.Done;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.WriteDigest;
 import io.termflow.protocol.runtime.EventLoop;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -62,6 +63,12 @@ final class StatementWriter {
     Submission(CompletableFuture<Done> applied) {
       this(applied, null);
     }
+  }
+
+  /** Runs {@code commit} once its rows are {@code stored}, and when it is its turn. */
+  private interface CommitOrder {
+    CompletableFuture<Submission> submitAfter(
+        CompletableFuture<?> stored, Supplier<Submission> commit);
   }
 
   private final EventLoop loop;
@@ -180,7 +187,11 @@ final class StatementWriter {
               ? id.rowCount()
               : statement.rowCount();
       diskReservation.accept(EncodedBatches.countBytes(statement.input()));
-      submitted = submitRows(statement, new KeyedTable.Outcome(statement.input(), rowCount));
+      submitted =
+          submitRows(
+              statement,
+              new KeyedTable.Outcome(statement.input(), rowCount),
+              (stored, commit) -> stored.thenApply(_ -> commit.get()));
     } else if (statement.request().mutation() instanceof SweepRows sweep) {
       submitted = enqueueSweep(statement, sweep);
     } else {
@@ -360,15 +371,17 @@ final class StatementWriter {
   private CompletableFuture<Submission> enqueueKeyedStatement(
       Statement statement, LongConsumer diskReservation) {
     TableQueue queue = obtainQueue(statement.getTable().id());
-    return queue.enqueueOperation(
-        () ->
-            executeKeyedStatement(queue, statement, diskReservation, true)
-                .handle(
-                    (outcome, failure) ->
-                        failure == null
-                            ? submitChanges(queue, statement, outcome)
-                            : submitFailure(failure))
-                .thenCompose(submission -> submission));
+    return queue
+        .enqueueStatement(
+            () ->
+                executeKeyedStatement(queue, statement, diskReservation, true)
+                    .handle(
+                        (outcome, failure) ->
+                            failure == null
+                                ? submitChanges(queue, statement, outcome)
+                                : CompletableFuture.completedFuture(submitFailure(queue, failure)))
+                    .thenCompose(submission -> submission))
+        .thenCompose(submission -> submission);
   }
 
   private CompletableFuture<Submission> enqueueSweep(Statement statement, SweepRows sweep) {
@@ -396,7 +409,8 @@ final class StatementWriter {
                                     .applied()))
                 .thenApply(Submission::new)
                 .exceptionallyCompose(
-                    failure -> queue.discardTable().thenCompose(_ -> submitFailure(failure))));
+                    failure ->
+                        queue.discardTable().thenCompose(_ -> submitFailure(queue, failure))));
   }
 
   /** A damaged page closes the table, so the statement can succeed after another load. */
@@ -424,8 +438,11 @@ final class StatementWriter {
                     : CompletableFuture.failedFuture(failure));
   }
 
-  /** The index already has the changes, so it is discarded if they do not reach the appender. */
-  private CompletableFuture<Submission> submitChanges(
+  /**
+   * Completes when the table's next statement can run, with the submission of this one. The index
+   * already has its changes, and is reverted if they do not reach the appender.
+   */
+  private CompletableFuture<CompletableFuture<Submission>> submitChanges(
       TableQueue queue, Statement statement, KeyedTable.Outcome outcome) {
     return compactor
         .compactWithStatement(
@@ -433,64 +450,72 @@ final class StatementWriter {
             outcome.rows(),
             (blocks, baseRowCount) ->
                 submitCommit(statement, outcome, new byte[0], blocks, baseRowCount).applied())
-        .thenCompose(
+        .thenApply(
             applied ->
-                applied.isPresent()
-                    ? CompletableFuture.completedFuture(new Submission(applied.get()))
-                    : submitRows(statement, outcome))
-        .thenApply(submission -> new Submission(submission.applied(), outcome.returned()))
-        .exceptionallyCompose(
-            failure ->
-                queue.discardTable().thenCompose(_ -> CompletableFuture.failedFuture(failure)));
+                (applied.isPresent()
+                        ? CompletableFuture.completedFuture(new Submission(applied.get()))
+                        : submitRows(statement, outcome, queue::submitInOrder))
+                    .thenApply(
+                        submission -> new Submission(submission.applied(), outcome.returned())));
   }
 
   /** An error can depend on uncommitted rows, so it is reported only once those are committed. */
-  private CompletableFuture<Submission> submitFailure(Throwable failure) {
+  private CompletableFuture<Submission> submitFailure(TableQueue queue, Throwable failure) {
     if (TermflowException.from(failure).getSqlState() == SqlState.DISK_FULL) {
       // An entry for each refusal would use up the reserve.
       return CompletableFuture.completedFuture(
           new Submission(CompletableFuture.failedFuture(failure)));
     }
-    return CompletableFuture.completedFuture(
-        new Submission(
-            appender
-                .submitCommand(new LogCommand.NoOperation())
-                .thenCompose(_ -> CompletableFuture.failedFuture(failure))));
+    return queue.submitInOrder(
+        CompletableFuture.completedFuture(Message.DONE),
+        () ->
+            new Submission(
+                appender
+                    .submitCommand(new LogCommand.NoOperation())
+                    .thenCompose(_ -> CompletableFuture.failedFuture(failure))));
   }
 
-  /** The rows of a large statement are replicated first, and other statements commit meanwhile. */
+  /** The rows of a large statement are replicated first, and other statements run meanwhile. */
   private CompletableFuture<Submission> submitRows(
-      Statement statement, KeyedTable.Outcome outcome) {
+      Statement statement, KeyedTable.Outcome outcome, CommitOrder order) {
     if (EncodedBatches.countBytes(outcome.rows()) <= limits.maxInlineBytes()) {
-      return CompletableFuture.completedFuture(
-          submitCommit(
-              statement, outcome, EncodedBatches.encodePayload(outcome.rows()), List.of(), -1));
+      return order.submitAfter(
+          CompletableFuture.completedFuture(Message.DONE),
+          () ->
+              submitCommit(
+                  statement, outcome, EncodedBatches.encodePayload(outcome.rows()), List.of(), -1));
     }
-    return allocator.thenCompose(
-        files -> {
-          List<StoreBlock> blocks =
-              outcome.rows().stream()
-                  .map(rows -> files.allocateBlock(statement.getTable().id(), rows))
-                  .toList();
-          List<BlockAddress> addresses = blocks.stream().map(StoreBlock::address).toList();
-          return replicator
-              .replicateBlocks(blocks)
-              .thenApply(
-                  _ -> {
-                    Submission submission =
-                        submitCommit(statement, outcome, new byte[0], addresses, -1);
-                    var _ =
-                        submission.applied().thenRun(() -> addresses.forEach(files::markCommitted));
-                    return submission;
-                  })
-              .whenComplete(
-                  (_, failure) -> {
-                    if (failure != null) {
-                      addresses.forEach(files::discardBlock);
-                      addresses.forEach(replicator::discardBlock);
-                    }
-                  });
-        });
+    List<BlockAddress> addresses = new ArrayList<>();
+    CompletableFuture<?> stored =
+        allocator.thenCompose(
+            files -> {
+              List<StoreBlock> blocks =
+                  outcome.rows().stream()
+                      .map(rows -> files.allocateBlock(statement.getTable().id(), rows))
+                      .toList();
+              blocks.forEach(block -> addresses.add(block.address()));
+              return replicator.replicateBlocks(blocks);
+            });
+    return order
+        .submitAfter(
+            stored,
+            () -> {
+              Submission submission = submitCommit(statement, outcome, new byte[0], addresses, -1);
+              var _ =
+                  submission
+                      .applied()
+                      .thenRun(() -> addresses.forEach(allocator.join()::markCommitted));
+              return submission;
+            })
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                for (BlockAddress address : addresses) {
+                  allocator.join().discardBlock(address);
+                  replicator.discardBlock(address);
+                }
+              }
+            });
   }
 
   private Submission submitCommit(

@@ -1,5 +1,6 @@
 package io.termflow.log.leader;
 
+import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.log.index.IndexWriter;
 import io.termflow.log.index.TableIndex;
@@ -36,6 +37,10 @@ final class TableQueue {
   private final TableIndexes indexes;
   private final PartitionId partition;
   private CompletableFuture<?> lastOperation = CompletableFuture.completedFuture(Message.DONE);
+
+  /** Completes when the latest statement is submitted, with the application of its entry. */
+  private CompletableFuture<CompletableFuture<Done>> lastSubmission = createSubmitted();
+
   private @Nullable KeyedTable table;
   private boolean isRemoved;
   private boolean isMarked;
@@ -59,11 +64,19 @@ final class TableQueue {
   }
 
   /**
-   * Runs {@code operation} after the earlier ones have ended. Before it ends, it must submit its
-   * changes of the index to the appender, or call {@link #discardTable}.
+   * Runs {@code operation} after the earlier ones have ended and submitted their changes. Before it
+   * ends, it must submit its changes of the index to the appender, or call {@link #discardTable}.
    */
   <T> CompletableFuture<T> enqueueOperation(Supplier<CompletableFuture<T>> operation) {
-    CompletableFuture<T> result = lastOperation.thenComposeAsync(_ -> operation.get(), loop);
+    return enqueueStatement(() -> finishSubmissions().thenCompose(_ -> operation.get()));
+  }
+
+  /**
+   * Like {@link #enqueueOperation}, but does not wait for submissions. {@code statement} submits
+   * through {@link #submitInOrder}, or after {@link #awaitSubmissions}.
+   */
+  <T> CompletableFuture<T> enqueueStatement(Supplier<CompletableFuture<T>> statement) {
+    CompletableFuture<T> result = lastOperation.thenComposeAsync(_ -> statement.get(), loop);
     lastOperation = result.handle((_, _) -> trackCommit());
     return result;
   }
@@ -82,6 +95,53 @@ final class TableQueue {
 
   @Nullable KeyedTable getTable() {
     return table;
+  }
+
+  /**
+   * Calls {@code submission} once {@code prerequisite} and the earlier submissions are complete.
+   * Later statements run meanwhile, on top of this one. If it fails they fail with 57P03, which
+   * clients retry, and the index is reverted.
+   */
+  <T> CompletableFuture<T> submitInOrder(
+      CompletableFuture<?> prerequisite, Supplier<T> submission) {
+    var applied = new CompletableFuture<CompletableFuture<Done>>();
+    CompletableFuture<?> earlier = awaitSubmissions();
+    lastSubmission = applied;
+    // The failure of an earlier statement comes first, because it can be the cause of this one's.
+    return prerequisite
+        .handle((_, _) -> Message.DONE)
+        .thenCompose(_ -> earlier)
+        .thenCompose(_ -> prerequisite)
+        .thenApply(_ -> submission.get())
+        .whenComplete(
+            (_, failure) -> {
+              CompletableFuture<Done> latest = appender.awaitCommands();
+              // The hop through the loop keeps the stack flat when many statements wait.
+              Runnable completion =
+                  () -> {
+                    if (failure == null) {
+                      applied.complete(latest);
+                    } else {
+                      applied.completeExceptionally(
+                          new TermflowException(
+                              SqlState.CANNOT_CONNECT_NOW,
+                              "an earlier statement on the table was not logged"));
+                    }
+                  };
+              if (lastSubmission == applied) {
+                completion.run();
+              } else {
+                loop.execute(completion);
+              }
+              if (failure != null) {
+                var _ = enqueueOperation(() -> CompletableFuture.completedFuture(Message.DONE));
+              }
+            });
+  }
+
+  /** Fails if an earlier statement, whose changes the index has, was not submitted. */
+  CompletableFuture<?> awaitSubmissions() {
+    return lastSubmission;
   }
 
   /** Reverts the uncommitted changes of the index. The next statement waits for the log. */
@@ -123,13 +183,16 @@ final class TableQueue {
 
   CompletableFuture<KeyedTable> loadTable(Relation.Table definition) {
     KeyedTable loaded = table;
-    if (loaded != null && !loaded.getIndex().isClosed()) {
+    if (loaded != null
+        && !loaded.getIndex().isClosed()
+        && !lastSubmission.isCompletedExceptionally()) {
       return loaded.isOlderThan(definition)
           ? loop.runBlocking(() -> loaded.updateDefinition(definition))
           : CompletableFuture.completedFuture(loaded);
     }
     // The index continues from the log, so the statements before this one must be applied.
-    return discardTable()
+    return finishSubmissions()
+        .thenCompose(_ -> discardTable())
         .thenCompose(_ -> markTable(definition))
         .thenCompose(_ -> openTable(definition, List.of()))
         .thenApply(
@@ -165,13 +228,34 @@ final class TableQueue {
             });
   }
 
-  /** Follows each operation, which has submitted its changes, and reports their commit. */
+  /**
+   * Waits for the submissions. If one has failed, it reverts the index, and lets later ones pass.
+   */
+  private CompletableFuture<Done> finishSubmissions() {
+    return lastSubmission
+        .thenApply(_ -> Message.DONE)
+        .exceptionallyCompose(
+            _ -> {
+              lastSubmission = createSubmitted();
+              return discardTable();
+            });
+  }
+
+  private static CompletableFuture<CompletableFuture<Done>> createSubmitted() {
+    return CompletableFuture.completedFuture(CompletableFuture.completedFuture(Message.DONE));
+  }
+
+  /** Follows each operation, and reports the commit of its changes to the index. */
   private Done trackCommit() {
     IndexWriter index = table == null ? null : table.getIndex();
     if (index != null && index.getEndOffset() > trackedOffset) {
       long offset = index.getEndOffset();
       trackedOffset = offset;
-      var _ = appender.awaitCommands().thenRun(() -> recordCommit(index, offset));
+      CompletableFuture<Done> applied =
+          lastSubmission.isDone() && !lastSubmission.isCompletedExceptionally()
+              ? appender.awaitCommands()
+              : lastSubmission.thenCompose(latest -> latest);
+      var _ = applied.thenRun(() -> recordCommit(index, offset));
     }
     return Message.DONE;
   }
