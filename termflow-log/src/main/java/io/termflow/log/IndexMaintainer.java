@@ -29,6 +29,10 @@ import org.slf4j.LoggerFactory;
 final class IndexMaintainer {
   private static final Logger LOGGER = LoggerFactory.getLogger(IndexMaintainer.class);
   private static final long CHECK_INTERVAL_MILLIS = 100;
+
+  /** Bounds the share of the main loop that the checks of thousands of tables take. */
+  private static final int CHECKED_INDEXES_PER_MILLI = 10;
+
   private static final int MAX_CONCURRENT_STEP_COUNT = 2;
   private static final long RETRY_MILLIS = 2_000;
 
@@ -53,7 +57,11 @@ final class IndexMaintainer {
   /** Those with a step that waits, runs or is delayed. */
   private final Set<TableIndex> busyIndexes = new HashSet<>();
 
+  /** Those that do not follow the log for now, because they did not fit on the disk. */
+  private final Set<TableIndex> suspendedIndexes = new HashSet<>();
+
   private final Map<TableIndex, Activity> activities = new HashMap<>();
+  private int checkedIndexCount;
   private int runningStepCount;
   private boolean hasCheckpoint;
 
@@ -77,18 +85,21 @@ final class IndexMaintainer {
    * Starts once {@code hasCaughtUp}. Until then, the state can lack the history of a checkpoint.
    */
   void startWhen(BooleanSupplier hasCaughtUp) {
-    loop.scheduleRepeating(
-        CHECK_INTERVAL_MILLIS,
+    loop.schedule(
+        Math.max(CHECK_INTERVAL_MILLIS, checkedIndexCount / CHECKED_INDEXES_PER_MILLI),
         () -> {
           if (hasCaughtUp.getAsBoolean()) {
             checkIndexes();
           }
+          startWhen(hasCaughtUp);
         });
   }
 
   private void checkIndexes() {
     boolean isDiskShort = diskSpace.isNearlyFull();
+    checkedIndexCount = 0;
     for (TableIndex index : indexes.getIndexes()) {
+      checkedIndexCount++;
       if (!index.hasWriter() && !busyIndexes.contains(index)) {
         discardIfUnneeded(index, isDiskShort);
       }
@@ -96,7 +107,11 @@ final class IndexMaintainer {
     for (IndexMarks.MarkedTable table : state.getIndexMarks().getTables()) {
       TableIndex index = indexes.obtainIndex(table.tableId());
       BooleanSupplier isBehind =
-          () -> index.isBehind() && !isSealed(index) && !needsDiskSpace(index);
+          () ->
+              index.isBehind()
+                  && !isSealed(index)
+                  && !needsDiskSpace(index)
+                  && !suspendedIndexes.contains(index);
       if (isBehind.getAsBoolean() && busyIndexes.add(index)) {
         waitingSteps.add(new Step(index, () -> index.followLog(table.key()), isBehind));
       }
@@ -123,9 +138,10 @@ final class IndexMaintainer {
     } else if (isDiskShort && index.hasFile() && !isSealed(index)) {
       LOGGER.warn("The index of table {} is deleted: the disk is short", index.getTableId());
       busyIndexes.add(index);
-      var _ =
-          loop.runBlocking(Executors.callable(index::discardIfUnused, Message.DONE))
-              .handle((_, _) -> delayIndex(index, SHORT_DISK_DELAY_MILLIS));
+      waitingSteps.add(new Step(index, index::discardIfUnused, () -> false));
+      if (suspendedIndexes.add(index)) {
+        loop.schedule(SHORT_DISK_DELAY_MILLIS, () -> suspendedIndexes.remove(index));
+      }
     }
   }
 
@@ -154,7 +170,7 @@ final class IndexMaintainer {
           },
           failure -> {
             reportFailure(step.index, failure);
-            delayIndex(step.index, RETRY_MILLIS);
+            loop.schedule(RETRY_MILLIS, () -> busyIndexes.remove(step.index));
             finishStep();
           });
     }
@@ -163,10 +179,6 @@ final class IndexMaintainer {
   private void finishStep() {
     runningStepCount--;
     startSteps();
-  }
-
-  private EventLoop.Timer delayIndex(TableIndex index, long delayMillis) {
-    return loop.schedule(delayMillis, () -> busyIndexes.remove(index));
   }
 
   private void startCheckpoint() {

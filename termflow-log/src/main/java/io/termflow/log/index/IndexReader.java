@@ -154,8 +154,8 @@ public final class IndexReader {
     List<byte[]> rows = new ArrayList<>(keys.size());
     long byteCount = 0;
     for (byte[] key : keys) {
-      var change = new RowChange(tree.getOrder().computePrefix(key), key);
-      byte[] row = findCommittedRow(tree, change, tree.findRow(change.prefix, key));
+      var change = tree.getOrder().createProbe(key);
+      byte[] row = findCommittedRow(tree, change, tree.findRow(change));
       if (row != null) {
         rows.add(row);
         byteCount += row.length;
@@ -177,9 +177,7 @@ public final class IndexReader {
         return createResult(rows, read, uncommitted.isEmpty());
       }
       cursor = next.getFirst();
-      byte[] row =
-          findCommittedRow(
-              tree, new RowChange(tree.getOrder().computePrefix(cursor), cursor), cursor);
+      byte[] row = findCommittedRow(tree, tree.getOrder().createProbe(cursor), cursor);
       byteCount += RowCodec.estimateBytes(row == null ? cursor : row);
       if (row != null && row.length <= MAX_READ_BYTES) {
         rows.add(row);

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class IndexWriter {
   /** Applying fewer changes finds their pages in the processor's cache, from the statement. */
-  private static final int MIN_PREFETCHED_COUNT = 2048;
+  private static final int MIN_SEARCHED_COUNT = 2048;
 
   /** {@code usage} is that before the statement. */
   record Statement(long endOffset, List<PendingRows> changes, LogUsage.Counts usage) {}
@@ -134,7 +134,7 @@ public final class IndexWriter {
                 rows.getTree(),
                 rows.getChanges(),
                 content.usage,
-                rows.getChanges().size() >= MIN_PREFETCHED_COUNT);
+                rows.getChanges().size() >= MIN_SEARCHED_COUNT);
           }
         });
     for (EncodedBatch batch : encoded) {
@@ -186,9 +186,9 @@ public final class IndexWriter {
       for (PendingRows rows : statement.changes) {
         for (RowChange change : rows.getChanges()) {
           if (change.oldRow == null) {
-            rows.getTree().removeRow(change.prefix, change.key);
+            rows.getTree().removeRow(change);
           } else {
-            rows.getTree().putRow(change.prefix, change.oldRow);
+            rows.getTree().putRow(change, change.oldRow);
           }
         }
       }

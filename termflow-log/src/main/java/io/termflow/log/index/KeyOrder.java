@@ -27,6 +27,11 @@ public final class KeyOrder implements Comparator<byte[]> {
     return compareKeys(left, 0, left.length, right);
   }
 
+  /** Returns a change without rows, by which to search for the key of {@code row}. */
+  public RowChange createProbe(byte[] row) {
+    return new RowChange(computePrefix(row), row);
+  }
+
   int compareChanges(RowChange left, RowChange right) {
     return left.prefix != right.prefix
         ? Long.compare(left.prefix, right.prefix)
@@ -54,7 +59,7 @@ public final class KeyOrder implements Comparator<byte[]> {
    * Returns a non-negative number that is less than that of another key only if the key is less. It
    * has the first bytes of an encoding of the key whose byte order is the SQL order.
    */
-  public long computePrefix(byte[] row) {
+  long computePrefix(byte[] row) {
     long prefix = 0;
     int bitCount = 0;
     int position = 0;

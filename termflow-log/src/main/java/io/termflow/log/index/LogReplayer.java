@@ -56,22 +56,20 @@ final class LogReplayer {
 
   /** Fails with XX001 unless each key has a row exactly if its change has an old one. */
   static void applyChanges(
-      RowTree tree, Iterable<RowChange> changes, LogUsage usage, boolean needsPrefetch) {
-    long[] prefixes = new long[needsPrefetch ? Prefetcher.MAX_KEY_COUNT : 0];
+      RowTree tree, Iterable<RowChange> changes, LogUsage usage, boolean needsSearch) {
+    RowChange[] group = new RowChange[needsSearch ? BatchSearch.MAX_KEY_COUNT : 0];
     var upcoming = changes.iterator();
-    int prefetchedCount = 0;
+    int locatedCount = 0;
     for (RowChange change : changes) {
-      if (needsPrefetch && prefetchedCount == 0) {
-        while (prefetchedCount < prefixes.length && upcoming.hasNext()) {
-          prefixes[prefetchedCount++] = upcoming.next().prefix;
+      if (needsSearch && locatedCount == 0) {
+        while (locatedCount < group.length && upcoming.hasNext()) {
+          group[locatedCount++] = upcoming.next();
         }
-        tree.prefetchRows(prefixes, prefetchedCount);
+        tree.locateRows(group, locatedCount);
       }
-      prefetchedCount--;
+      locatedCount--;
       boolean hadRow =
-          change.newRow == null
-              ? tree.removeRow(change.prefix, change.key)
-              : !tree.putRow(change.prefix, change.newRow);
+          change.newRow == null ? tree.removeRow(change) : !tree.putRow(change, change.newRow);
       if (hadRow != (change.oldRow != null)) {
         throw new TermflowException(
             SqlState.DATA_CORRUPTED,
@@ -96,12 +94,12 @@ final class LogReplayer {
     List<RowChange> changes = new ArrayList<>(added.size());
     List<RowChange> additions = new ArrayList<>(added.size());
     for (byte[] row : added) {
-      additions.add(createChange(row));
+      additions.add(tree.getOrder().createProbe(row));
       additions.getLast().newRow = row;
     }
     int index = 0;
     for (byte[] row : removed) {
-      RowChange removal = createChange(row);
+      RowChange removal = tree.getOrder().createProbe(row);
       int result = 1;
       while (index < additions.size()
           && (result = tree.getOrder().compareChanges(additions.get(index), removal)) < 0) {
@@ -119,9 +117,5 @@ final class LogReplayer {
     added.clear();
     bufferedBytes = 0;
     applyChanges(tree, changes, content.usage, changes.size() > 1);
-  }
-
-  private RowChange createChange(byte[] row) {
-    return new RowChange(tree.getOrder().computePrefix(row), row);
   }
 }

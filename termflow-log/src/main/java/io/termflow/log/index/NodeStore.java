@@ -60,8 +60,9 @@ final class NodeStore {
     return evictedCount == 0 && unwrittenNodes.isEmpty() && !cache.isFull();
   }
 
-  boolean hasPages() {
-    return root != null || rootAddress != null;
+  /** Returns false once {@code node} is evicted or deleted. */
+  boolean hasNode(Node node) {
+    return node.page.length > 0;
   }
 
   @Nullable Node findResidentRoot() {
@@ -249,8 +250,9 @@ final class NodeStore {
   private void removeNode(Node node) {
     node.unlinkNode();
     addResidentBytes(-estimateBytes(node.page));
-    // The queue of unwritten nodes can still have the node.
+    // A change, or the queue of unwritten nodes, can still refer to the node.
     node.page = ring.page;
+    node.parent = null;
     if (--nodeCount == 0) {
       cache.removeStore(this);
     }

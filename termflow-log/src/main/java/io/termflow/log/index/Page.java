@@ -70,27 +70,25 @@ final class Page {
         page, getEntryStart(page, index) + getKeyOffset(page), getEntryEnd(page, index));
   }
 
-  /** Like {@link Arrays#binarySearch}, among the entries from {@code firstIndex} on. */
-  static int findEntry(byte[] page, int firstIndex, KeyOrder order, long prefix, byte[] key) {
-    int low = firstIndex;
-    int high = getCount(page) - 1;
-    while (low <= high) {
-      int middle = (low + high) >>> 1;
-      int result = Long.compare(getPrefix(page, middle), prefix);
-      if (result == 0) {
-        int keyStart = getEntryStart(page, middle) + getKeyOffset(page);
-        result = order.compareKeys(page, keyStart, getEntryEnd(page, middle), key);
-        if (result == 0) {
-          return middle;
-        }
-      }
-      if (result < 0) {
-        low = middle + 1;
-      } else {
-        high = middle - 1;
-      }
+  /** Returns the last entry after the first whose key is not above that of {@code probe}, or 0. */
+  static int findEntry(byte[] page, KeyOrder order, RowChange probe) {
+    int index = 0;
+    for (int length = getCount(page); length > 1; length -= length >>> 1) {
+      int middle = index + (length >>> 1);
+      index = compareEntry(page, middle, order, probe) <= 0 ? middle : index;
     }
-    return -1 - low;
+    return index;
+  }
+
+  static int compareEntry(byte[] page, int index, KeyOrder order, RowChange probe) {
+    long prefix = getPrefix(page, index);
+    return prefix != probe.prefix
+        ? Long.compare(prefix, probe.prefix)
+        : order.compareKeys(
+            page,
+            getEntryStart(page, index) + getKeyOffset(page),
+            getEntryEnd(page, index),
+            probe.key);
   }
 
   /** Returns {@code page}, or a copy if that has no room. */

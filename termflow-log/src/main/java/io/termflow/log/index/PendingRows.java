@@ -17,7 +17,7 @@ public final class PendingRows implements SortedRows {
   /** Both lists are in key order. */
   public record NetChanges(List<byte[]> removed, List<byte[]> added) {}
 
-  private static final int CHANGE_BYTES = 64;
+  private static final int CHANGE_BYTES = 96;
   private static final long SCAN_STEP_BYTES = 256 << 10;
 
   /** Memory is reserved in steps of this size, because each takes the budget's lock. */
@@ -50,23 +50,22 @@ public final class PendingRows implements SortedRows {
     return usedBytes;
   }
 
-  /** Returns the change of the key of {@code row}, which is initially none. */
-  public RowChange obtainChange(long prefix, byte[] row) {
-    var change = new RowChange(prefix, row);
+  /** Returns the change of the key of {@code change}, a new probe that it can keep. */
+  public RowChange obtainChange(RowChange change) {
     RowChange existing = changes.putIfAbsent(change, change);
     if (existing != null) {
       return existing;
     }
-    byte[] stored = tree.findRow(prefix, row);
+    byte[] stored = tree.findRow(change);
     change.oldRow = stored == null ? null : codec.extendRow(stored);
     change.newRow = change.oldRow;
-    change.key = change.oldRow != null ? change.oldRow : row;
+    change.key = change.oldRow != null ? change.oldRow : change.key;
     addUsedBytes(estimateBytes(change));
     return change;
   }
 
   public RowChange obtainChange(byte[] row) {
-    return obtainChange(tree.getOrder().computePrefix(row), row);
+    return obtainChange(createProbe(row));
   }
 
   /** A null {@code row} deletes the key. */
@@ -89,7 +88,7 @@ public final class PendingRows implements SortedRows {
   public byte @Nullable [] findPackedRow(byte[] key) {
     var probe = createProbe(key);
     RowChange change = changes.get(probe);
-    return change != null ? change.newRow : tree.findRow(probe.prefix, key);
+    return change != null ? change.newRow : tree.findRow(probe);
   }
 
   /** Passes all rows in key order to {@code consumer}, in parts. It must not change them. */
@@ -193,7 +192,7 @@ public final class PendingRows implements SortedRows {
   }
 
   private RowChange createProbe(byte[] key) {
-    return new RowChange(tree.getOrder().computePrefix(key), key);
+    return tree.getOrder().createProbe(key);
   }
 
   /** Counts each distinct array once. */

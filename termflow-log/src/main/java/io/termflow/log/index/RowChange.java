@@ -12,12 +12,22 @@ public final class RowChange {
   byte @Nullable [] oldRow;
   byte @Nullable [] newRow;
 
+  /** Where a search has last ended. The tree may have changed since. */
+  @Nullable Node leaf;
+
+  int entryIndex;
+
   /** Lets the statement recognize a key that one of its steps has already written. */
   private int stepNumber;
 
   RowChange(long prefix, byte[] key) {
     this.prefix = prefix;
     this.key = key;
+  }
+
+  /** Returns any row with the key. */
+  public byte[] getKey() {
+    return key;
   }
 
   public byte @Nullable [] getNewRow() {

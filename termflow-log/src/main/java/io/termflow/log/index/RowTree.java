@@ -8,9 +8,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A B+ tree of packed rows. Empty nodes are removed, and others are not merged. A {@code key} can
- * be a whole row, and its {@code prefix} is that of {@link KeyOrder#computePrefix}. Callers hold
- * the table's lock, and every call can block.
+ * A B+ tree of packed rows. Empty nodes are removed, and others are not merged. Only the key of a
+ * {@code probe} counts. Callers hold the table's lock, and every call can block.
  */
 public final class RowTree {
   /** A branch keeps two children after a split, so that long keys do not make the tree a list. */
@@ -18,7 +17,6 @@ public final class RowTree {
 
   private final KeyOrder order;
   private final NodeStore nodes;
-  private final Prefetcher prefetcher = new Prefetcher();
   private long rowCount;
 
   RowTree(KeyOrder order, NodeStore nodes, long rowCount) {
@@ -39,18 +37,15 @@ public final class RowTree {
     return nodes;
   }
 
-  /** Makes the next operations on the keys with {@code prefixes[0..count)} faster. */
-  public void prefetchRows(long[] prefixes, int count) {
-    prefetcher.prefetchRows(nodes.findResidentRoot(), prefixes, count);
+  /** Makes the next operations on {@code probes[0..count)} faster. */
+  public void locateRows(RowChange[] probes, int count) {
+    BatchSearch.locateRows(nodes.findResidentRoot(), order, probes, count);
   }
 
-  public byte @Nullable [] findRow(long prefix, byte[] key) {
-    if (rowCount == 0) {
-      return null;
-    }
-    byte[] page = findLeaf(prefix, key).page;
-    int index = Page.findEntry(page, 0, order, prefix, key);
-    return index < 0 ? null : Page.copyRowOrKey(page, index);
+  public byte @Nullable [] findRow(RowChange probe) {
+    return rowCount > 0 && seekRow(probe)
+        ? Page.copyRowOrKey(requireNonNull(probe.leaf).page, probe.entryIndex)
+        : null;
   }
 
   /**
@@ -62,9 +57,15 @@ public final class RowTree {
     if (rowCount == 0) {
       return rows;
     }
-    long prefix = key == null ? 0 : order.computePrefix(key);
-    Node leaf = key == null ? findFirstLeaf(nodes.loadRoot()) : findLeaf(prefix, key);
-    int index = key == null ? 0 : Math.abs(Page.findEntry(leaf.page, 0, order, prefix, key) + 1);
+    Node leaf;
+    int index = 0;
+    if (key == null) {
+      leaf = findFirstLeaf(nodes.loadRoot());
+    } else {
+      RowChange probe = order.createProbe(key);
+      index = seekRow(probe) ? probe.entryIndex + 1 : probe.entryIndex;
+      leaf = probe.leaf;
+    }
     for (long byteCount = 0; leaf != null && byteCount < minBytes; ) {
       if (index < Page.getCount(leaf.page)) {
         rows.add(Page.copyRowOrKey(leaf.page, index++));
@@ -78,29 +79,28 @@ public final class RowTree {
   }
 
   /** Adds {@code row} or replaces the row with its key, and returns whether it was added. */
-  boolean putRow(long prefix, byte[] row) {
-    Node leaf = findLeaf(prefix, row);
-    int index = Page.findEntry(leaf.page, 0, order, prefix, row);
+  boolean putRow(RowChange probe, byte[] row) {
+    boolean isAdded = !seekRow(probe);
+    Node leaf = requireNonNull(probe.leaf);
     nodes.markChanged(leaf);
-    if (index >= 0) {
-      nodes.setPage(leaf, Page.shrinkPage(Page.replaceEntry(leaf.page, index, row)));
-    } else {
-      nodes.setPage(leaf, Page.insertEntry(leaf.page, -1 - index, prefix, row));
+    if (isAdded) {
+      nodes.setPage(leaf, Page.insertEntry(leaf.page, probe.entryIndex, probe.prefix, row));
       rowCount++;
+    } else {
+      nodes.setPage(leaf, Page.shrinkPage(Page.replaceEntry(leaf.page, probe.entryIndex, row)));
     }
-    splitIfFull(leaf, -index == Page.getCount(leaf.page));
-    return index < 0;
+    splitIfFull(leaf, isAdded && probe.entryIndex + 1 == Page.getCount(leaf.page));
+    return isAdded;
   }
 
   /** Returns whether there was such a row. */
-  boolean removeRow(long prefix, byte[] key) {
-    Node node = findLeaf(prefix, key);
-    int index = Page.findEntry(node.page, 0, order, prefix, key);
-    if (index < 0) {
+  boolean removeRow(RowChange probe) {
+    if (!seekRow(probe)) {
       return false;
     }
+    Node node = requireNonNull(probe.leaf);
     nodes.markChanged(node);
-    Page.removeEntry(node.page, index);
+    Page.removeEntry(node.page, probe.entryIndex);
     rowCount--;
     while (Page.getCount(node.page) == 0 && node.parent != null) {
       Node parent = node.parent;
@@ -115,13 +115,30 @@ public final class RowTree {
     return true;
   }
 
-  private Node findLeaf(long prefix, byte[] key) {
+  /**
+   * Returns whether the key has a row. It sets the position in {@code probe} to that row, or to
+   * where it would be inserted.
+   */
+  private boolean seekRow(RowChange probe) {
     Node node = nodes.loadRoot();
-    while (node.children != null) {
-      int index = Page.findEntry(node.page, 1, order, prefix, key);
-      node = nodes.loadChild(node, index >= 0 ? index : -2 - index);
+    // A leaf that has the key is the right one, however the tree has changed.
+    if (probe.leaf instanceof Node leaf
+        && leaf.children == null
+        && nodes.hasNode(leaf)
+        && probe.entryIndex < Page.getCount(leaf.page)
+        && Page.compareEntry(leaf.page, probe.entryIndex, order, probe) == 0) {
+      leaf.isUsed = true;
+      return true;
     }
-    return node;
+    while (node.children != null) {
+      node = nodes.loadChild(node, Page.findEntry(node.page, order, probe));
+    }
+    int index = Page.findEntry(node.page, order, probe);
+    int result =
+        Page.getCount(node.page) == 0 ? 1 : Page.compareEntry(node.page, index, order, probe);
+    probe.leaf = node;
+    probe.entryIndex = result < 0 ? index + 1 : index;
+    return result == 0;
   }
 
   private Node findFirstLeaf(Node subtree) {

@@ -227,7 +227,7 @@ public final class TableIndex {
         if (!closed.revertChanges()) {
           discardIndex();
         }
-      } catch (TermflowException failure) {
+      } catch (RuntimeException failure) {
         LOGGER.warn("The index of {} is discarded: {}", partition, failure.getMessage());
         discardIndex();
       }

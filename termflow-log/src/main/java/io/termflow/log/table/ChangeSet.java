@@ -12,9 +12,9 @@ import io.termflow.dataflow.expression.CompiledExpression;
 import io.termflow.dataflow.expression.CompiledPredicate;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.value.ValueFormat;
+import io.termflow.log.index.BatchSearch;
 import io.termflow.log.index.KeyOrder;
 import io.termflow.log.index.PendingRows;
-import io.termflow.log.index.Prefetcher;
 import io.termflow.log.index.RowChange;
 import io.termflow.log.index.RowCodec;
 import io.termflow.log.limits.LogLimits;
@@ -185,19 +185,16 @@ final class ChangeSet {
   }
 
   private void forEachRow(Batch batch, RowHandler handler) {
-    int groupSize = Math.min(batch.rowCount(), Prefetcher.MAX_KEY_COUNT);
-    byte[][] packed = new byte[groupSize][];
-    long[] prefixes = new long[groupSize];
-    for (int start = 0; start < batch.rowCount(); start += groupSize) {
-      int count = Math.min(groupSize, batch.rowCount() - start);
+    var probes = new RowChange[Math.min(batch.rowCount(), BatchSearch.MAX_KEY_COUNT)];
+    for (int start = 0; start < batch.rowCount(); start += probes.length) {
+      int count = Math.min(probes.length, batch.rowCount() - start);
       for (int index = 0; index < count; index++) {
-        packed[index] = codec.packRow(batch, start + index, scratch);
-        prefixes[index] = order.computePrefix(packed[index]);
+        probes[index] = order.createProbe(codec.packRow(batch, start + index, scratch));
       }
-      rows.getTree().prefetchRows(prefixes, count);
+      rows.getTree().locateRows(probes, count);
       for (int index = 0; index < count; index++) {
-        handler.handleRow(
-            start + index, packed[index], rows.obtainChange(prefixes[index], packed[index]));
+        byte[] row = probes[index].getKey();
+        handler.handleRow(start + index, row, rows.obtainChange(probes[index]));
       }
     }
   }

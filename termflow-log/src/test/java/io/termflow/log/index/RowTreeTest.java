@@ -93,14 +93,15 @@ class RowTreeTest {
       Value[] row,
       boolean isRemoval) {
     byte[] packed = codec.packRow(row);
-    long prefix = tree.getOrder().computePrefix(packed);
-    tree.prefetchRows(new long[] {prefix, 0, Long.MAX_VALUE}, 3);
+    RowChange probe = tree.getOrder().createProbe(packed);
+    tree.locateRows(new RowChange[] {probe, tree.getOrder().createProbe(new byte[0])}, 2);
     boolean hadRow = expected.remove(row);
-    assertEquals(hadRow, tree.findRow(prefix, codec.packKey(row)) != null);
+    // This search can evict the leaf of the first.
+    assertEquals(hadRow, tree.findRow(tree.getOrder().createProbe(codec.packKey(row))) != null);
     if (isRemoval) {
-      assertEquals(hadRow, tree.removeRow(prefix, packed));
+      assertEquals(hadRow, tree.removeRow(probe));
     } else {
-      assertEquals(!hadRow, tree.putRow(prefix, packed));
+      assertEquals(!hadRow, tree.putRow(probe, packed));
       expected.add(row);
     }
   }
