@@ -60,10 +60,33 @@ only a query that asks for more scans the log at the same offset, less those row
 
 ## Results
 
-RESULTS
+`workloads/keyed/measure.py` with 50 million rows of six columns, on one otherwise idle machine with 32 cores and one disk. Termflow had three log servers of 8 GB and four
+frontends; PostgreSQL 15 had no replica, and 8 GB of shared buffers. One run each, before the last two changes below.
+
+| | Termflow | PostgreSQL | Target |
+|---|---|---|---|
+| Upserts of 1,000 scattered keys, 16 clients, rows/s | 280,000 | 97,000 | 500,000 |
+| Single-row upserts, 200 clients | 11,000 | 19,900 | |
+| Reads by key per second, 128 clients; 1 client | 38,400; 956 | 130,000; 5,219 | 50,000 |
+| `SELECT * ... LIMIT 1`, with the start of psql | 0.06 s | 0.04 s | |
+| First write after SIGKILL of the leader | 0.59 s | | 1.5 s |
+| First write after a restart of all nodes, 12 million upserts after the checkpoint | 24 s | | |
+
+The index took 2.3 GB, and each log server 6.4 GB. The leader executed statements 80% of the time, at 2.9 µs per row: 37% in the batched search, and 26% in applying the changes.
+The guess that one thread would reach 2 µs was wrong. ZGC's heap had no huge pages on this kernel, so most cache misses probably miss the TLB too.
+
+Each change by itself, as ns per upsert in `KeyedTable.executeStatement`, on 8 million rows and four cores of a busy machine:
+
+| Version | `bigint` keys | Text keys with a common prefix |
+|---|---|---|
+| A batched search that only fills the cache | 3,690 to 4,510 | 9,580 to 10,190 |
+| It resolves equal prefixes, and its positions are reused | 2,670 to 2,900 | 5,530 to 6,080 |
+| The rows of 64 changes are loaded together just before their use | 2,350 to 2,820 | |
+| The groups of a large tree are searched on several threads | 2,090 to 2,330 | |
 
 ## Not done
 
 - Other reads still sum the log in the frontend, so `SELECT *` of a large table needs memory for it. Key ranges and `ORDER BY` on the key do not use the index.
 - Text keys with a common prefix of 8 bytes or more get nothing from the slots' prefixes. Pages could store that prefix once.
-- One thread executes a table's statements. Pages are not merged after deletions, only shrunk.
+- A restart under full load replays up to a quarter of the table, on cold pages. Loading those in parallel would shorten it without more checkpoints.
+- Apart from the search, one thread executes a table's statements. Pages are not merged after deletions, only shrunk.

@@ -17,9 +17,6 @@ import org.jspecify.annotations.Nullable;
  * statements that are not committed yet, so that reads can omit them, and closing it reverts them.
  */
 public final class IndexWriter {
-  /** Applying fewer changes finds their pages in the processor's cache, from the statement. */
-  private static final int MIN_SEARCHED_COUNT = 2048;
-
   /** {@code usage} is that before the statement. */
   record Statement(long endOffset, List<PendingRows> changes, LogUsage.Counts usage) {}
 
@@ -130,11 +127,11 @@ public final class IndexWriter {
     index.changeTrees(
         () -> {
           for (PendingRows rows : changes) {
-            LogReplayer.applyChanges(
+            BatchSearch.visitRows(
                 rows.getTree(),
                 rows.getChanges(),
-                content.usage,
-                rows.getChanges().size() >= MIN_SEARCHED_COUNT);
+                false,
+                change -> LogReplayer.applyChange(rows.getTree(), change, content.usage));
           }
         });
     for (EncodedBatch batch : encoded) {

@@ -54,35 +54,22 @@ final class LogReplayer {
     }
   }
 
-  /** Fails with XX001 unless each key has a row exactly if its change has an old one. */
-  static void applyChanges(
-      RowTree tree, Iterable<RowChange> changes, LogUsage usage, boolean needsSearch) {
-    RowChange[] group = new RowChange[needsSearch ? BatchSearch.MAX_KEY_COUNT : 0];
-    var upcoming = changes.iterator();
-    int locatedCount = 0;
-    for (RowChange change : changes) {
-      if (needsSearch && locatedCount == 0) {
-        while (locatedCount < group.length && upcoming.hasNext()) {
-          group[locatedCount++] = upcoming.next();
-        }
-        tree.locateRows(group, locatedCount);
-      }
-      locatedCount--;
-      boolean hadRow =
-          change.newRow == null ? tree.removeRow(change) : !tree.putRow(change, change.newRow);
-      if (hadRow != (change.oldRow != null)) {
-        throw new TermflowException(
-            SqlState.DATA_CORRUPTED,
-            hadRow
-                ? "the log adds a primary key that its index has"
-                : "the log removes a primary key that its index lacks");
-      }
-      if (change.oldRow != null) {
-        usage.recordRemoval(change.oldRow);
-      }
-      if (change.newRow != null) {
-        usage.recordAddition(change.newRow);
-      }
+  /** Fails with XX001 unless the key has a row exactly if {@code change} has an old one. */
+  static void applyChange(RowTree tree, RowChange change, LogUsage usage) {
+    boolean hadRow =
+        change.newRow == null ? tree.removeRow(change) : !tree.putRow(change, change.newRow);
+    if (hadRow != (change.oldRow != null)) {
+      throw new TermflowException(
+          SqlState.DATA_CORRUPTED,
+          hadRow
+              ? "the log adds a primary key that its index has"
+              : "the log removes a primary key that its index lacks");
+    }
+    if (change.oldRow != null) {
+      usage.recordRemoval(change.oldRow);
+    }
+    if (change.newRow != null) {
+      usage.recordAddition(change.newRow);
     }
   }
 
@@ -116,6 +103,6 @@ final class LogReplayer {
     removed.clear();
     added.clear();
     bufferedBytes = 0;
-    applyChanges(tree, changes, content.usage, changes.size() > 1);
+    tree.visitRows(changes, change -> applyChange(tree, change, content.usage));
   }
 }

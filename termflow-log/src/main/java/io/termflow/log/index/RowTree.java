@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,9 +39,9 @@ public final class RowTree {
     return nodes;
   }
 
-  /** Makes the next operations on {@code probes[0..count)} faster. */
-  public void locateRows(RowChange[] probes, int count) {
-    BatchSearch.locateRows(nodes.findResidentRoot(), order, probes, count);
+  /** Passes {@code probes} in order to {@code consumer}, whose operations on them are then fast. */
+  public void visitRows(Collection<RowChange> probes, Consumer<RowChange> consumer) {
+    BatchSearch.visitRows(this, probes, true, consumer);
   }
 
   public byte @Nullable [] findRow(RowChange probe) {

@@ -12,7 +12,6 @@ import io.termflow.dataflow.expression.CompiledExpression;
 import io.termflow.dataflow.expression.CompiledPredicate;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.value.ValueFormat;
-import io.termflow.log.index.BatchSearch;
 import io.termflow.log.index.KeyOrder;
 import io.termflow.log.index.PendingRows;
 import io.termflow.log.index.RowChange;
@@ -185,18 +184,18 @@ final class ChangeSet {
   }
 
   private void forEachRow(Batch batch, RowHandler handler) {
-    var probes = new RowChange[Math.min(batch.rowCount(), BatchSearch.MAX_KEY_COUNT)];
-    for (int start = 0; start < batch.rowCount(); start += probes.length) {
-      int count = Math.min(probes.length, batch.rowCount() - start);
-      for (int index = 0; index < count; index++) {
-        probes[index] = order.createProbe(codec.packRow(batch, start + index, scratch));
-      }
-      rows.getTree().locateRows(probes, count);
-      for (int index = 0; index < count; index++) {
-        byte[] row = probes[index].getKey();
-        handler.handleRow(start + index, row, rows.obtainChange(probes[index]));
-      }
+    List<RowChange> probes = new ArrayList<>(batch.rowCount());
+    for (int index = 0; index < batch.rowCount(); index++) {
+      probes.add(order.createProbe(codec.packRow(batch, index, scratch)));
     }
+    var indexes = IntStream.range(0, batch.rowCount()).iterator();
+    rows.getTree()
+        .visitRows(
+            probes,
+            probe -> {
+              byte[] row = probe.getKey();
+              handler.handleRow(indexes.nextInt(), row, rows.obtainChange(probe));
+            });
   }
 
   /**

@@ -94,7 +94,7 @@ class RowTreeTest {
       boolean isRemoval) {
     byte[] packed = codec.packRow(row);
     RowChange probe = tree.getOrder().createProbe(packed);
-    tree.locateRows(new RowChange[] {probe, tree.getOrder().createProbe(new byte[0])}, 2);
+    tree.visitRows(List.of(probe, tree.getOrder().createProbe(new byte[0])), _ -> {});
     boolean hadRow = expected.remove(row);
     // This search can evict the leaf of the first.
     assertEquals(hadRow, tree.findRow(tree.getOrder().createProbe(codec.packKey(row))) != null);
