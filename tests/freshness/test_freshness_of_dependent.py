@@ -9,8 +9,8 @@ QUERY = "SELECT id, count(*) FROM t GROUP BY id"
 
 
 @pytest.mark.timing
-@pytest.mark.on_request("the miss of PROMISE-250 is within the timing noise of its limit")
-@pytest.mark.parametrize("source", [pytest.param("counts", marks=pytest.mark.open_bug("PROMISE-250")), "t"])
+@pytest.mark.on_request("its limit of 1 s needs idle cores")
+@pytest.mark.parametrize("source", ["counts", "t"])
 def test_frozen_worker_stays_within_the_freshness(start_cluster, source):
     cluster = start_cluster(workers=3)
     connection = cluster.connect()

@@ -61,7 +61,12 @@ final class FreshnessTest {
 
   /** The last view depends on all others, which have {@code inputMillis}. */
   private void startDependentViews(long seed, long inputMillis, long dependentMillis) {
-    cluster = new ScenarioCluster(seed, 3, 8, 8);
+    startDependentViews(seed, 8, inputMillis, dependentMillis);
+  }
+
+  private void startDependentViews(
+      long seed, int workerCount, long inputMillis, long dependentMillis) {
+    cluster = new ScenarioCluster(seed, 3, workerCount, workerCount);
     for (Workload.Shape shape : Workload.UPSTREAM_SHAPES) {
       cluster.history.addUpstreamView(shape.view().id());
       createView(shape, 2, inputMillis);
@@ -106,6 +111,18 @@ final class FreshnessTest {
       long maxMillis = measureStalenessMillis(0, 6000);
       assertTrue(maxMillis <= limitMillis, "seed " + seed + ": " + maxMillis + " ms");
       assertEquals(2, listTerms().getFirst());
+      cluster.checkViewsAreCurrent();
+    }
+  }
+
+  @Test
+  void dependentOnThreeMachinesWaitsForASilentHolderOnce() {
+    for (long seed = 1; seed <= SEED_COUNT; seed++) {
+      startDependentViews(seed, 3, 1000, 1000);
+      int dependentIndex = cluster.views.size() - 1;
+      getMember(dependentIndex).setPaused(true);
+      long maxMillis = measureStalenessMillis(dependentIndex, 6000);
+      assertTrue(maxMillis <= 1000, "seed " + seed + ": " + maxMillis + " ms");
       cluster.checkViewsAreCurrent();
     }
   }

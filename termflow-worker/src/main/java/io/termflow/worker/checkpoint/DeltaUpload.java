@@ -44,6 +44,7 @@ final class DeltaUpload {
   private long startMillis;
   private long bypassMillis;
   private long waitedMillis;
+  private boolean hasSilentHolder;
   private boolean isCancelled;
 
   DeltaUpload(
@@ -121,7 +122,8 @@ final class DeltaUpload {
    */
   private int getRequiredRemoteCount() {
     boolean hasSubstitute = holders.getCandidates().size() > holders.getRemoteCopyCount();
-    return !hasSubstitute && waitedMillis >= holders.getSilentDomainTimeoutMillis()
+    return !hasSubstitute
+            && (hasSilentHolder || waitedMillis >= holders.getSilentDomainTimeoutMillis())
         ? Math.min(1, holders.getRemoteCopyCount())
         : holders.getRemoteCopyCount();
   }
@@ -234,6 +236,7 @@ final class DeltaUpload {
   }
 
   private void continueUpload() {
+    hasSilentHolder |= pendingWorkers.stream().anyMatch(holders::isKnownSilent);
     sendCopies();
     if (!isCancelled && isStored()) {
       onStored.run();

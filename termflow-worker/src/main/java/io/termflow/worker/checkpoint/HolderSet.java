@@ -50,6 +50,17 @@ final class HolderSet {
     return freshness.getSilenceTimeoutMillis(WorkerTiming.SILENT_DOMAIN_TIMEOUT.getMillis());
   }
 
+  /**
+   * Returns whether a view with a short freshness does not wait for {@code worker}, because earlier
+   * requests of any task have waited for the whole timeout. Each level of dependent views would
+   * otherwise wait again.
+   */
+  boolean isKnownSilent(WorkerEndpoint worker) {
+    long timeoutMillis = getSilentDomainTimeoutMillis();
+    return timeoutMillis < WorkerTiming.SILENT_DOMAIN_TIMEOUT.getMillis()
+        && peers.getHolderSilence().getSilentMillis(worker) >= timeoutMillis;
+  }
+
   List<WorkerEndpoint> getCandidates() {
     return policy.candidates();
   }
@@ -101,10 +112,12 @@ final class HolderSet {
   /** Sends a request to {@code worker}, and records the outcome. */
   <R extends Message> CompletableFuture<R> callHolder(
       WorkerEndpoint worker, Request<R> request, boolean isBulk) {
+    peers.getHolderSilence().recordRequest(worker);
     return (isBulk ? peers.getBulkConnection(worker) : peers.getConnection(worker))
         .call(request, WorkerTiming.HOLDER_STORE_TIMEOUT.getMillis())
         .whenComplete(
             (_, failure) -> {
+              peers.getHolderSilence().recordCompletion(worker);
               slowWorkers.remove(worker);
               if (failure != null) {
                 failureTimes.put(worker, loop.getMonotonicMillis());

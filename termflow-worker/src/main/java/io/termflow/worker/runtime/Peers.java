@@ -18,12 +18,18 @@ public final class Peers {
   private final ConnectionPool connections;
   private final ConnectionPool bulkConnections;
   private final Connection loopback;
+  private final HolderSilence holderSilence;
 
   public Peers(EventLoop loop, String ownNodeId, Connection.Handler handler) {
     this.ownNodeId = ownNodeId;
     connections = new ConnectionPool(loop, handler);
     bulkConnections = new ConnectionPool(loop, handler);
     loopback = new LoopbackConnection(loop, handler);
+    holderSilence = new HolderSilence(loop);
+  }
+
+  public HolderSilence getHolderSilence() {
+    return holderSilence;
   }
 
   public String getOwnNodeId() {
