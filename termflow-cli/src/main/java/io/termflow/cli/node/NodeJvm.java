@@ -35,6 +35,12 @@ public final class NodeJvm {
 
   private static final int MAX_OPTIMIZED_WORKERS_PER_CORE = 2;
 
+  /**
+   * Collections of such a young generation are further apart than epochs, so what survives two is
+   * state. By default each would copy it again, up to 15 times.
+   */
+  private static final int MIN_EARLY_TENURING_YOUNG_MIB = 256;
+
   /** Less inlining saves a third of the compile time, and no speed in batch loops. */
   private static final List<String> REDUCED_INLINING_OPTIONS =
       List.of("-XX:MaxInlineLevel=4", "-XX:FreqInlineSize=60", "-XX:InlineSmallCode=600");
@@ -230,6 +236,9 @@ public final class NodeJvm {
       }
     }
     youngMib = Math.min(youngMib, maximumMib / (role == Role.WORKER ? 8 : 5));
+    if (role == Role.WORKER && youngMib >= MIN_EARLY_TENURING_YOUNG_MIB) {
+      options.add("-XX:MaxTenuringThreshold=1");
+    }
     options.addAll(
         List.of(
             "-Xmn" + youngMib + "m",
