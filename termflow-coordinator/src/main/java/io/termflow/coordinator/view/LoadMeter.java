@@ -27,6 +27,7 @@ final class LoadMeter {
 
   private final double[] busyFractions;
   private final DemandMeter demand = new DemandMeter();
+  private SteadyRowRate rowRate = new SteadyRowRate();
   private long lastCommitMicros;
   private double recentMaxBusyFraction;
   private final long startMillis;
@@ -59,6 +60,8 @@ final class LoadMeter {
     LoadMeter next = new LoadMeter(taskCount, nowMillis, lastEpochMillis, freshMicros);
     Arrays.setAll(next.busyFractions, taskIndex -> getBusyFraction(taskIndex, taskCount));
     next.pauseMillis = pauseMillis;
+    next.rowRate = rowRate;
+    next.minRowLimit = rowRate.estimateMissedRows(getIdleMillis(nowMillis));
     return next;
   }
 
@@ -87,6 +90,7 @@ final class LoadMeter {
         epoch.acknowledgements().stream().mapToLong(Acknowledge::busyMicros).max().orElse(0);
     long rowCount =
         epoch.acknowledgements().stream().mapToLong(Acknowledge::rowCount).max().orElse(0);
+    rowRate.recordEpoch(rowCount, (long) elapsedMillis, epoch.hasBacklog());
     if (rowCount > 0) {
       minRowLimit =
           Math.min(
@@ -122,6 +126,7 @@ final class LoadMeter {
     for (int taskIndex = 0; taskIndex < busyFractions.length; taskIndex++) {
       busyFractions[taskIndex] *= remainder;
     }
+    rowRate.recordEpoch(0, (long) elapsedMillis, false);
     latencyMillis = 0;
     peakLatencyMillis = 0;
     recentMaxBusyFraction = 0;
@@ -138,8 +143,9 @@ final class LoadMeter {
 
   /**
    * Returns a row count that costs the view little processing time. A task sees only the time until
-   * a commit, which on saturated workers is mostly waiting. It is 0 until the term's first epoch
-   * with rows, because a backlog can cost much more per row than the previous term's last input.
+   * a commit, which on saturated workers is mostly waiting. Until the term's first epoch with rows,
+   * it covers only a short outage of a steady input, because another backlog can cost much more per
+   * row than the previous term's last input.
    */
   long getMinRowLimit() {
     return minRowLimit;
