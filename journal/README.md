@@ -14,6 +14,7 @@ attempts. Its figures are those of the code at that time. [docs/](../docs) descr
 - [Standbys, rollback and the parts of a recovery](standby-and-rollback.md)
 - [Prepared replacements and planned moves](prepared-replacements.md)
 - [The parts of a recovery after a kill](recovery-after-a-kill.md)
+- [Second failures, slow loads and small first epochs](second-failures-and-slow-loads.md)
 - [Checkpoint loss and drains](checkpoint-loss-and-drains.md)
 - [View changes come from undo logs and checkpoints](view-changes-from-undo-logs-and-checkpoints.md)
 - [Common cuts for views on views](common-cuts.md)

@@ -14,6 +14,8 @@ busy time per row. The cap allows at least 1,024 rows and twice the previous epo
 **Cost.** The first two epochs of a term are small, which delays a reset at full load by about that many epochs (not measured).
 A view with a fixed cost of seconds for each epoch needs more epochs for a sudden backlog.
 
+A later change lets a term start with the rows of a [short outage of a steady input](second-failures-and-slow-loads.md).
+
 **Limits.** The first epoch of costly rows in a running term still has the old limit, which matters if a large backlog appears between
 two barriers. If the cost is in another task, so has the second. `ALTER ... RESET` ends such an epoch. A task with a call whose cost
 depends on its values [fetches small responses](hang-14-overloaded-view.md) instead.
