@@ -15,6 +15,7 @@ import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.ViewState;
 import io.termflow.protocol.runtime.MemoryShares;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -205,6 +206,26 @@ class CapacityTest {
     }
     cluster.simulation.runFor(700_000);
     assertEquals(6, cluster.getStatus().resets().size());
+  }
+
+  @Test
+  void slowViewsOfBusyWorkersAreNoGeneralOverload() {
+    TestCluster cluster = new TestCluster(1, 1, 8, 8, 0);
+    for (int count = 0; count < 24; count++) {
+      cluster.createView(1);
+    }
+    cluster.waitUntilRunning();
+    // Five workers are 90% busy and have most of the views. The other three are idle.
+    Set<Long> slowIds = new HashSet<>();
+    for (int index = 0; index < 5; index++) {
+      slowIds.addAll(cluster.findHostedViews("worker-" + index));
+    }
+    slowIds.forEach(viewId -> cluster.script.busyMicrosByView.put(viewId, 90_000L));
+    slowIds.forEach(viewId -> cluster.script.delayMillisByView.put(viewId, 160L));
+    cluster.simulation.runFor(120_000);
+    for (int index = 5; index < 8; index++) {
+      assertTrue(cluster.findHostedViews("worker-" + index).stream().anyMatch(slowIds::contains));
+    }
   }
 
   @Test

@@ -179,10 +179,13 @@ final class ScriptedWorker implements NodeSession.Listener {
         session.send(task.failure);
       }
     }
-    if (script.acknowledgementDelayMillis == 0) {
+    long delayMillis =
+        script.delayMillisByView.getOrDefault(
+            task.deploy.task().viewId(), script.acknowledgementDelayMillis);
+    if (delayMillis == 0) {
       acknowledgeBarriers(task);
     } else {
-      loop.schedule(script.acknowledgementDelayMillis, () -> acknowledgeBarriers(task));
+      loop.schedule(delayMillis, () -> acknowledgeBarriers(task));
     }
   }
 

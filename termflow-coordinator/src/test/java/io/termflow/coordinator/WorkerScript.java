@@ -45,6 +45,7 @@ class WorkerScript {
   long rowCount;
   Consumer<Barrier> barrierListener = _ -> {};
   long acknowledgementDelayMillis;
+  final Map<Long, Long> delayMillisByView = new HashMap<>();
   final Map<Long, Long> busyMicrosByView = new HashMap<>();
   final Map<Long, Long> diskIntervalMillisByView = new HashMap<>();
   Predicate<TaskId> hasBacklog = _ -> false;

@@ -1,7 +1,11 @@
 package io.termflow.coordinator.view;
 
+import io.termflow.coordinator.placement.Placer;
 import io.termflow.protocol.timing.CoordinatorTiming;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Tells a general overload, which no move relieves, from the load of a few views or workers. */
 final class ClusterLoad {
@@ -15,9 +19,23 @@ final class ClusterLoad {
   private final int workerCount;
   private final long wallMicros;
 
-  ClusterLoad(List<ViewSupervisor> runningViews, int workerCount, long wallMicros) {
-    this.runningViews = runningViews;
-    this.workerCount = workerCount;
+  /**
+   * While the average worker has room, the views of busy workers are slow for a reason that a move
+   * or a division relieves. Only the other views and workers then show a general overload.
+   */
+  ClusterLoad(List<ViewSupervisor> views, Placer placer, long wallMicros) {
+    Set<String> workerIds = placer.getTaskCounts().keySet();
+    Set<String> busyWorkerIds =
+        placer.getMeanBusyFraction() > MAX_MEAN_BUSY_FRACTION
+            ? Set.of()
+            : workerIds.stream()
+                .filter(nodeId -> placer.getBusyFraction(nodeId) > MAX_MEAN_BUSY_FRACTION)
+                .collect(Collectors.toSet());
+    runningViews =
+        views.stream()
+            .filter(view -> Collections.disjoint(busyWorkerIds, view.getView().getMemberIds()))
+            .toList();
+    workerCount = workerIds.size() - busyWorkerIds.size();
     this.wallMicros = wallMicros;
   }
 

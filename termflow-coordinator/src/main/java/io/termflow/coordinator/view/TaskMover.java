@@ -78,7 +78,7 @@ final class TaskMover {
     Placer placer = placerFactory.get();
     int workerCount = placer.getTaskCounts().size();
     boolean isGeneralOverload =
-        new ClusterLoad(runningViews, workerCount, context.loop().getWallMicros()).isOverloaded();
+        new ClusterLoad(runningViews, placer, context.loop().getWallMicros()).isOverloaded();
     overloadRelief.observeWorkers(runningViews, placer, isGeneralOverload, nowMillis);
     Set<String> joinedIds = joinedWorkers.pollTargetIds();
     boolean isRebalancing = context.state().isRebalancing() || !joinedIds.isEmpty();
