@@ -18,7 +18,7 @@ import java.util.List;
 
 /** Executes {@link PlanNode.PartialAggregate}. Each weighted row is a group of its own. */
 public final class PartialAggregateOperator extends PreReduction {
-  private static final double MIN_REDUCTION_FACTOR = 1.5;
+  private static final double MIN_REDUCTION_FACTOR = 1.3;
   private static final long SPARSE_ROWS_PER_SAMPLE = Thresholds.selectValue(128, 4);
 
   private final OperatorContext context;
