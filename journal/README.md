@@ -90,6 +90,7 @@ attempts. Its figures are those of the code at that time. [docs/](../docs) descr
 - [The workers' CPU time, from a profile of whole processes](worker-profile.md)
 - [Ids of text values](text-ids.md)
 - [Numbered text and decimal doubles as integers](value-encodings.md)
+- [The costliest untuned views: text keys, top-N and computed columns](numbered-text-and-keyed-results.md)
 - [The stream side of joins, and operators without keys](stream-side-of-joins.md)
 - [Windows in time zones with daylight saving time](windows-and-daylight-saving.md)
 - [Numerics in 128 bits, and compact float sums](numeric-and-float-arithmetic.md)
