@@ -140,8 +140,7 @@ final class SplittingFetcher {
             scan.filter(),
             scan.order(),
             scan.limit(),
-            scan.timeZone(),
-            scan.indexes()));
+            scan.timeZone()));
   }
 
   /** Both sides have the same rows, but may divide them into different batches. */

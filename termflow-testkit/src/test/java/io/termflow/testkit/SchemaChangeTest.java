@@ -337,7 +337,7 @@ final class SchemaChangeTest {
     assertRows("SELECT revision, row_count = (SELECT count(*) FROM events) FROM dependent", "5|t");
     assertRows(
         "SELECT indexdef FROM pg_indexes",
-        "CREATE INDEX by_revision ON public.totals USING hash (revision)");
+        "CREATE INDEX by_revision ON public.totals USING btree (revision)");
   }
 
   @Test
@@ -506,7 +506,7 @@ final class SchemaChangeTest {
     assertRows("SELECT id, ratio FROM shares", "1|5", "3|50");
     assertRows("SELECT cents FROM plain", "0", "2", "20");
     assertRows(
-        "SELECT indexdef FROM pg_indexes", "CREATE INDEX added ON public.totals USING hash (id)");
+        "SELECT indexdef FROM pg_indexes", "CREATE INDEX added ON public.totals USING btree (id)");
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.termflow.client.node.NodeSession;
 import io.termflow.client.node.PeerProbe;
 import io.termflow.client.read.EpochClient;
 import io.termflow.client.read.ViewReader;
+import io.termflow.dataflow.plan.SortKey;
 import io.termflow.dataflow.task.TaskProgram;
 import io.termflow.dataflow.task.TaskPrograms;
 import io.termflow.logclient.RemoteLogClient;
@@ -30,10 +31,12 @@ import io.termflow.protocol.message.MembershipMessage.ProbePeers;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.ReadMessage.CloseCursor;
 import io.termflow.protocol.message.ReadMessage.GetRefusals;
+import io.termflow.protocol.message.ReadMessage.IndexStatus;
 import io.termflow.protocol.message.ReadMessage.ReadChanges;
 import io.termflow.protocol.message.ReadMessage.ReadNextPage;
 import io.termflow.protocol.message.ReadMessage.ReadResult;
 import io.termflow.protocol.message.ReadMessage.ReadResultOrWhole;
+import io.termflow.protocol.message.ReadMessage.RequestIndex;
 import io.termflow.protocol.message.Request;
 import io.termflow.protocol.message.StatusMessage;
 import io.termflow.protocol.message.StatusMessage.GetDiskUsage;
@@ -240,6 +243,8 @@ public final class WorkerNode {
         case ReadResult read -> results.readResult(connection, read, 0);
         case ReadResultOrWhole(ReadResult read, int maxValueCount) ->
             results.readResult(connection, read, maxValueCount);
+        case RequestIndex(long viewId, List<SortKey> keys) ->
+            CompletableFuture.completedFuture(new IndexStatus(tasks.requestIndex(viewId, keys)));
         case ReadChanges read -> results.readChanges(connection, read);
         case ReadNextPage(long cursorId) -> results.readNextPage(connection, cursorId);
         case GetTaskActivity query ->

@@ -2,8 +2,10 @@ package io.termflow.client.read;
 
 import io.termflow.core.batch.Batch;
 import io.termflow.dataflow.plan.ScanSpec;
+import io.termflow.dataflow.plan.SortKey;
 import io.termflow.dataflow.result.RowSlice;
 import io.termflow.protocol.message.ReadMessage.ReadResult;
+import io.termflow.protocol.message.ReadMessage.RequestIndex;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.WorkerEndpoint;
 import io.termflow.protocol.runtime.Connection;
@@ -51,6 +53,8 @@ public final class ViewReader {
   /** {@code isWhole} tells that {@code batches} have all rows and columns, whatever the scan. */
   public record TaskRows(List<Batch> batches, boolean isWhole) {}
 
+  private static final long INDEX_REQUEST_TIMEOUT_MILLIS = 5000;
+
   /** Workers that recently did not answer a request for changes. */
   final Set<String> silentNodeIds = new HashSet<>();
 
@@ -88,6 +92,33 @@ public final class ViewReader {
         epoch.checkpoints().get(taskIndex),
         read.scan(),
         read.slice());
+  }
+
+  /**
+   * Makes the tasks and standbys of a view keep the ordered index on {@code keys}. Returns whether
+   * a worker that answers is still building it.
+   */
+  public CompletableFuture<Boolean> requestIndex(long viewId, List<SortKey> keys) {
+    return epochClient
+        .getEpochs(List.of(viewId))
+        .thenCompose(
+            _ -> {
+              CommittedEpoch epoch = epochClient.findLatestEpoch(viewId);
+              CompletableFuture<Boolean> isBuilding = CompletableFuture.completedFuture(false);
+              for (String nodeId :
+                  epoch == null ? Set.<String>of() : EpochClient.getWorkerIds(epoch)) {
+                WorkerEndpoint worker = epochClient.findLiveWorker(nodeId);
+                if (worker != null) {
+                  isBuilding =
+                      connector
+                          .apply(worker)
+                          .call(new RequestIndex(viewId, keys), INDEX_REQUEST_TIMEOUT_MILLIS)
+                          .handle((status, failure) -> failure == null && status.isBuilding())
+                          .thenCombine(isBuilding, Boolean::logicalOr);
+                }
+              }
+              return isBuilding;
+            });
   }
 
   /** Makes the owners and holders of older epochs known, for later reads. */

@@ -135,7 +135,12 @@ final class PlannedMove {
               ? new PrepareRescale(
                   driver.createNextDeployment(taskIndex, placement.members(), epoch),
                   Checkpoint.getPreparedSequence(epoch.epoch()))
-              : new AdvanceStandby(placement.viewId(), taskIndex, epoch, isRescale);
+              : new AdvanceStandby(
+                  placement.viewId(),
+                  taskIndex,
+                  epoch,
+                  isRescale,
+                  context.state().getCatalog().listIndexKeys(placement.viewId()));
       context
           .loop()
           .observe(

@@ -98,7 +98,13 @@ final class StandbyAssignments {
     }
     for (int taskIndex : List.copyOf(standbys.keySet())) {
       if (taskIndex < epoch.checkpoints().size()) {
-        announceEpoch(new AdvanceStandby(viewId, taskIndex, epoch, false));
+        announceEpoch(
+            new AdvanceStandby(
+                viewId,
+                taskIndex,
+                epoch,
+                false,
+                context.state().getCatalog().listIndexKeys(viewId)));
       } else {
         assignStandby(viewId, taskIndex, null);
       }

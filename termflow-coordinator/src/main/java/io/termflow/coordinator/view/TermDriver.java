@@ -391,7 +391,8 @@ final class TermDriver {
                   context.state().getRetainedEpochs().getNeededEpochs(initialView.viewId()).floor()
                       - getView().getIdleEpochCount(),
                   getFreshness(),
-                  mayBarrierBeLast));
+                  mayBarrierBeLast,
+                  context.state().getCatalog().listIndexKeys(initialView.viewId())));
       case TermAction.DeployTask(int taskIndex) -> deployTask(taskIndex);
       case TermAction.EndTerm end -> endHandler.accept(end);
       case TermAction.ProposePin(Change.PinEpochs pin) -> proposePin(pin);

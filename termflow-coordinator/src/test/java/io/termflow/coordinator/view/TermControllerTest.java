@@ -128,7 +128,8 @@ class TermControllerTest {
       Barrier barrier =
           task.openBarriers()
               .getFirst()
-              .withSettings(Map.of(3L, 6), 0, false, Long.MAX_VALUE, Freshness.DEFAULT, false);
+              .withSettings(
+                  Map.of(3L, 6), 0, false, Long.MAX_VALUE, Freshness.DEFAULT, false, List.of());
 
       sendEvent(
           controller,

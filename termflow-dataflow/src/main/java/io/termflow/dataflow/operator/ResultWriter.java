@@ -81,8 +81,7 @@ public final class ResultWriter implements Operator {
             resultTypes,
             resultColumns,
             keys,
-            (_, _, count) -> count,
-            () -> false);
+            (_, _, count) -> count);
   }
 
   public ResultTable getResultTable() {

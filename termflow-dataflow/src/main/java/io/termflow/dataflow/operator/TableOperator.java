@@ -89,8 +89,7 @@ public abstract class TableOperator implements Operator {
               expressions.stream().map(Expression::type).toList(),
               resultColumns,
               keyColumns,
-              this::retainValidRows,
-              failureTable::hasResultFailed);
+              this::retainValidRows);
     } else {
       table = context.state().createTable(spec.setHistory(TableSpec.History.EPOCH));
       resultTable = null;

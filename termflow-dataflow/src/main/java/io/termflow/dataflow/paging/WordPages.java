@@ -59,6 +59,11 @@ public final class WordPages extends PageSet {
     return frame.words;
   }
 
+  /** Like {@link #pinBlock}, but read-only, and valid only until the next access to any page. */
+  public long[] readBlock(int pageIndex, int offset) {
+    return getFrame(pageIndex, offset / blockWordCount).words;
+  }
+
   public int getBlockOffset(int offset) {
     return offset % blockWordCount;
   }

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param order with {@code limit}, on the relation's columns; empty in the plan of a view
  * @param limit the reader needs only the first rows in {@code order}; -1 for all
  * @param timeZone the time zone in which {@code filter} is evaluated
- * @param indexes the columns of each index of a view that the read may use
+ * @param hashIndexes always empty; stored plans of earlier releases have this component
+ * @param index the columns of the view's ordered index that the read uses, or none
  */
 public record ScanSpec(
     List<Integer> columns,
@@ -20,17 +21,26 @@ public record ScanSpec(
     List<SortKey> order,
     long limit,
     String timeZone,
-    @Added List<List<Integer>> indexes) {
+    @Added List<List<Integer>> hashIndexes,
+    @Added List<SortKey> index) {
   public ScanSpec(
       List<Integer> columns,
       @Nullable Expression filter,
       List<SortKey> order,
       long limit,
       String timeZone) {
-    this(columns, filter, order, limit, timeZone, List.of());
+    this(columns, filter, order, limit, timeZone, List.of(), List.of());
   }
 
-  public ScanSpec withIndexes(List<List<Integer>> newIndexes) {
-    return new ScanSpec(columns, filter, order, limit, timeZone, newIndexes);
+  public ScanSpec withIndex(List<SortKey> newIndex) {
+    return new ScanSpec(columns, filter, order, limit, timeZone, hashIndexes, newIndex);
+  }
+
+  public ScanSpec withFilter(@Nullable Expression newFilter) {
+    return new ScanSpec(columns, newFilter, order, limit, timeZone, hashIndexes, index);
+  }
+
+  public ScanSpec withLimit(List<SortKey> newOrder, long newLimit) {
+    return new ScanSpec(columns, filter, newOrder, newLimit, timeZone, hashIndexes, index);
   }
 }

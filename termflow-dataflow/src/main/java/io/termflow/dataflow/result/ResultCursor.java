@@ -1,17 +1,11 @@
 package io.termflow.dataflow.result;
 
-import io.termflow.core.Checks;
 import io.termflow.core.batch.Batch;
-import io.termflow.dataflow.expression.CompiledPredicate;
-import io.termflow.dataflow.expression.ExpressionCompiler;
-import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.ColumnLists;
-import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.dataflow.state.GatherLimit;
 import io.termflow.dataflow.state.RowStore;
 import io.termflow.dataflow.state.UndoLog;
-import java.time.ZoneId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,19 +14,13 @@ import org.jspecify.annotations.Nullable;
  * resolves it to that version, however the table changes between steps. A column is read only for
  * the rows that the filter and the limit have not yet excluded.
  */
-final class ResultCursor implements ResultStore.Cursor {
+final class ResultCursor {
   private final ResultTable result;
   private final long version;
   private final ScanSpec scan;
-  private final FirstRowsCache cache;
   private final RowSlice slice;
   private final List<Integer> outputColumns;
-  private final List<Integer> filterColumns;
-  private final @Nullable CompiledPredicate filter;
-
-  /** Replaces {@code filter} if an index has found the candidates. */
-  private final @Nullable IndexLookup lookup;
-
+  private final ResultTable.RowFilter filter;
   private final int @Nullable [] candidateRows;
   private final int candidateCount;
   private final int[] tableRows;
@@ -42,7 +30,6 @@ final class ResultCursor implements ResultStore.Cursor {
   /** Reads the output columns of the rows that {@link #topRows} has found. */
   private @Nullable ResultCursor topRowsCursor;
 
-  private @Nullable Runnable closeAction;
   private long remainingRowCount;
   private int nextCandidate;
 
@@ -53,38 +40,14 @@ final class ResultCursor implements ResultStore.Cursor {
       ScanSpec scan,
       RowSlice slice,
       int @Nullable [] selectedRows,
-      FirstRowsCache cache,
-      Runnable closeAction) {
+      ResultTable.RowFilter filter) {
     this.slice = slice;
     this.scan = scan;
-    this.cache = cache;
+    this.filter = filter;
     this.result = result;
     this.version = version;
-    this.closeAction = closeAction;
     outputColumns = ColumnLists.selectItems(result.readerColumns(), scan.columns());
-    Expression predicate = scan.filter();
-    IndexLookup equalities =
-        predicate == null || selectedRows != null ? null : new IndexLookup(result, predicate);
-    candidateRows =
-        selectedRows != null
-            ? selectedRows
-            : equalities == null
-                ? cache.findCandidateRows(scan, version)
-                : equalities.findRows(version);
-    lookup =
-        candidateRows != null && equalities != null && equalities.isWholeFilter()
-            ? equalities
-            : null;
-    if (predicate == null || lookup != null) {
-      filterColumns = List.of();
-      filter = null;
-    } else {
-      List<Integer> columns = Expressions.listColumns(predicate);
-      filterColumns = ColumnLists.selectItems(result.readerColumns(), columns);
-      filter =
-          ExpressionCompiler.compilePredicate(
-              Expressions.remapColumns(predicate, columns::indexOf), ZoneId.of(scan.timeZone()));
-    }
+    candidateRows = selectedRows;
     candidateCount = candidateRows == null ? result.table().getRowLimit() : candidateRows.length;
     boolean isTopK = scan.limit() > 0 && scan.limit() < candidateCount && !scan.order().isEmpty();
     topRows = isTopK ? new TopRows(result, scan.order(), (int) scan.limit()) : null;
@@ -93,9 +56,8 @@ final class ResultCursor implements ResultStore.Cursor {
     imageRows = new int[tableRows.length];
   }
 
-  @Override
-  public @Nullable Batch readBatch() {
-    Checks.checkState(closeAction != null, "the result cursor is closed");
+  /** Returns more rows, possibly none; null at the end. */
+  @Nullable Batch readBatch() {
     if (topRows != null && topRows.isOverLimit()) {
       // The reader sorts in any case, and does so within its own memory budget.
       topRows = null;
@@ -105,12 +67,9 @@ final class ResultCursor implements ResultStore.Cursor {
       if (topRows != null) {
         int[] rows = topRows.getRowIds();
         topRows = null;
-        if (candidateRows == null) {
-          cache.storeRows(scan, version, rows);
-        }
         ScanSpec output = new ScanSpec(scan.columns(), null, List.of(), -1, scan.timeZone());
         topRowsCursor =
-            new ResultCursor(result, version, output, RowSlice.ALL, rows, cache, () -> {});
+            new ResultCursor(result, version, output, RowSlice.ALL, rows, (_, _, count) -> count);
       }
       return topRowsCursor == null ? null : topRowsCursor.readBatch();
     }
@@ -140,27 +99,8 @@ final class ResultCursor implements ResultStore.Cursor {
         : Batch.concatenate(List.of(batch, readRows(undoLog.getImages(), imageRows, imageCount)));
   }
 
-  @Override
-  public void close() {
-    if (closeAction != null) {
-      closeAction.run();
-      closeAction = null;
-    }
-  }
-
   private Batch readRows(RowStore store, int[] rows, int candidateRowCount) {
-    int count = result.validRows().retainRows(store, rows, candidateRowCount);
-    if (lookup != null && count > 0) {
-      count = lookup.retainRows(store, rows, count);
-    } else if (filter != null && count > 0) {
-      int[] selected = new int[count];
-      count =
-          filter.selectRows(
-              result.reader().readRows(filterColumns, store, rows, count), 0, selected);
-      for (int index = 0; index < count; index++) {
-        rows[index] = rows[selected[index]];
-      }
-    }
+    int count = filter.retainRows(store, rows, candidateRowCount);
     if (topRows != null) {
       topRows.addRows(store, rows, count);
       count = 0;

@@ -2,6 +2,8 @@ package io.termflow.dataflow.result;
 
 import io.termflow.core.batch.Batch;
 import io.termflow.dataflow.plan.ScanSpec;
+import io.termflow.dataflow.plan.SortKey;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 public interface ResultStore {
   /** Reads one epoch in short steps, and retains that epoch until it is closed. */
   interface Cursor extends AutoCloseable {
-    /** Returns more rows, possibly none; null at the end. */
+    /** Returns more rows; null at the end. A batch without rows may lack the columns. */
     @Nullable Batch readBatch();
 
     @Override
@@ -46,7 +48,10 @@ public interface ResultStore {
   /** Reads all columns of all rows. */
   Cursor openWholeCursor(long epoch);
 
-  /** Uses an index if the filter has an equality on the first column or on the unique key. */
+  /**
+   * Uses the ordered index of {@code scan} once it is built, and otherwise the hash index of the
+   * unique key or the first column if the filter lists their values.
+   */
   Cursor openCursor(long epoch, ScanSpec scan, RowSlice slice);
 
   default Cursor openCursor(long epoch, ScanSpec scan) {
@@ -58,6 +63,18 @@ public interface ResultStore {
    * {@code toEpoch}. The cost is proportional to the changes.
    */
   Cursor openChangeCursor(long fromEpoch, long toEpoch, ScanSpec scan, RowSlice slice);
+
+  /** Names the ordered indexes to keep although no read uses them. */
+  void declareIndexes(List<List<SortKey>> indexes);
+
+  /** Records a use of the ordered index on {@code keys}, and returns whether it is built. */
+  boolean requestIndex(List<SortKey> keys);
+
+  /** Returns whether {@link #runIndexStep} has anything to do. */
+  boolean hasIndexWork();
+
+  /** Does a part of building and updating the ordered indexes; returns false if none is left. */
+  boolean runIndexStep();
 
   /** For a while, retains a bounded number of epochs beyond {@link #releaseEpochsBefore}. */
   void extendRetention();

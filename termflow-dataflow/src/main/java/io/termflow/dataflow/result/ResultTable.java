@@ -5,7 +5,6 @@ import io.termflow.dataflow.state.RowReader;
 import io.termflow.dataflow.state.RowStore;
 import io.termflow.dataflow.state.StateTable;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 
 /**
  * The versioned table that holds a task's result. If it has chains, they index the first result
@@ -14,7 +13,6 @@ import java.util.function.BooleanSupplier;
  * @param types the types of the result columns
  * @param readerColumns for each result column, the column of {@code reader}
  * @param keyColumns for each column of the table's unique key, the column of {@code reader}
- * @param canRowsFail whether {@code validRows} can hide a row of any retained version
  */
 public record ResultTable(
     StateTable table,
@@ -22,9 +20,8 @@ public record ResultTable(
     List<DataType> types,
     List<Integer> readerColumns,
     List<Integer> keyColumns,
-    RowFilter validRows,
-    BooleanSupplier canRowsFail) {
-  /** Hides the rows whose output cannot be computed. */
+    RowFilter validRows) {
+  /** Selects rows; {@code validRows} hides those whose output cannot be computed. */
   public interface RowFilter {
     /** Compacts {@code rows[0..count)}, and returns the number that remain. */
     int retainRows(RowStore store, int[] rows, int count);

@@ -1,17 +1,18 @@
 package io.termflow.dataflow.result;
 
+import static java.util.Objects.requireNonNull;
+
+import io.termflow.core.Checks;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
-import io.termflow.dataflow.plan.ColumnLists;
-import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.index.IndexChoice;
 import io.termflow.dataflow.plan.ScanSpec;
+import io.termflow.dataflow.plan.SortKey;
 import io.termflow.dataflow.state.StateStore;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -31,13 +32,11 @@ public final class VersionedResultStore implements ResultStore {
   /** In addition, an unbounded numeric is usually computed from a sum for each read. */
   private static final int NUMERIC_VALUE_WEIGHT = 12;
 
-  /** About an hour. It also ends the maintenance of an index that was dropped. */
-  private static final int MAX_UNUSED_INDEX_EPOCH_COUNT = 12_000;
+  private static final Batch NO_ROWS = new Batch(0, List.of(), null);
 
   private final ResultTable result;
   private final StateStore state;
-  private final Map<List<Integer>, SecondaryIndex> indexes = new LinkedHashMap<>();
-  private final FirstRowsCache firstRowsCache;
+  private final ResultIndexes indexes;
   private final TreeMap<Long, Long> versionsByEpoch = new TreeMap<>();
   private final TreeMap<Long, Integer> cursorCountsByVersion = new TreeMap<>();
 
@@ -48,30 +47,29 @@ public final class VersionedResultStore implements ResultStore {
   private long unrecordedEpoch = Long.MAX_VALUE;
   private long maxUnrecordedBytes;
 
-  public VersionedResultStore(ResultTable result, StateStore state) {
+  /** {@code uniqueKey} is that of the plan. */
+  public VersionedResultStore(
+      ResultTable result, @Nullable List<Integer> uniqueKey, StateStore state) {
     this.state = state;
     this.result = result;
-    firstRowsCache = new FirstRowsCache(result);
+    indexes = new ResultIndexes(result, IndexChoice.getKeyOrder(uniqueKey, result.types()));
   }
 
   /** Makes the table's last completed version readable as {@code epoch}. */
   public void publishEpoch(long epoch) {
     long version = result.table().getUndoLog().getVersion();
-    for (SecondaryIndex index : indexes.values()) {
-      index.addVersion(getLatestVersion(), version, MAX_UNUSED_INDEX_EPOCH_COUNT);
-    }
+    indexes.setLatestVersion(version);
     versionsByEpoch.put(epoch, version);
   }
 
-  private long getLatestVersion() {
-    return versionsByEpoch.lastEntry().getValue();
+  /** Applies some changes of the last epoch to the indexes; returns false if none is left. */
+  public boolean runIndexUpdateStep() {
+    return indexes.runUpdateStep();
   }
 
   /** Discards the epochs that a rollback to {@code epoch} aborts. */
   public void discardEpochsAfter(long epoch) {
     versionsByEpoch.tailMap(epoch, false).clear();
-    // Their tables were dropped with the operators' transient ones.
-    indexes.clear();
   }
 
   @Override
@@ -100,50 +98,7 @@ public final class VersionedResultStore implements ResultStore {
 
   @Override
   public Cursor openCursor(long epoch, ScanSpec scan, RowSlice slice) {
-    long version = getVersion(epoch);
-    Expression filter = scan.filter();
-    for (List<Integer> columns : scan.indexes()) {
-      List<Integer> readerColumns = ColumnLists.selectItems(result.readerColumns(), columns);
-      IndexLookup lookup = filter == null ? null : new IndexLookup(result, filter);
-      Batch key =
-          lookup == null || lookup.findRows(version) != null ? null : lookup.findKey(readerColumns);
-      if (key != null) {
-        return openIndexCursor(version, scan, slice, readerColumns, key);
-      }
-    }
-    return openVersion(version, scan, slice, null);
-  }
-
-  /** Completes the index in steps, and then reads only the rows that it finds. */
-  private Cursor openIndexCursor(
-      long version, ScanSpec scan, RowSlice slice, List<Integer> readerColumns, Batch key) {
-    return new Cursor() {
-      private Cursor rows = openVersion(version, scan, slice, new int[0]);
-      private boolean hasCandidates;
-
-      @Override
-      public @Nullable Batch readBatch() {
-        if (!hasCandidates) {
-          SecondaryIndex index =
-              indexes.computeIfAbsent(
-                  readerColumns, _ -> new SecondaryIndex(result, readerColumns, state));
-          if (!index.runBuildStep(getLatestVersion())) {
-            return Batch.fromRows(
-                ColumnLists.selectItems(result.types(), scan.columns()), List.of());
-          }
-          Cursor placeholder = rows;
-          rows = openVersion(version, scan, slice, index.findRows(key, version));
-          placeholder.close();
-          hasCandidates = true;
-        }
-        return rows.readBatch();
-      }
-
-      @Override
-      public void close() {
-        rows.close();
-      }
-    };
+    return new VersionCursor(getVersion(epoch), scan, slice, null);
   }
 
   @Override
@@ -152,7 +107,32 @@ public final class VersionedResultStore implements ResultStore {
     long toVersion = getVersion(toEpoch);
     int[] rows = result.table().getUndoLog().findChangedRows(fromVersion, toVersion);
     return new ChangeCursor(
-        openVersion(fromVersion, scan, slice, rows), openVersion(toVersion, scan, slice, rows));
+        new VersionCursor(fromVersion, scan, slice, rows),
+        new VersionCursor(toVersion, scan, slice, rows));
+  }
+
+  @Override
+  public void declareIndexes(List<List<SortKey>> declaredIndexes) {
+    indexes.declareIndexes(declaredIndexes);
+  }
+
+  @Override
+  public boolean requestIndex(List<SortKey> keys) {
+    return indexes.hasVersion() && indexes.obtainIndex(keys).isUsable();
+  }
+
+  @Override
+  public boolean hasIndexWork() {
+    return indexes.hasWork();
+  }
+
+  @Override
+  public boolean runIndexStep() {
+    boolean hasProgress = indexes.runBuildStep();
+    if (hasProgress) {
+      state.enforceMemoryLimit();
+    }
+    return hasProgress;
   }
 
   @Override
@@ -211,26 +191,81 @@ public final class VersionedResultStore implements ResultStore {
     return version;
   }
 
-  private Cursor openVersion(long version, ScanSpec scan, RowSlice slice, int @Nullable [] rows) {
-    Cursor cursor =
-        new ResultCursor(
-            result, version, scan, slice, rows, firstRowsCache, () -> closeCursor(version));
-    cursorCountsByVersion.merge(version, 1, Integer::sum);
-    result.table().getSpace().retainSpace();
-    return cursor;
-  }
-
-  private void closeCursor(long version) {
-    cursorCountsByVersion.computeIfPresent(version, (_, count) -> count == 1 ? null : count - 1);
-    releaseVersions();
-    result.table().getSpace().releaseSpace();
-  }
-
   private void releaseVersions() {
-    long version = versionsByEpoch.firstEntry().getValue();
+    long version = Math.min(versionsByEpoch.firstEntry().getValue(), indexes.getOldestVersion());
     if (!cursorCountsByVersion.isEmpty()) {
       version = Math.min(version, cursorCountsByVersion.firstKey());
     }
     result.table().getUndoLog().releaseVersionsBefore(version);
+  }
+
+  /**
+   * Finds the candidate rows of a scan and then reads them. It retains its version until closed.
+   */
+  private final class VersionCursor implements Cursor {
+    private final long version;
+    private final ScanSpec scan;
+    private final RowSlice slice;
+    private final ScanFilter filter;
+    private @Nullable IndexScan indexScan;
+    private @Nullable ResultCursor rows;
+
+    /** A result that was loaded from a checkpoint has no task that would build its index. */
+    private boolean buildsIndex;
+
+    private boolean isClosed;
+
+    /** With {@code selectedRows}, only those row ids are read. */
+    VersionCursor(long version, ScanSpec scan, RowSlice slice, int @Nullable [] selectedRows) {
+      this.version = version;
+      this.scan = scan;
+      this.slice = slice;
+      filter = new ScanFilter(result, scan);
+      if (selectedRows == null && !scan.index().isEmpty()) {
+        OrderedIndex index = indexes.obtainIndex(scan.index());
+        buildsIndex = !index.isUsable();
+        indexScan = buildsIndex ? null : new IndexScan(result, index, version, scan, filter);
+      }
+      rows = indexScan == null ? openRows(selectedRows) : null;
+      cursorCountsByVersion.merge(version, 1, Integer::sum);
+      result.table().getSpace().retainSpace();
+    }
+
+    @Override
+    public @Nullable Batch readBatch() {
+      Checks.checkState(!isClosed, "the result cursor is closed");
+      buildsIndex = buildsIndex && runIndexStep();
+      if (rows == null) {
+        if (requireNonNull(indexScan).runStep()) {
+          return NO_ROWS;
+        }
+        rows = openRows(indexScan.getRows());
+        indexScan = null;
+      }
+      return rows.readBatch();
+    }
+
+    @Override
+    public void close() {
+      if (!isClosed) {
+        isClosed = true;
+        cursorCountsByVersion.computeIfPresent(
+            version, (_, count) -> count == 1 ? null : count - 1);
+        releaseVersions();
+        result.table().getSpace().releaseSpace();
+      }
+    }
+
+    private ResultCursor openRows(int @Nullable [] candidateRows) {
+      return new ResultCursor(
+          result,
+          version,
+          scan,
+          slice,
+          candidateRows != null
+              ? candidateRows
+              : HashLookup.findRows(result, scan.filter(), version),
+          filter);
+    }
   }
 }

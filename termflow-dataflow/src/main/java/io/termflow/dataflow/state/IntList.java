@@ -35,6 +35,19 @@ public final class IntList {
     System.arraycopy(values, count, values, 0, size);
   }
 
+  /** Returns the distinct values in ascending order. */
+  public int[] toSortedSet() {
+    int[] sorted = Arrays.copyOf(getArray(), size());
+    Arrays.sort(sorted);
+    int count = 0;
+    for (int value : sorted) {
+      if (count == 0 || sorted[count - 1] != value) {
+        sorted[count++] = value;
+      }
+    }
+    return count == sorted.length ? sorted : Arrays.copyOf(sorted, count);
+  }
+
   public int size() {
     return size;
   }

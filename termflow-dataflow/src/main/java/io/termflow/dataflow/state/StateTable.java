@@ -527,9 +527,6 @@ public final class StateTable extends RowStore {
     }
     liveRows.add(row);
     insertedRows.add(row);
-    if (undoLog != null) {
-      undoLog.saveInsertion(row);
-    }
   }
 
   /** Adds rows that were loaded from a checkpoint to the indexes. */

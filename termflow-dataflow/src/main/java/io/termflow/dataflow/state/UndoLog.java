@@ -1,6 +1,5 @@
 package io.termflow.dataflow.state;
 
-import io.termflow.dataflow.paging.PagedLongArray;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
@@ -21,7 +20,6 @@ public final class UndoLog {
   public static final int ABSENT = -2;
 
   private static final int VALUE_SAMPLE_COUNT = 32;
-  private static final long SEQUENCE_MASK = 0xFFFF_FFFFL;
 
   /** The changes of one epoch. */
   private static final class Segment {
@@ -67,14 +65,6 @@ public final class UndoLog {
   private int pageLimit;
   private int nextImage;
 
-  /**
-   * With versions, the sequence of each row id's last insertion, two per word; 0 or missing for a
-   * restored row.
-   */
-  private final PagedLongArray insertionSequences;
-
-  private long lastInsertionSequence;
-
   /** The oldest version that readers need. */
   private long oldestReadVersion;
 
@@ -93,7 +83,6 @@ public final class UndoLog {
         Arrays.stream(table.bytesColumns).filter(column -> column >= keyCount).toArray();
     keyStorage = new PagedIntStack.Storage(table.pool.space);
     current = new Segment(1, keyStorage);
-    insertionSequences = new PagedLongArray(table.pool.space);
     images = new RowStore(table.types, table.stride - table.types.size() + 1, table.pool);
   }
 
@@ -138,29 +127,6 @@ public final class UndoLog {
       pointer = images.getWord(image, versionWord);
     } while (pointer >>> Integer.SIZE > version);
     return isLive(image) ? image : ABSENT;
-  }
-
-  public boolean isInsertedAfter(int row, long version) {
-    return row >>> 1 < insertionSequences.getCapacity()
-        && (insertionSequences.getWord(row >>> 1) >>> getSequenceShift(row) & SEQUENCE_MASK)
-            > version;
-  }
-
-  /**
-   * Adds the row ids that were inserted after {@code version}; false if {@code rows} outgrows
-   * {@code maxSize}.
-   */
-  public boolean findInsertedRows(long version, int maxSize, IntList rows) {
-    int rowLimit = lastInsertionSequence > version ? table.getRowLimit() : 0;
-    for (int row = 0; row < rowLimit; row++) {
-      if (isInsertedAfter(row, version)) {
-        rows.add(row);
-        if (rows.size() > maxSize) {
-          return false;
-        }
-      }
-    }
-    return true;
   }
 
   /** Returns the distinct row ids that changed between two retained versions. */
@@ -288,17 +254,6 @@ public final class UndoLog {
     }
   }
 
-  void saveInsertion(int row) {
-    if (versionWord >= 0) {
-      insertionSequences.ensureCapacity((row >>> 1) + 1);
-      int shift = getSequenceShift(row);
-      long otherHalf = insertionSequences.getWord(row >>> 1) & ~(SEQUENCE_MASK << shift);
-      insertionSequences.setWord(
-          row >>> 1, otherHalf | (current.sequence & SEQUENCE_MASK) << shift);
-      lastInsertionSequence = current.sequence;
-    }
-  }
-
   /** Records the keys of deleted rows, which the table's indexes no longer find. */
   void saveDeletedKeys(int[] hashes, int[] rows, int count) {
     for (int index = 0; versionWord >= 0 && index < count; index++) {
@@ -333,12 +288,7 @@ public final class UndoLog {
 
   void freePages() {
     images.truncateRows(0);
-    insertionSequences.freePages();
     keyStorage.freePages();
-  }
-
-  private static int getSequenceShift(int row) {
-    return (row & 1) * Integer.SIZE;
   }
 
   private void allocatePage() {

@@ -28,6 +28,7 @@ final class OperatorProgram implements TaskProgram {
     IDLE,
     RUNNING,
     CHECKPOINTING,
+    INDEXING,
     COMPLETE,
     REPLACED
   }
@@ -187,12 +188,16 @@ final class OperatorProgram implements TaskProgram {
     if (phase == Phase.CHECKPOINTING) {
       if (state.runCheckpointStep()) {
         result.publishEpoch(currentEpoch);
-        phase = Phase.COMPLETE;
+        phase = Phase.INDEXING;
       }
       return true;
     }
+    if (phase == Phase.INDEXING) {
+      phase = result.runIndexUpdateStep() ? phase : Phase.COMPLETE;
+      return true;
+    }
     if (phase != Phase.RUNNING) {
-      return phase == Phase.RESTORING && state.runChunkStep();
+      return phase == Phase.RESTORING && (state.runChunkStep() || result.runIndexUpdateStep());
     }
     boolean hasProgress = false;
     boolean isFinished = true;

@@ -97,7 +97,7 @@ final class ProgramBuilder {
   }
 
   OperatorProgram buildProgram() {
-    return createProgram(new VersionedResultStore(buildResult(), state));
+    return createProgram(new VersionedResultStore(buildResult(), plan.uniqueKey(), state));
   }
 
   private OperatorProgram createProgram(VersionedResultStore result) {

@@ -95,15 +95,17 @@ public enum ValueOrder {
 
   /** Maps a BYTES value to a key that is less than another value's only if the value is. */
   public long toPrefixKey(byte[] data, int start, int end) {
-    int prefixEnd =
-        this == JSONB || this == ARRAY
-            ? start
-            : this == PADDED ? Utf8.findTrimmedEnd(data, start, end) : end - getSuffixLength();
+    int prefixEnd = this == JSONB || this == ARRAY ? start : findComparedEnd(data, start, end);
     long prefix = 0;
     for (int position = start; position < start + Long.BYTES; position++) {
       prefix = (prefix << Byte.SIZE) | (position < prefixEnd ? data[position] & 0xFF : 0);
     }
     return prefix ^ Long.MIN_VALUE;
+  }
+
+  /** Returns the end of the bytes whose unsigned order is this one, except for JSONB and ARRAY. */
+  public int findComparedEnd(byte[] data, int start, int end) {
+    return this == PADDED ? Utf8.findTrimmedEnd(data, start, end) : end - getSuffixLength();
   }
 
   /** Compares two rows that are not NULL. */

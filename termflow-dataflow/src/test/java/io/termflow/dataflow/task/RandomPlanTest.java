@@ -31,6 +31,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -218,7 +219,10 @@ class RandomPlanTest {
       Map.Entry<Long, List<List<Value>>> oldest = expectedRows.firstEntry();
       List<ResultStore.Cursor> cursors =
           tasks.getResults().stream()
-              .map(result -> result.openCursor(oldest.getKey(), fullScan))
+              .map(
+                  result ->
+                      result.openCursor(
+                          oldest.getKey(), random.nextBoolean() ? fullScan : withIndex(fullScan)))
               .toList();
       expectedRows.headMap(tasks.getEpoch()).clear();
       tasks.getResults().forEach(result -> result.releaseEpochsBefore(tasks.getEpoch()));
@@ -231,6 +235,10 @@ class RandomPlanTest {
           timeMicros,
           changes,
           () -> {
+            if (random.nextInt(4) == 0) {
+              tasks.getResults().forEach(ResultStore::runIndexStep);
+              tasks.getStandbyResults().forEach(ResultStore::runIndexStep);
+            }
             if (!tasks.getStandbyResults().isEmpty() && random.nextInt(maxChangeCount / 4) == 0) {
               checkReads(tasks.getStandbyResults(), tasks.getEpoch() - 1);
             }
@@ -292,21 +300,23 @@ class RandomPlanTest {
       ResultReads.assertSameRows(expected, ResultReads.readRows(results, epoch, fullScan));
       List<DataType> types = plan.root().getOutputTypes();
 
-      // A repeated order is answered from the rows that came first before.
-      boolean isRepeated = random.nextBoolean();
+      boolean followsIndex = random.nextBoolean();
+      boolean isBackward = random.nextBoolean();
       List<SortKey> order = new ArrayList<>();
       for (int count = 0; count < 2; count++) {
         order.add(
-            isRepeated
-                ? new SortKey(count % types.size(), false, false)
+            followsIndex
+                ? new SortKey(
+                    Math.floorMod(seed + count, types.size()), isBackward, random.nextBoolean())
                 : new SortKey(
                     random.nextInt(types.size()), random.nextBoolean(), random.nextBoolean()));
       }
-      int limit = isRepeated ? 2 : random.nextInt(1, 8);
+      int limit = random.nextInt(1, 8);
       Comparator<List<Value>> comparator = PlanModel.createOrder(types, order);
       List<List<Value>> first = expected.stream().sorted(comparator).limit(limit).toList();
       List<List<Value>> actual =
-          ResultReads.readRows(results, epoch, ResultReads.createScan(plan, null, order, limit))
+          ResultReads.readRows(
+                  results, epoch, withIndex(ResultReads.createScan(plan, null, order, limit)))
               .stream()
               .sorted(comparator)
               .toList();
@@ -316,17 +326,33 @@ class RandomPlanTest {
       }
 
       if (!expected.isEmpty()) {
-        checkLookup(results, epoch, expected, List.of(0));
+        checkLookup(results, epoch, expected, List.of(0), false);
+        checkLookup(results, epoch, expected, List.of(order.getFirst().column()), true);
         checkLookup(
             results,
             epoch,
             expected,
-            plan.uniqueKey() == null ? fullScan.columns() : plan.uniqueKey());
+            plan.uniqueKey() == null ? fullScan.columns() : plan.uniqueKey(),
+            false);
       }
     }
 
+    /** Returns {@code scan} with an index on two columns, which the seed selects. */
+    private ScanSpec withIndex(ScanSpec scan) {
+      List<DataType> types = plan.root().getOutputTypes();
+      return scan.withIndex(
+          IntStream.range(0, Math.min(2, types.size()))
+              .mapToObj(
+                  count -> new SortKey(Math.floorMod(seed + count, types.size()), false, false))
+              .toList());
+    }
+
     private void checkLookup(
-        List<ResultStore> results, long epoch, List<List<Value>> expected, List<Integer> keys) {
+        List<ResultStore> results,
+        long epoch,
+        List<List<Value>> expected,
+        List<Integer> keys,
+        boolean usesIndex) {
       List<DataType> types = plan.root().getOutputTypes();
       List<Value> sample = expected.get(random.nextInt(expected.size()));
       List<Integer> columns =
@@ -344,6 +370,7 @@ class RandomPlanTest {
                               new Expression.Column(key, types.get(key)),
                               new Expression.Literal(sample.get(key), types.get(key))))
                   .toList());
+      ScanSpec scan = ResultReads.createScan(plan, filter, List.of(), -1);
       ResultReads.assertSameRows(
           expected.stream()
               .filter(
@@ -351,8 +378,7 @@ class RandomPlanTest {
                       ColumnLists.selectItems(row, columns)
                           .equals(ColumnLists.selectItems(sample, columns)))
               .toList(),
-          ResultReads.readRows(
-              results, epoch, ResultReads.createScan(plan, filter, List.of(), -1)));
+          ResultReads.readRows(results, epoch, usesIndex ? withIndex(scan) : scan));
     }
   }
 }

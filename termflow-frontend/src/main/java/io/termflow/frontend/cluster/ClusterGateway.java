@@ -13,6 +13,7 @@ import io.termflow.core.budget.Budget;
 import io.termflow.core.codec.ByteWriter;
 import io.termflow.core.codec.RecordCodec;
 import io.termflow.dataflow.plan.ScanSpec;
+import io.termflow.dataflow.plan.SortKey;
 import io.termflow.frontend.memory.MemoryPool;
 import io.termflow.logclient.LogClient;
 import io.termflow.protocol.message.CatalogMessage.CatalogChange;
@@ -184,6 +185,11 @@ public final class ClusterGateway {
       MemoryPool.Reservation memory,
       Cancellation cancellation) {
     return readRows(() -> viewReader.readTasks(read, maxWholeValueCount, memory), cancellation);
+  }
+
+  /** Does not block. See {@link ViewReader#requestIndex}. */
+  public CompletableFuture<Boolean> requestIndex(long viewId, List<SortKey> keys) {
+    return startCall(readLoop, () -> viewReader.requestIndex(viewId, keys));
   }
 
   /** Returns the loop on which a {@link ChangeReader} runs. */

@@ -18,6 +18,7 @@ import io.termflow.frontend.cluster.ClusterGateway;
 import io.termflow.frontend.cluster.GatewayContext;
 import io.termflow.frontend.cluster.ProvisionalIds;
 import io.termflow.frontend.cluster.ViewWaiter;
+import io.termflow.frontend.definition.IndexBuilds;
 import io.termflow.frontend.definition.NewViewCheck;
 import io.termflow.frontend.replacement.ViewReplacement;
 import io.termflow.frontend.session.Execution;
@@ -33,6 +34,7 @@ import io.termflow.protocol.message.CatalogMessage.CatalogChanged;
 import io.termflow.protocol.message.CatalogMessage.ChangeParallelism;
 import io.termflow.protocol.message.CatalogMessage.CreateRelation;
 import io.termflow.protocol.message.CatalogMessage.DropRelations;
+import io.termflow.protocol.message.CatalogMessage.Epochs;
 import io.termflow.protocol.message.CatalogMessage.HoldChannels;
 import io.termflow.protocol.message.CatalogMessage.MoveState;
 import io.termflow.protocol.message.CatalogMessage.ReplacePlainView;
@@ -47,6 +49,7 @@ import io.termflow.sql.ast.QualifiedName;
 import io.termflow.sql.binder.BoundStatement;
 import io.termflow.sql.planner.Planner;
 import io.termflow.sql.planner.QueryPlan;
+import io.termflow.sql.planner.ViewReadPlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -327,6 +330,10 @@ final class CatalogExecutor {
                 !relation.name().equals(execution.plan.catalog().getRelation(relation.id()).name()),
                 relation instanceof Relation.View view ? view.acceptedPlannerVersion() : 0,
                 relation instanceof Relation.View view ? view.freshnessMillis() : 0));
+    if (!execution.isStaged()) {
+      IndexBuilds.awaitNewIndexes(
+          session.services, execution.plan.catalog(), execution.cancellation);
+    }
     alter.notices().forEach(session.client::sendNotice);
     return result;
   }
@@ -401,7 +408,18 @@ final class CatalogExecutor {
         requireNonNull(execution.plan.query())
             .prepared()
             .bindParameters(execution.parameters, execution.nowMicros);
-    return createExplainResult(Planner.explainPlan(plan.plan(), this::getRelation).stream());
+    Epochs epochs = cluster.getEpochs(execution.views.viewIds(), execution.cancellation);
+    ViewReadPlan reads =
+        new ViewReadPlan(
+            plan,
+            relationId ->
+                execution.findView(relationId) instanceof Relation.View view
+                        && EpochClient.findView(epochs, relationId) instanceof ViewEpoch epoch
+                    ? ViewReadPlan.SizedView.fromEpoch(view, epoch.committed())
+                    : null,
+            /* canLimit= */ true);
+    return createExplainResult(
+        Planner.explainQuery(plan.plan(), reads, this::getRelation).stream());
   }
 
   Result analyzeView(Relation.View view) {

@@ -6,6 +6,7 @@ import io.termflow.client.read.ViewReader;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
+import io.termflow.dataflow.index.IndexChoice;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.formats.CopyEncoder;
@@ -15,6 +16,7 @@ import io.termflow.frontend.cluster.ProvisionalIds;
 import io.termflow.frontend.definition.StagedDefinitions;
 import io.termflow.frontend.query.BatchSource;
 import io.termflow.frontend.query.IndexScan;
+import io.termflow.frontend.query.JoinedViewReads;
 import io.termflow.frontend.query.QueryRunner;
 import io.termflow.frontend.query.TableSource;
 import io.termflow.frontend.read.CachedEpoch;
@@ -42,6 +44,7 @@ import io.termflow.protocol.model.ViewState;
 import io.termflow.sql.binder.CopyOptions;
 import io.termflow.sql.planner.PreparedQuery;
 import io.termflow.sql.planner.QueryPlan;
+import io.termflow.sql.planner.ViewReadPlan;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -285,9 +288,11 @@ final class QueryExecutor {
     QueryPlan plan =
         execution.cancellation.runComputation(
             () -> query.prepared().bindParameters(execution.parameters, execution.nowMicros));
-    List<BatchSource> sources = openSources(plan.plan().sources());
     BatchSource source =
-        execution.cancellation.runComputation(() -> runner.runQuery(plan, sources));
+        plan.plan().sources().size() > 1 && !execution.views.views().isEmpty()
+            ? new JoinedViewReads(plan, this::findSizedView, this::readView, runner)
+                .computeResult(viewRows -> runPlan(plan, viewRows))
+            : runPlan(plan, new HashMap<>());
     List<Batch> batches = new ArrayList<>();
     long maxByteCount = Math.min(MAX_BUFFERED_BYTES, execution.memory.getLimitBytes() / 4);
     for (long byteCount = 0; byteCount < maxByteCount; ) {
@@ -300,6 +305,25 @@ final class QueryExecutor {
       batches.add(batch);
     }
     return new ResultRows(batches, source);
+  }
+
+  /** {@code viewRows} has the rows of the sources that were read already, by source index. */
+  private BatchSource runPlan(QueryPlan plan, Map<Integer, List<Batch>> viewRows) {
+    if (!viewRows.isEmpty()
+        && viewRows.size() == plan.plan().sources().size()
+        && execution.cancellation.runComputation(() -> runner.tryRunSmallJoin(plan, viewRows))
+            instanceof BatchSource joined) {
+      return joined;
+    }
+    List<BatchSource> sources = openSources(plan.plan().sources(), viewRows);
+    return execution.cancellation.runComputation(() -> runner.runQuery(plan, sources));
+  }
+
+  private ViewReadPlan.@Nullable SizedView findSizedView(long relationId) {
+    Relation.View view = execution.findView(relationId);
+    return view == null || view.id() != relationId
+        ? null
+        : ViewReadPlan.SizedView.fromEpoch(view, execution.getEpoch(view).committed());
   }
 
   private CachedEpoch getCachedEpoch(Relation.View view) {
@@ -345,7 +369,8 @@ final class QueryExecutor {
     session.client.sendWarning(SqlState.WARNING, message);
   }
 
-  private List<BatchSource> openSources(List<DataflowPlan.Source> sources) {
+  private List<BatchSource> openSources(
+      List<DataflowPlan.Source> sources, Map<Integer, List<Batch>> viewRows) {
     Map<Long, List<PartitionRange>> tableRanges =
         block != null ? block.getPinnedTables() : new HashMap<>();
     Map<Long, Map<ScanSpec, List<Batch>>> changedRowsByTable = new HashMap<>();
@@ -364,7 +389,8 @@ final class QueryExecutor {
           opened.add(openTable(table, writes, source.scan(), tableRanges));
         }
       } else if (view != null && view.id() == id) {
-        opened.add(readView(view, source.scan()));
+        List<Batch> rows = viewRows.remove(opened.size());
+        opened.add(rows == null ? readView(view, source.scan()) : BatchSource.fromBatches(rows));
       } else {
         BatchSource rows =
             view == null
@@ -467,30 +493,33 @@ final class QueryExecutor {
     List<Integer> tasks =
         TaskSelector.selectTasks(
             view.plan().partitionKeys(), scan.filter(), epoch.checkpoints().size());
-
-    return getCachedEpoch(view)
-        .scanTasks(
-            tasks,
-            scan,
-            (missingTasks, maxWholeValueCount) -> {
-              try {
-                return cluster.readTasks(
-                    new ViewReader.ViewRead(
-                        view.id(),
-                        view.name(),
-                        epoch,
-                        missingTasks,
-                        scan.withIndexes(
-                            view.indexes().stream().map(Relation.Index::positions).toList()),
-                        retryMillis),
-                    maxWholeValueCount,
-                    execution.memory,
-                    execution.cancellation);
-              } catch (TermflowException failure) {
-                unavailableView = view;
-                throw failure;
-              }
-            });
+    CachedEpoch cached = getCachedEpoch(view);
+    return cached.scanTasks(
+        tasks,
+        scan,
+        (missingTasks, maxWholeValueCount) -> {
+          IndexChoice index = view.chooseIndex(scan);
+          if (index.kind() == IndexChoice.Kind.KEY_ORDER && cached.markKeyOrderUsed()) {
+            // The catalog does not have this index, so the standbys learn of it only here.
+            var _ = cluster.requestIndex(view.id(), index.keys());
+          }
+          try {
+            return cluster.readTasks(
+                new ViewReader.ViewRead(
+                    view.id(),
+                    view.name(),
+                    epoch,
+                    missingTasks,
+                    scan.withIndex(index.keys()),
+                    retryMillis),
+                maxWholeValueCount,
+                execution.memory,
+                execution.cancellation);
+          } catch (TermflowException failure) {
+            unavailableView = view;
+            throw failure;
+          }
+        });
   }
 
   private long getRetryMillis(Relation.View view) {

@@ -6,6 +6,7 @@ import io.termflow.dataflow.expression.ExpressionCompiler;
 import io.termflow.dataflow.plan.ScanSpec;
 import java.time.ZoneId;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
@@ -34,6 +35,17 @@ public interface BatchSource {
       }
       return null;
     };
+  }
+
+  /** Returns the remaining batches that have rows. */
+  default List<Batch> readAllBatches() {
+    List<Batch> batches = new ArrayList<>();
+    for (Batch batch = readBatch(); batch != null; batch = readBatch()) {
+      if (batch.rowCount() > 0) {
+        batches.add(batch);
+      }
+    }
+    return batches;
   }
 
   /** Returns the rows of this source followed by those of {@code next}. */

@@ -11,6 +11,7 @@ import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.plan.ScanSpec;
+import io.termflow.dataflow.plan.SortKey;
 import io.termflow.dataflow.task.TaskProgram;
 import io.termflow.dataflow.task.TaskPrograms;
 import io.termflow.frontend.cluster.Cancellation;
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -89,6 +91,41 @@ public final class QueryRunner {
     }
     return new ResultCollector(
         query, () -> memory.<@Nullable Batch>runStep(rows::readBatch), memory, cancellation);
+  }
+
+  /**
+   * Like {@link #runQuery} with all rows of all sources, but returns null unless the query is a
+   * join of few rows.
+   */
+  public @Nullable BatchSource tryRunSmallJoin(
+      QueryPlan query, Map<Integer, List<Batch>> rowsBySourceIndex) {
+    ZoneId zone = ZoneId.of(query.plan().timeZone());
+    PlanNode root = query.plan().root();
+    PlanNode limited = root instanceof PlanNode.Project project ? project.input() : root;
+    PlanNode.TopN topN = query.findFinalTopN();
+    PlanNode joined = topN == null ? limited : topN.input();
+    Batch batch = new SmallJoins(rowsBySourceIndex, zone, nowMicros).evaluateNode(joined);
+    if (batch == null) {
+      return null;
+    }
+    BatchSource rows = BatchSource.fromBatches(batch.rowCount() == 0 ? List.of() : List.of(batch));
+    if (topN != null) {
+      rows = selectFirstRows(rows, joined.getOutputTypes(), topN.order(), topN.limit());
+    }
+    BatchSource projected =
+        root instanceof PlanNode.Project project
+            ? projectRows(rows, project.expressions(), zone)
+            : rows;
+    return new ResultCollector(
+        query, () -> memory.<@Nullable Batch>runStep(projected::readBatch), memory, cancellation);
+  }
+
+  /** Returns the first {@code limit} of {@code rows}, which have {@code types}, without weights. */
+  BatchSource selectFirstRows(
+      BatchSource rows, List<DataType> types, List<SortKey> order, long limit) {
+    DataflowPlan plan = new DataflowPlan(List.of(), new PlanNode.Scan(0, types), null, null, "UTC");
+    return new ResultCollector(
+        new QueryPlan(plan, order, 0, limit, types.size()), rows, memory, cancellation);
   }
 
   /** Hides the sources of the other parts from {@code part}. */

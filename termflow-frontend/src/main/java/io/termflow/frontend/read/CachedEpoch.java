@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +60,7 @@ public final class CachedEpoch {
   private final Set<PreparedQuery> queries = ConcurrentHashMap.newKeySet();
 
   private final AtomicReferenceArray<@Nullable List<Batch>> wholeTasks;
+  private final AtomicBoolean isKeyOrderUsed = new AtomicBoolean();
   private final AtomicInteger taskScanCount = new AtomicInteger();
 
   /** How often one task was scanned in one of the earlier epochs, on average. */
@@ -82,6 +84,11 @@ public final class CachedEpoch {
             ? 0
             : (DECAY * previous.scansPerEpoch + (1 - DECAY) * previous.getScansPerTask())
                 * Math.pow(DECAY, (double) (epoch - previous.epoch - 1));
+  }
+
+  /** Returns true for the first read of this epoch that uses the order of the view's key. */
+  public boolean markKeyOrderUsed() {
+    return !isClosed && !isKeyOrderUsed.get() && !isKeyOrderUsed.getAndSet(true);
   }
 
   public @Nullable ResultRows findResult(ResultKey key) {

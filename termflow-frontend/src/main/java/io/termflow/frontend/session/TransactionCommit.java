@@ -7,6 +7,7 @@ import io.termflow.core.TermflowException;
 import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.definition.DeferredDrops;
+import io.termflow.frontend.definition.IndexBuilds;
 import io.termflow.frontend.definition.Publication;
 import io.termflow.frontend.definition.StagedDefinitions;
 import io.termflow.frontend.definition.ViewBuilder;
@@ -80,6 +81,7 @@ final class TransactionCommit {
     views.runCommit(
         tableWrites.stream().map(pending -> requireNonNull(pending.getTable()).id()).toList(),
         () -> writeAndPublish(views, stagedWrites, visibleWrites));
+    IndexBuilds.awaitNewIndexes(session.services, catalog, session.getCancellation());
   }
 
   private void writeAndPublish(

@@ -9,6 +9,7 @@ import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.function.Identifiers;
 import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.plan.SortKey;
 import io.termflow.dataflow.value.ArrayText;
 import io.termflow.dataflow.value.ArrayValue;
 import io.termflow.protocol.model.AccessCatalog;
@@ -257,12 +258,17 @@ final class CatalogTables {
                         + Identifiers.quoteIfNeeded(relation.getSchemaName())
                         + "."
                         + Identifiers.quoteIfNeeded(relation.getLocalName())
-                        + index.positions().stream()
-                            .map(
-                                position ->
-                                    Identifiers.quoteIfNeeded(
-                                        relation.columns().get(position).name()))
-                            .collect(Collectors.joining(", ", " USING hash (", ")"))));
+                        + index.getKeys().stream()
+                            .map(key -> formatIndexKey(relation, key))
+                            .collect(Collectors.joining(", ", " USING btree (", ")"))));
+  }
+
+  private static String formatIndexKey(Relation relation, SortKey key) {
+    return Identifiers.quoteIfNeeded(relation.columns().get(key.column()).name())
+        + (key.isDescending() ? " DESC" : "")
+        + (key.areNullsFirst() == key.isDescending()
+            ? ""
+            : key.areNullsFirst() ? " NULLS FIRST" : " NULLS LAST");
   }
 
   private static List<?> describeConstraint(Relation table, AccessCatalog access) {

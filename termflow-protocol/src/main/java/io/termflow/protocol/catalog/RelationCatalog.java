@@ -4,6 +4,7 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.schema.Added;
 import io.termflow.dataflow.plan.DataflowPlan;
+import io.termflow.dataflow.plan.SortKey;
 import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.message.CatalogMessage.ReplaceViews;
 import io.termflow.protocol.message.CatalogMessage.ViewProperty;
@@ -94,6 +95,13 @@ public final class RelationCatalog {
 
   public List<Relation> listRelations() {
     return List.copyOf(relations.values());
+  }
+
+  /** Returns the columns of each index of the view {@code viewId}; none if it was dropped. */
+  public List<List<SortKey>> listIndexKeys(long viewId) {
+    return findRelationById(viewId) instanceof Relation.View view
+        ? view.listIndexKeys()
+        : List.of();
   }
 
   public @Nullable Relation findRelationById(long relationId) {

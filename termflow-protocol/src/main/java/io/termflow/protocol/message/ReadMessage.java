@@ -2,6 +2,7 @@ package io.termflow.protocol.message;
 
 import io.termflow.core.batch.Batch;
 import io.termflow.dataflow.plan.ScanSpec;
+import io.termflow.dataflow.plan.SortKey;
 import io.termflow.dataflow.result.RowSlice;
 import io.termflow.protocol.model.Checkpoint;
 import java.util.List;
@@ -53,6 +54,13 @@ public sealed interface ReadMessage extends Message {
       this(batches, cursorId, false);
     }
   }
+
+  /** Makes the worker's task and standbys of a view keep the ordered index on {@code keys}. */
+  record RequestIndex(long viewId, List<SortKey> keys)
+      implements ReadMessage, Request<IndexStatus> {}
+
+  /** {@code isBuilding} is false if the worker has no state of the view. */
+  record IndexStatus(boolean isBuilding) implements ReadMessage {}
 
   record GetRefusals() implements ReadMessage, Request<Refusals> {}
 

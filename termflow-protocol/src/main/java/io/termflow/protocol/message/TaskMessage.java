@@ -3,6 +3,7 @@ package io.termflow.protocol.message;
 import io.termflow.core.SqlState;
 import io.termflow.dataflow.failure.FailureReport;
 import io.termflow.dataflow.plan.DataflowPlan;
+import io.termflow.dataflow.plan.SortKey;
 import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.EpochInput;
@@ -104,9 +105,19 @@ public sealed interface TaskMessage extends Message {
    * standby. Sent after each commit; a standby that receives none for a minute is dropped.
    *
    * @param isRescale whether the standby is the one that {@link PrepareRescale} has created
+   * @param indexes the columns of each index of the view
    */
-  record AdvanceStandby(long viewId, int taskIndex, CommittedEpoch epoch, boolean isRescale)
+  record AdvanceStandby(
+      long viewId,
+      int taskIndex,
+      CommittedEpoch epoch,
+      boolean isRescale,
+      List<List<SortKey>> indexes)
       implements TaskMessage, Request<StandbyStatus> {
+    public AdvanceStandby(long viewId, int taskIndex, CommittedEpoch epoch, boolean isRescale) {
+      this(viewId, taskIndex, epoch, isRescale, List.of());
+    }
+
     public AdvanceStandby {
       epoch = epoch.toTaskEpoch();
     }
@@ -151,6 +162,7 @@ public sealed interface TaskMessage extends Message {
    * @param unrecordedEpoch no change log reads an earlier epoch
    * @param freshness applies to the task from this barrier on
    * @param mayBeLast whether the view can become idle after this epoch, so that no barrier follows
+   * @param indexes the columns of each index of the view
    */
   record Barrier(
       TaskId task,
@@ -162,7 +174,8 @@ public sealed interface TaskMessage extends Message {
       boolean hasSubscribers,
       long unrecordedEpoch,
       Freshness freshness,
-      boolean mayBeLast)
+      boolean mayBeLast,
+      List<List<SortKey>> indexes)
       implements TaskMessage {
     public Barrier(
         TaskId task, long epoch, long timeMicros, long committedEpoch, EpochInput input) {
@@ -176,7 +189,8 @@ public sealed interface TaskMessage extends Message {
           false,
           Long.MAX_VALUE,
           Freshness.DEFAULT,
-          false);
+          false,
+          List.of());
     }
 
     /** Adds what is no part of the epoch's plan, and can differ when the barrier is repeated. */
@@ -186,7 +200,8 @@ public sealed interface TaskMessage extends Message {
         boolean isSubscribed,
         long oldestEpoch,
         Freshness newFreshness,
-        boolean canBeLast) {
+        boolean canBeLast,
+        List<List<SortKey>> newIndexes) {
       return new Barrier(
           task,
           epoch,
@@ -197,7 +212,8 @@ public sealed interface TaskMessage extends Message {
           isSubscribed,
           oldestEpoch,
           newFreshness,
-          canBeLast);
+          canBeLast,
+          newIndexes);
     }
   }
 

@@ -4,10 +4,14 @@ import io.termflow.core.batch.Value;
 import io.termflow.core.schema.Added;
 import io.termflow.core.schema.StoredName;
 import io.termflow.core.type.DataType;
+import io.termflow.dataflow.index.IndexChoice;
+import io.termflow.dataflow.index.KeyEncoder;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.PlanNode;
-import io.termflow.dataflow.value.ValueOrder;
+import io.termflow.dataflow.plan.ScanSpec;
+import io.termflow.dataflow.plan.SortKey;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -220,8 +224,35 @@ public sealed interface Relation {
     }
   }
 
-  /** A hash index on columns of a materialized view. */
-  record Index(String name, List<Integer> positions) {}
+  /**
+   * An ordered index on columns of a materialized view. An earlier release stored no flags, which
+   * means ascending with NULLs last.
+   */
+  record Index(
+      String name,
+      List<Integer> positions,
+      @Added List<Boolean> areDescending,
+      @Added List<Boolean> areNullsFirst) {
+    public Index(String name, List<SortKey> keys) {
+      this(
+          name,
+          keys.stream().map(SortKey::column).toList(),
+          keys.stream().map(SortKey::isDescending).toList(),
+          keys.stream().map(SortKey::areNullsFirst).toList());
+    }
+
+    public List<SortKey> getKeys() {
+      List<SortKey> keys = new ArrayList<>(positions.size());
+      for (int index = 0; index < positions.size(); index++) {
+        keys.add(
+            new SortKey(
+                positions.get(index),
+                !areDescending.isEmpty() && areDescending.get(index),
+                !areNullsFirst.isEmpty() && areNullsFirst.get(index)));
+      }
+      return keys;
+    }
+  }
 
   /**
    * An append-only stream or, with a primary key, a mutable table with one partition.
@@ -746,13 +777,24 @@ public sealed interface Relation {
                       index.name(),
                       index.positions().stream()
                           .map(position -> replacement.findPosition(columns.get(position).name()))
-                          .toList()))
+                          .toList(),
+                      index.areDescending(),
+                      index.areNullsFirst()))
           .filter(index -> index.positions().stream().allMatch(replacement::isIndexable))
           .toList();
     }
 
     private boolean isIndexable(int position) {
-      return position >= 0 && ValueOrder.isCanonical(columns.get(position).type());
+      return position >= 0 && KeyEncoder.canEncode(columns.get(position).type());
+    }
+
+    /** Returns the columns of each index. */
+    public List<List<SortKey>> listIndexKeys() {
+      return indexes.isEmpty() ? List.of() : indexes.stream().map(Index::getKeys).toList();
+    }
+
+    public IndexChoice chooseIndex(ScanSpec scan) {
+      return IndexChoice.chooseIndex(plan, getColumnTypes(), listIndexKeys(), scan);
     }
 
     /** Returns what clients see added to each epoch number, which therefore never decreases. */

@@ -2,10 +2,12 @@ package io.termflow.sql.analysis;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Call;
 import io.termflow.dataflow.plan.Expression.Column;
+import io.termflow.dataflow.plan.SortKey;
 import io.termflow.sql.logical.Assignment;
 import io.termflow.sql.logical.LogicalPlan;
 import java.util.BitSet;
@@ -112,5 +114,25 @@ public final class Columns {
               && call.arguments().stream().anyMatch(argument -> propagatesNulls(argument, ids));
       default -> false;
     };
+  }
+
+  /** Returns {@code order} on the input of {@code projection}, with -1 for a computed column. */
+  public static List<SortKey> traceOrder(List<SortKey> order, List<Expression> projection) {
+    return Lists.mapList(
+        order, key -> key.withColumn(findValueColumn(projection.get(key.column()))));
+  }
+
+  /** Returns the column whose SQL value {@code expression} has, or -1. */
+  public static int findValueColumn(Expression expression) {
+    if (expression instanceof Column column) {
+      return column.index();
+    }
+    List<Expression> operands = Expressions.getArguments(expression);
+    boolean keepsValue =
+        Expressions.isCall(expression, Expressions.CANONICAL_KEY)
+            || (Expressions.isCall(expression, Expressions.CAST)
+                && expression.type().kind() == TypeKind.TEXT
+                && operands.getFirst().type().kind() == TypeKind.VARCHAR);
+    return keepsValue ? findValueColumn(operands.getFirst()) : -1;
   }
 }

@@ -14,6 +14,8 @@ public sealed interface SchemaAction {
 
   record RenameRelation(String newName) implements SchemaAction {}
 
-  record AddIndex(@Nullable String name, List<String> columnNames, boolean isIfNotExists)
+  record IndexColumn(String name, boolean isDescending, boolean areNullsFirst) {}
+
+  record AddIndex(@Nullable String name, List<IndexColumn> columns, boolean isIfNotExists)
       implements SchemaAction {}
 }

@@ -6,7 +6,8 @@ import static io.termflow.sql.binder.Errors.quoteName;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.dataflow.expression.Expressions;
-import io.termflow.dataflow.value.ValueOrder;
+import io.termflow.dataflow.index.KeyEncoder;
+import io.termflow.dataflow.plan.SortKey;
 import io.termflow.protocol.model.Comment;
 import io.termflow.protocol.model.KafkaSource;
 import io.termflow.protocol.model.Relation;
@@ -17,7 +18,9 @@ import io.termflow.sql.ast.SchemaAction;
 import io.termflow.sql.ast.StatementNode;
 import io.termflow.sql.parser.SqlLimits;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -218,11 +221,12 @@ final class SchemaBinder {
   }
 
   private Relation addIndex(Relation relation, SchemaAction.AddIndex add) {
-    List<Integer> positions =
-        add.columnNames().stream()
-            .map(name -> TargetTable.getPosition(relation, name))
-            .distinct()
-            .toList();
+    Map<Integer, SortKey> keys = new LinkedHashMap<>();
+    for (SchemaAction.IndexColumn column : add.columns()) {
+      int position = TargetTable.getPosition(relation, column.name());
+      keys.putIfAbsent(
+          position, new SortKey(position, column.isDescending(), column.areNullsFirst()));
+    }
     if (relation instanceof Relation.Table) {
       notices.add(
           "table "
@@ -234,16 +238,21 @@ final class SchemaBinder {
         (Relation.View)
             DefinitionBinder.checkKind(
                 relation, QualifiedName.of(relation.name()), RelationKind.MATERIALIZED_VIEW);
-    for (int position : positions) {
+    for (int position : keys.keySet()) {
       ColumnDefinition column = view.columns().get(position);
-      if (!ValueOrder.isCanonical(column.type())) {
+      if (!KeyEncoder.canEncode(column.type())) {
         throw TermflowException.createUnsupported(
             "an index on column " + quoteName(column.name()) + " of type " + column.type());
       }
     }
     String name =
         Objects.requireNonNullElse(
-            add.name(), view.getLocalName() + "_" + String.join("_", add.columnNames()) + "_idx");
+            add.name(),
+            view.getLocalName()
+                + "_"
+                + String.join(
+                    "_", add.columns().stream().map(SchemaAction.IndexColumn::name).toList())
+                + "_idx");
     if (findIndexedView(view.getSchemaName(), name) != null
         || context.getCatalog().findStoredRelation(view.getSchemaName(), name) != null) {
       skipOrFail(
@@ -255,7 +264,9 @@ final class SchemaBinder {
     return view.withSchema(
         view.name(),
         view.columns(),
-        Stream.concat(view.indexes().stream(), Stream.of(new Relation.Index(name, positions)))
+        Stream.concat(
+                view.indexes().stream(),
+                Stream.of(new Relation.Index(name, List.copyOf(keys.values()))))
             .toList());
   }
 

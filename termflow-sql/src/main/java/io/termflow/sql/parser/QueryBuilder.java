@@ -152,8 +152,12 @@ final class QueryBuilder {
     if (context == null) {
       return List.of();
     }
+    return buildSortItems(context.sortItem());
+  }
+
+  List<SortItem> buildSortItems(List<SortItemContext> contexts) {
     List<SortItem> items = new ArrayList<>();
-    for (SortItemContext item : context.sortItem()) {
+    for (SortItemContext item : contexts) {
       boolean isDescending = hasText(item.direction, "desc") || hasText(item.direction, ">");
       items.add(
           new SortItem(

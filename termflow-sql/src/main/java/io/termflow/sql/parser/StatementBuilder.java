@@ -261,16 +261,17 @@ final class StatementBuilder {
     if (context.label() != null && !buildName(context.label()).matches("btree|hash")) {
       throw TermflowException.createUnsupported("index method " + buildName(context.label()));
     }
-    List<String> columnNames = new ArrayList<>();
-    for (PostgresParser.SortItemContext item : context.sortItem()) {
-      if (!(expressions.buildExpression(item.expression())
-          instanceof ExpressionNode.ColumnReference column)) {
+    List<SchemaAction.IndexColumn> columns = new ArrayList<>();
+    for (QueryNode.SortItem item : queries.buildSortItems(context.sortItem())) {
+      if (!(item.expression() instanceof ExpressionNode.ColumnReference column)) {
         throw TermflowException.createUnsupported("an index on an expression");
       }
-      columnNames.add(column.name().getName());
+      columns.add(
+          new SchemaAction.IndexColumn(
+              column.name().getName(), item.isDescending(), item.areNullsFirst()));
     }
     return new SchemaAction.AddIndex(
-        buildOptionalName(context.identifier()), columnNames, context.ifNotExists() != null);
+        buildOptionalName(context.identifier()), columns, context.ifNotExists() != null);
   }
 
   private String getText(QueryContext query) {

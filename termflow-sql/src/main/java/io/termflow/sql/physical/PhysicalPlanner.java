@@ -8,6 +8,7 @@ import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Column;
 import io.termflow.dataflow.plan.PlanNode;
+import io.termflow.dataflow.plan.Ranking;
 import io.termflow.sql.analysis.Columns;
 import io.termflow.sql.analysis.EquiCondition;
 import io.termflow.sql.analysis.Failures;
@@ -19,6 +20,7 @@ import io.termflow.sql.analysis.PlannerContext;
 import io.termflow.sql.analysis.Plans;
 import io.termflow.sql.analysis.RankedRows;
 import io.termflow.sql.analysis.TemporalBounds;
+import io.termflow.sql.logical.AggregateFunction;
 import io.termflow.sql.logical.Assignment;
 import io.termflow.sql.logical.LogicalPlan;
 import io.termflow.sql.logical.LogicalPlan.Aggregate;
@@ -45,6 +47,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Chooses the operators and exchanges of an optimized plan, and drops its unused columns. */
 public final class PhysicalPlanner {
@@ -193,6 +196,12 @@ public final class PhysicalPlanner {
         ranked == null
             ? planInput(topN.input(), topN, usedIds)
             : planInput(ranked.input(), topN, Columns.addIds(usedIds, ranked.listUniqueColumns()));
+    if (isOneOff
+        && topN.keys().isEmpty()
+        && topN.ranking() == Ranking.ROW_NUMBER
+        && topN.limit() >= 0) {
+      scans.pushLimit(input, topN.order(), topN.offset() + topN.limit());
+    }
     Dataflow pruned =
         context.isEnabled(TopNPruning.class) ? TopNPruning.pruneGroups(input, topN) : input;
     if (!pruned.equals(input)
@@ -267,6 +276,9 @@ public final class PhysicalPlanner {
     Dataflow flow;
     if (filter.input() instanceof Scan scan) {
       List<Expression> pushed = ScanPlanner.extractPushedConjuncts(scan, conjuncts);
+      if (isOneOff) {
+        pushed = Lists.concatenate(pushed, PatternBounds.deriveBounds(conjuncts));
+      }
       flow = scans.planScan(scan, pushed, Columns.addIds(usedIds, conjuncts));
     } else {
       flow = planInput(filter.input(), filter, usedIds);
@@ -358,10 +370,25 @@ public final class PhysicalPlanner {
     }
 
     Dataflow input = planInput(aggregate.input(), aggregate, new BitSet());
+    if (isOneOff && findExtremeOrder(aggregate) instanceof OrderKey order) {
+      scans.pushLimit(input, List.of(order), 1);
+    }
     return isMergeable
         ? new AggregatePlanner(context, isOneOff, joinKeyIds)
             .planAggregate(input, aggregate, usedIds)
         : new WindowPlanner(context).planOrderedAggregate(input, aggregate);
+  }
+
+  /** Returns the order whose first row decides {@code aggregate}, if that is one min() or max(). */
+  private static @Nullable OrderKey findExtremeOrder(Aggregate aggregate) {
+    if (!aggregate.keys().isEmpty() || aggregate.functions().size() != 1) {
+      return null;
+    }
+    AggregateFunction function = aggregate.functions().getFirst();
+    boolean isMaximum = function.name().equals("max");
+    return (isMaximum || function.name().equals("min")) && function.filter() == null
+        ? new OrderKey(function.arguments().getFirst(), isMaximum, /* areNullsFirst= */ false)
+        : null;
   }
 
   private Dataflow planWindow(Window original, BitSet usedIds) {

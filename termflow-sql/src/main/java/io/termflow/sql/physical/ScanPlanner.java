@@ -129,11 +129,11 @@ public final class ScanPlanner {
     ScanSpec spec = source.scan();
     List<SortKey> keys = new ArrayList<>();
     for (OrderKey key : order) {
-      if (!(flow.resolveColumns(key.expression()) instanceof Column column)) {
+      int position = Columns.findValueColumn(flow.resolveColumns(key.expression()));
+      if (position < 0) {
         return false;
       }
-      keys.add(
-          new SortKey(spec.columns().get(column.index()), key.isDescending(), key.areNullsFirst()));
+      keys.add(new SortKey(spec.columns().get(position), key.isDescending(), key.areNullsFirst()));
     }
     sources.set(
         scan.sourceIndex(),

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,7 @@ final class PlanExplainer {
 
   private final DataflowPlan plan;
   private final Function<Long, Relation> relations;
+  private final IntFunction<String> scanSuffixes;
   private final List<String> lines = new ArrayList<>();
   private final List<String> unboundedState = new ArrayList<>();
 
@@ -56,11 +58,16 @@ final class PlanExplainer {
   private final boolean isResultUnbounded;
 
   PlanExplainer(DataflowPlan plan, Function<Long, Relation> relations) {
-    this(plan, relations, new HashMap<>());
+    this(plan, relations, _ -> "", new HashMap<>());
   }
 
-  private PlanExplainer(
-      DataflowPlan plan, Function<Long, Relation> relations, Map<Long, Boolean> unboundedViews) {
+  /** {@code scanSuffixes} returns further text for the scan of each source index. */
+  PlanExplainer(
+      DataflowPlan plan,
+      Function<Long, Relation> relations,
+      IntFunction<String> scanSuffixes,
+      Map<Long, Boolean> unboundedViews) {
+    this.scanSuffixes = scanSuffixes;
     this.plan = plan;
     this.relations = relations;
     this.unboundedViews = unboundedViews;
@@ -120,7 +127,8 @@ final class PlanExplainer {
       case Relation.View view -> {
         Boolean isUnbounded = unboundedViews.get(view.id());
         if (isUnbounded == null) {
-          isUnbounded = new PlanExplainer(view.plan(), relations, unboundedViews).isResultUnbounded;
+          isUnbounded =
+              new PlanExplainer(view.plan(), relations, _ -> "", unboundedViews).isResultUnbounded;
           unboundedViews.put(view.id(), isUnbounded);
         }
         yield isUnbounded;
@@ -342,7 +350,8 @@ final class PlanExplainer {
         + formatColumns("columns", spec.columns(), names)
         + formatOption("filter", spec.filter(), names)
         + formatOrder(spec.order(), names)
-        + (spec.limit() < 0 ? "" : " limit=" + spec.limit());
+        + (spec.limit() < 0 ? "" : " limit=" + spec.limit())
+        + scanSuffixes.apply(scan.sourceIndex());
   }
 
   private ScanSpec getSpec(Scan scan) {

@@ -41,6 +41,7 @@ import io.termflow.sql.physical.NearestJoins;
 import io.termflow.sql.physical.PhysicalPlanner;
 import io.termflow.sql.physical.TopNPruning;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -180,6 +181,12 @@ public final class Planner {
   /** Returns one line per operator. {@code relations} resolves the ids of the sources. */
   public static List<String> explainPlan(DataflowPlan plan, Function<Long, Relation> relations) {
     return new PlanExplainer(plan, relations).getLines();
+  }
+
+  /** Like {@link #explainPlan}, with the indexes and join keys of each scan of a view. */
+  public static List<String> explainQuery(
+      DataflowPlan plan, ViewReadPlan reads, Function<Long, Relation> relations) {
+    return new PlanExplainer(plan, relations, reads::describeSource, new HashMap<>()).getLines();
   }
 
   /** Describes each operator of a view whose state can grow as long as input arrives. */

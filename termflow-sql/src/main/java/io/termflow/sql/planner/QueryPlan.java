@@ -3,7 +3,9 @@ package io.termflow.sql.planner;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.PlanNode;
+import io.termflow.dataflow.plan.Ranking;
 import io.termflow.dataflow.plan.SortKey;
+import io.termflow.sql.analysis.Columns;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,26 @@ public record QueryPlan(
   /** Returns whether the rows of the only source are the result, so no program is needed. */
   public boolean isScanOnly() {
     return plan.root() instanceof PlanNode.Scan;
+  }
+
+  /** Returns the node below the last projection if it only applies this query's limit, or null. */
+  public PlanNode.@Nullable TopN findFinalTopN() {
+    PlanNode node = plan.root();
+    List<SortKey> inputOrder = order;
+    if (node instanceof PlanNode.Project project) {
+      inputOrder = Columns.traceOrder(order, project.expressions());
+      node = project.input();
+    }
+    return limit > 0
+            && node instanceof PlanNode.TopN topN
+            && topN.groupKeys().isEmpty()
+            && !topN.hasRowNumber()
+            && topN.offset() == 0
+            && topN.limit() == offset + limit
+            && topN.ranking() == Ranking.ROW_NUMBER
+            && topN.order().equals(inputOrder)
+        ? topN
+        : null;
   }
 
   /**

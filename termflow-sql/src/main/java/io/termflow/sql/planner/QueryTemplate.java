@@ -33,9 +33,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A one-off query with parameters, among which now() counts. A lookup or scan is planned once and
- * only has its expressions bound. Any other query is planned again with its values, which costs
- * little beside running its operators.
+ * A one-off query with parameters, among which now() counts. Scans and their joins are planned once
+ * and only have their expressions bound. Any other query is planned again with its values, which
+ * costs little beside running its operators.
  */
 final class QueryTemplate implements PreparedQuery {
   private static final Parameter NOW = new Parameter(-1, DataType.TIMESTAMPTZ);
@@ -70,10 +70,7 @@ final class QueryTemplate implements PreparedQuery {
         !hasParameters || nodes.stream().allMatch(QueryTemplate::isScanStep)
             ? createPlan(root)
             : null;
-    template =
-        plan != null && (!hasParameters || plan.isScanOnly() || plan.getScanProjection() != null)
-            ? plan
-            : null;
+    template = plan != null && (!hasParameters || canBindPlan(plan)) ? plan : null;
   }
 
   @Override
@@ -90,7 +87,7 @@ final class QueryTemplate implements PreparedQuery {
                         ? new Literal(
                             node.equals(NOW) ? Value.of(nowMicros) : parameters.get(index), type)
                         : node);
-    QueryPlan bound = template == null ? null : bindScan(template, binder);
+    QueryPlan bound = template == null ? null : bindScans(template, binder);
     return bound != null ? bound : createPlan(Plans.rewriteExpressions(root, binder));
   }
 
@@ -99,25 +96,44 @@ final class QueryTemplate implements PreparedQuery {
     return usesNow;
   }
 
-  /** Returns null if the bound filter can fail, and so must not run at the source. */
-  private @Nullable QueryPlan bindScan(QueryPlan query, UnaryOperator<Expression> binder) {
+  /** Returns whether only the filters of the sources and the last projection have parameters. */
+  private static boolean canBindPlan(QueryPlan query) {
+    PlanNode root = query.plan().root();
+    return lacksParameters(root instanceof PlanNode.Project project ? project.input() : root);
+  }
+
+  private static boolean lacksParameters(PlanNode node) {
+    boolean hasNone =
+        switch (node) {
+          case PlanNode.Scan _, PlanNode.TopN _ -> true;
+          case PlanNode.Filter filter -> !containsParameter(filter.predicate());
+          case PlanNode.Project project ->
+              project.expressions().stream().noneMatch(QueryTemplate::containsParameter);
+          case PlanNode.Join join -> join.residual() == null || !containsParameter(join.residual());
+          default -> false;
+        };
+    return hasNone && node.getInputs().stream().allMatch(QueryTemplate::lacksParameters);
+  }
+
+  /** Returns null if a bound filter can fail, and so must not run at its source. */
+  private @Nullable QueryPlan bindScans(QueryPlan query, UnaryOperator<Expression> binder) {
     DataflowPlan plan = query.plan();
-    DataflowPlan.Source source = plan.sources().getFirst();
-    ScanSpec scan = source.scan();
-    Expression filter =
-        scan.filter() == null ? null : Expressions.foldConstants(binder.apply(scan.filter()), zone);
-    if (filter != null && !ScanPlanner.canPushToSource(filter)) {
-      return null;
+    List<DataflowPlan.Source> sources = new ArrayList<>(plan.sources().size());
+    for (DataflowPlan.Source source : plan.sources()) {
+      ScanSpec scan = source.scan();
+      Expression filter =
+          scan.filter() == null
+              ? null
+              : Expressions.foldConstants(binder.apply(scan.filter()), zone);
+      if (filter != null && !ScanPlanner.canPushToSource(filter)) {
+        return null;
+      }
+      sources.add(new DataflowPlan.Source(source.relationId(), scan.withFilter(filter)));
     }
     PlanNode node =
         plan.root() instanceof PlanNode.Project project
             ? new PlanNode.Project(project.input(), Lists.mapList(project.expressions(), binder))
             : plan.root();
-    List<DataflowPlan.Source> sources =
-        List.of(
-            new DataflowPlan.Source(
-                source.relationId(),
-                new ScanSpec(scan.columns(), filter, scan.order(), scan.limit(), scan.timeZone())));
     return new QueryPlan(
         new DataflowPlan(sources, node, null, null, plan.timeZone()),
         query.order(),
@@ -170,7 +186,7 @@ final class QueryTemplate implements PreparedQuery {
 
   private static boolean isScanStep(LogicalPlan node) {
     return switch (node) {
-      case Scan _, Filter _, Project _ -> true;
+      case Scan _, Filter _, Project _, LogicalPlan.Join _ -> true;
       case Sort sort ->
           Stream.of(sort.offset(), sort.limit())
               .noneMatch(count -> count != null && containsParameter(count));

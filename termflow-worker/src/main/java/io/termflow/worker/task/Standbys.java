@@ -19,6 +19,7 @@ import io.termflow.worker.checkpoint.ChunkFetcher;
 import io.termflow.worker.runtime.Scheduler;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -215,6 +216,9 @@ final class Standbys {
         createState(standby);
       }
     }
+    if (standby != null && standby.state != null) {
+      standby.state.declareIndexes(request.indexes());
+    }
     return standby == null ? StandbyStatus.REFUSED : standby.announceEpoch(request.epoch());
   }
 
@@ -270,6 +274,14 @@ final class Standbys {
   @Nullable TaskState findState(long viewId, int taskIndex) {
     Standby standby = standbys.get(new Key(viewId, taskIndex, false));
     return standby == null ? null : standby.state;
+  }
+
+  List<TaskState> listStates(long viewId) {
+    return standbys.values().stream()
+        .filter(standby -> standby.key.viewId == viewId)
+        .<TaskState>mapMulti(
+            (standby, states) -> Optional.ofNullable(standby.state).ifPresent(states))
+        .toList();
   }
 
   /** Ends the standby for {@code deployment}, and returns its state if it has one. */

@@ -264,6 +264,7 @@ final class Task implements Scheduler.Job {
     Freshness freshness = barrier.freshness();
     usage.setWeight(freshness.getCostWeight());
     state.setFreshness(freshness);
+    state.declareIndexes(barrier.indexes());
     checkpoints.setFreshness(freshness);
     barrierMillis = services.loop().getMonotonicMillis();
     committedEpoch = Math.max(committedEpoch, barrier.committedEpoch());

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.dataflow.plan.SortKey;
 import io.termflow.dataflow.result.ResultStore;
 import io.termflow.dataflow.task.TaskProgram;
 import io.termflow.dataflow.task.TaskPrograms;
@@ -147,6 +148,16 @@ public final class TaskManager {
     }
     TaskState standby = result == null ? standbys.findState(read.viewId(), read.taskIndex()) : null;
     return standby == null ? result : standby.findResult(read);
+  }
+
+  /** Returns whether the view's task or one of its standbys is still building that index. */
+  public boolean requestIndex(long viewId, List<SortKey> keys) {
+    MonitoredTask current = tasks.get(viewId);
+    boolean isBuilding = current != null && current.task().getState().requestIndex(keys);
+    for (TaskState standby : standbys.listStates(viewId)) {
+      isBuilding |= standby.requestIndex(keys);
+    }
+    return isBuilding;
   }
 
   /** Completes at once, or when a standby that is just behind has had time to reach the epoch. */

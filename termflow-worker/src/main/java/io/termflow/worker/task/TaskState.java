@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.termflow.core.TermflowException;
 import io.termflow.dataflow.paging.PageSpace;
 import io.termflow.dataflow.plan.DataflowPlan;
+import io.termflow.dataflow.plan.SortKey;
 import io.termflow.dataflow.result.ResultStore;
 import io.termflow.dataflow.state.ChunkTranslator;
 import io.termflow.dataflow.task.TaskProgram;
@@ -56,6 +57,8 @@ final class TaskState {
   private final long bufferBytes;
   private final List<Waiter> waiters = new ArrayList<>();
 
+  private final IndexBuilder indexBuilder;
+
   /** Null once closed. */
   private @Nullable TaskProgram currentProgram;
 
@@ -101,6 +104,7 @@ final class TaskState {
     this.viewId = viewId;
     this.taskIndex = taskIndex;
     this.taskCount = taskCount;
+    indexBuilder = new IndexBuilder(viewId, this::findIntactResult);
     bufferBytes = TaskPrograms.estimateBufferBytes(plan);
     space = services.memory().createTaskSpace();
     try {
@@ -365,8 +369,40 @@ final class TaskState {
     }
   }
 
+  void declareIndexes(List<List<SortKey>> indexes) {
+    ResultStore result = findIntactResult();
+    if (result != null) {
+      result.declareIndexes(indexes);
+      wakeIndexBuilder();
+    }
+  }
+
+  /** Returns whether the index on {@code keys} is still being built. */
+  boolean requestIndex(List<SortKey> keys) {
+    ResultStore result = findIntactResult();
+    if (result == null) {
+      return false;
+    }
+    boolean isBuilding = !result.requestIndex(keys);
+    wakeIndexBuilder();
+    return isBuilding;
+  }
+
+  private @Nullable ResultStore findIntactResult() {
+    return currentProgram == null || isDestroyed || space.hasFailed()
+        ? null
+        : currentProgram.getResult();
+  }
+
+  private void wakeIndexBuilder() {
+    if (getProgram().getResult().hasIndexWork()) {
+      services.scheduler().wakeJob(indexBuilder);
+    }
+  }
+
   void releaseOldEpochs(long committedEpoch) {
     getProgram().getResult().releaseEpochsBefore(committedEpoch - RETAINED_EPOCH_COUNT);
+    wakeIndexBuilder();
   }
 
   /** Returns the rows of a committed epoch, if they are in memory. */
