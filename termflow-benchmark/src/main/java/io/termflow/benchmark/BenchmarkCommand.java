@@ -29,7 +29,8 @@ import picocli.CommandLine.Mixin;
     showDefaultValues = true,
     sortOptions = false,
     abbreviateSynopsis = true,
-    usageHelpWidth = 100)
+    usageHelpWidth = 100,
+    subcommands = ReadsCommand.class)
 public final class BenchmarkCommand implements Callable<Integer> {
   private static final Duration STATUS_INTERVAL = Duration.ofSeconds(10);
 
