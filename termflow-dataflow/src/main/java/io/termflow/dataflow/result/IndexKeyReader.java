@@ -14,6 +14,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Computes the index keys that rows of a result have at a version. */
 final class IndexKeyReader {
+  private interface Visitor {
+    /** {@code positions} are those of {@code storeRows} among the requested rows. */
+    void visitRows(RowStore store, int[] storeRows, int[] positions, int count);
+  }
+
   private final ResultTable result;
   private final List<SortKey> keys;
   private final List<Integer> readerColumns = new ArrayList<>();
@@ -29,13 +34,40 @@ final class IndexKeyReader {
     }
   }
 
-  /**
-   * Returns the key of each of {@code rows}, or null for a row that does not exist at {@code
-   * version} or that {@code filter} removes.
-   */
-  long[] @Nullable [] readKeys(int[] rows, long version, ResultTable.RowFilter filter) {
-    UndoLog undoLog = result.table().getUndoLog();
+  /** Returns the key of each of {@code rows}, or null for one that {@code version} lacks. */
+  long[] @Nullable [] readKeys(int[] rows, long version) {
     long[] @Nullable [] rowKeys = new long[rows.length][];
+    visitRows(
+        rows,
+        version,
+        result.validRows(),
+        (store, storeRows, positions, count) -> {
+          Batch columns = result.reader().readRows(readerColumns, store, storeRows, count);
+          for (int index = 0; index < count; index++) {
+            encodeRow(columns, index, keys.size());
+            rowKeys[positions[index]] = encoder.getKey();
+          }
+        });
+    return rowKeys;
+  }
+
+  /** Returns for each of {@code rows} whether it passes {@code filter} at {@code version}. */
+  boolean[] testRows(int[] rows, long version, ResultTable.RowFilter filter) {
+    boolean[] isSelected = new boolean[rows.length];
+    visitRows(
+        rows,
+        version,
+        filter,
+        (_, _, positions, count) -> {
+          for (int index = 0; index < count; index++) {
+            isSelected[positions[index]] = true;
+          }
+        });
+    return isSelected;
+  }
+
+  private void visitRows(int[] rows, long version, ResultTable.RowFilter filter, Visitor visitor) {
+    UndoLog undoLog = result.table().getUndoLog();
     int[] tableRows = new int[rows.length];
     int[] tablePositions = new int[rows.length];
     int[] imageRows = new int[rows.length];
@@ -57,10 +89,9 @@ final class IndexKeyReader {
           limit.addRow(undoLog.getImages(), image);
         }
       }
-      encodeRows(result.table(), tableRows, tablePositions, tableCount, filter, rowKeys);
-      encodeRows(undoLog.getImages(), imageRows, imagePositions, imageCount, filter, rowKeys);
+      visitStore(result.table(), tableRows, tablePositions, tableCount, filter, visitor);
+      visitStore(undoLog.getImages(), imageRows, imagePositions, imageCount, filter, visitor);
     }
-    return rowKeys;
   }
 
   /**
@@ -77,24 +108,22 @@ final class IndexKeyReader {
     return encoder;
   }
 
-  private void encodeRows(
+  private static void visitStore(
       RowStore store,
       int[] storeRows,
       int[] positions,
       int count,
       ResultTable.RowFilter filter,
-      long[] @Nullable [] rowKeys) {
+      Visitor visitor) {
     int[] retainedRows = Arrays.copyOf(storeRows, count);
     int retainedCount = count == 0 ? 0 : filter.retainRows(store, retainedRows, count);
-    if (retainedCount == 0) {
-      return;
-    }
-    Batch columns = result.reader().readRows(readerColumns, store, retainedRows, retainedCount);
     for (int index = 0, retained = 0; retained < retainedCount; index++) {
       if (storeRows[index] == retainedRows[retained]) {
-        encodeRow(columns, retained++, keys.size());
-        rowKeys[positions[index]] = encoder.getKey();
+        positions[retained++] = positions[index];
       }
+    }
+    if (retainedCount > 0) {
+      visitor.visitRows(store, retainedRows, positions, retainedCount);
     }
   }
 

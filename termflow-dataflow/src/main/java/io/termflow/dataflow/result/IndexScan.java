@@ -1,5 +1,7 @@
 package io.termflow.dataflow.result;
 
+import static java.util.Objects.requireNonNull;
+
 import io.termflow.core.batch.Batch;
 import io.termflow.dataflow.index.IndexEntry;
 import io.termflow.dataflow.index.IndexPlan;
@@ -11,6 +13,7 @@ import io.termflow.dataflow.state.Thresholds;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +45,9 @@ final class IndexScan {
   private long missingRowCount;
 
   private int stepEntryCount;
+
+  /** How many of {@link #rows} have passed the filter. */
+  private int filteredRowCount;
 
   /** With a limit, {@code filter} must remove exactly the rows that the scan does not select. */
   IndexScan(
@@ -103,6 +109,11 @@ final class IndexScan {
     return rows.toSortedSet();
   }
 
+  /** Returns whether {@link #getRows} has returned only rows that pass the filter. */
+  boolean areRowsFiltered() {
+    return !isAbandoned() && filteredRowCount == rows.size();
+  }
+
   private boolean isAbandoned() {
     return remainingEntryCount < 0 || !index.isUsable();
   }
@@ -111,10 +122,23 @@ final class IndexScan {
   private void addSelectedRows(KeyRange current, List<IndexEntry> entries) {
     int[] entryRows = new int[entries.size()];
     Arrays.setAll(entryRows, position -> entries.get(position).getRow());
-    long[] @Nullable [] keys = index.getKeyReader().readKeys(entryRows, version, filter);
+    boolean[] isSelected = index.getKeyReader().testRows(entryRows, version, filter);
+    int[] changedPositions =
+        IntStream.range(0, entryRows.length)
+            .filter(
+                position ->
+                    isSelected[position] && !index.isRowUnchanged(entryRows[position], version))
+            .toArray();
+    int[] changedRows =
+        Arrays.stream(changedPositions).map(position -> entryRows[position]).toArray();
+    long[] @Nullable [] keys = index.getKeyReader().readKeys(changedRows, version);
+    for (int changed = 0; changed < keys.length; changed++) {
+      int position = changedPositions[changed];
+      isSelected[position] = entries.get(position).hasKey(requireNonNull(keys[changed]));
+    }
     for (int position = 0; position < entryRows.length; position++) {
-      long[] key = keys[position];
-      if (key != null && entries.get(position).hasKey(key)) {
+      if (isSelected[position]) {
+        filteredRowCount++;
         rows.add(entryRows[position]);
         if (--missingRowCount == 0) {
           restrictToTies(current, entries.get(position));

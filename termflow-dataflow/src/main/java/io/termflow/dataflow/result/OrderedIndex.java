@@ -89,6 +89,11 @@ final class OrderedIndex {
     return baseVersion;
   }
 
+  /** Returns whether {@code row} has only one entry, and that has its key at {@code version}. */
+  boolean isRowUnchanged(int row, long version) {
+    return undoLog.findVersion(row, Math.min(version, getOldestVersion())) == UndoLog.CURRENT;
+  }
+
   /** Returns row ids that include all whose key at {@code version} has no entry now. */
   int[] findUnindexedRows(long version) {
     if (version == baseVersion || version == latestVersion) {
@@ -128,7 +133,7 @@ final class OrderedIndex {
     }
     int[] rows = new int[Math.min(STEP_ROW_COUNT, result.table().getRowLimit() - nextUnindexedRow)];
     Arrays.setAll(rows, index -> nextUnindexedRow + index);
-    long[] @Nullable [] keys = readKeys(rows, latestVersion);
+    long[] @Nullable [] keys = keyReader.readKeys(rows, latestVersion);
     for (int index = 0; index < rows.length; index++) {
       long[] key = keys[index];
       if (key != null) {
@@ -142,7 +147,7 @@ final class OrderedIndex {
   private void removeOutdatedEntries() {
     int[] rows = new int[Math.min(STEP_ROW_COUNT, removedRows.size())];
     removedRows.removeInto(rows);
-    long[] @Nullable [] keys = readKeys(rows, removedVersion);
+    long[] @Nullable [] keys = keyReader.readKeys(rows, removedVersion);
     for (int index = 0; index < rows.length; index++) {
       tree.removeEntry(new IndexEntry(requireNonNull(keys[index]), rows[index]));
     }
@@ -151,8 +156,8 @@ final class OrderedIndex {
   private void addChangedEntries(int[] allRows) {
     int endIndex = Math.min(allRows.length, changedRowIndex + STEP_ROW_COUNT);
     int[] rows = Arrays.copyOfRange(allRows, changedRowIndex, endIndex);
-    long[] @Nullable [] oldKeys = readKeys(rows, latestVersion);
-    long[] @Nullable [] newKeys = readKeys(rows, nextVersion);
+    long[] @Nullable [] oldKeys = keyReader.readKeys(rows, latestVersion);
+    long[] @Nullable [] newKeys = keyReader.readKeys(rows, nextVersion);
     for (int index = 0; index < rows.length; index++) {
       long[] newKey = newKeys[index];
       if (rows[index] < nextUnindexedRow && !Arrays.equals(oldKeys[index], newKey)) {
@@ -169,9 +174,5 @@ final class OrderedIndex {
       changedRows = null;
       latestVersion = nextVersion;
     }
-  }
-
-  private long[] @Nullable [] readKeys(int[] rows, long version) {
-    return keyReader.readKeys(rows, version, result.validRows());
   }
 }

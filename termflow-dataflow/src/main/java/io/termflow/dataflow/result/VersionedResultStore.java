@@ -239,7 +239,12 @@ public final class VersionedResultStore implements ResultStore {
         if (requireNonNull(indexScan).runStep()) {
           return NO_ROWS;
         }
-        rows = openRows(indexScan.getRows());
+        int[] candidateRows = indexScan.getRows();
+        rows =
+            indexScan.areRowsFiltered()
+                ? new ResultCursor(
+                    result, version, scan, slice, candidateRows, (_, _, count) -> count)
+                : openRows(candidateRows);
         indexScan = null;
       }
       return rows.readBatch();
