@@ -121,7 +121,12 @@ class QueryGenerator:
     def generate_equality(self, column):
         first, second = self.generate_constant(column), self.generate_constant(column)
         return self.random.choice(
-            [f"{column} = {first}", f"{first} = {column}", f"{column} IN ({first}, {second}, NULL)", f"{column} IS NULL"]
+            [
+                f"{column} = {first}",
+                f"{first} = {column}",
+                f"{column} IN ({first}, {second}, NULL)",
+                f"{column} IS NULL",
+            ]
         )
 
     def generate_range(self, column):
@@ -163,7 +168,8 @@ class QueryGenerator:
             order.append("id")
             outputs.append("id")
         limit = f"LIMIT {self.random.choice([1, 7, 100])} OFFSET {self.random.choice([0, 0, 30])}"
-        return f"SELECT {', '.join(dict.fromkeys(outputs))} FROM RELATION WHERE {where} ORDER BY {', '.join(order)} {limit}"
+        select_list = ", ".join(dict.fromkeys(outputs))
+        return f"SELECT {select_list} FROM RELATION WHERE {where} ORDER BY {', '.join(order)} {limit}"
 
     def generate_join(self):
         left, right = self.random.choice(

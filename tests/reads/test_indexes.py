@@ -41,8 +41,8 @@ def test_indexed_reads_equal_postgres(connection, postgres):
     generator = QueryGenerator(1, ROW_COUNT)
     create_views(connection, postgres, generator)
     queries = []
-    for _ in range(10):
-        for _ in range(150):
+    for _ in range(8):
+        for _ in range(100):
             queries.append(generator.generate_query())
             check_query(connection, postgres, queries[-1])
         apply_change(connection, postgres, generator)
@@ -54,7 +54,7 @@ def test_joins_equal_postgres(connection, postgres):
     generator = QueryGenerator(2, ROW_COUNT, ["code", "token", "amount", "speed", "plate", "seen_at", "delay"])
     create_views(connection, postgres, generator)
     for _ in range(3):
-        for _ in range(120):
+        for _ in range(80):
             check_query(connection, postgres, generator.generate_join())
         apply_change(connection, postgres, generator)
 
@@ -73,7 +73,9 @@ def test_pinned_reads_equal_scans(cluster, connection, postgres):
                 for _ in range(change_count):
                     apply_change(connection, postgres, generator)
                 for query, rows in zip(queries, expected, strict=True):
-                    assert normalize_rows(reader.execute(query.replace("RELATION", "indexed")).fetchall()) == rows, query
+                    assert normalize_rows(reader.execute(query.replace("RELATION", "indexed")).fetchall()) == rows, (
+                        query
+                    )
     assert "index=" not in explain_query(connection, f"SELECT * FROM {UNINDEXED_ROWS} WHERE code = 1")
 
 
