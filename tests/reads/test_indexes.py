@@ -155,3 +155,16 @@ def test_indexed_reads_equal_postgres_through_faults(start_cluster, postgres):
                 apply_change(connection, postgres, generator)
             if killed_node_id is not None:
                 cluster.start_node(killed_node_id)
+
+
+def test_key_order_does_not_count_in_state_limit(connection):
+    connection.execute("CREATE TABLE pages (url text)")
+    connection.execute("INSERT INTO pages SELECT repeat('a', 100) || n FROM generate_series(1, 50000) n")
+    connection.execute("CREATE MATERIALIZED VIEW indexed AS SELECT url, count(*) FROM pages GROUP BY url")
+    initial_bytes = get_state_bytes(connection)
+    connection.execute(f"ALTER MATERIALIZED VIEW indexed SET (state_limit = '{initial_bytes // 1024 + 2048}kB')")
+    for offset in range(10):
+        assert len(connection.execute(f"SELECT * FROM indexed ORDER BY url LIMIT 1 OFFSET {offset}").fetchall()) == 1
+        connection.execute("INSERT INTO pages VALUES ('a')")
+        connection.execute("FLUSH")
+    assert connection.execute("SELECT count FROM indexed WHERE url = 'a'").fetchall() == [(10,)]

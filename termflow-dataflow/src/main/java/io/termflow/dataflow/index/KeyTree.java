@@ -33,6 +33,10 @@ public final class KeyTree {
     pathNodes[0] = nodes.allocateNode(List.of());
   }
 
+  public long getByteCount() {
+    return nodes.getByteCount();
+  }
+
   /** The tree must not be used afterwards. */
   public void freePages() {
     nodes.freePages();

@@ -45,6 +45,10 @@ final class TreeNodes {
     pages = new WordPages(space, PageSet.Access.UNIFORM, NODE_WORD_COUNT);
   }
 
+  long getByteCount() {
+    return pages.getByteCount();
+  }
+
   void freePages() {
     pages.freeAllPages();
   }

@@ -16,6 +16,8 @@ final class ResultIndexes {
   /** A read can know of an index before the declaration arrives. */
   private static final int MAX_UNDECLARED_VERSION_COUNT = 8;
 
+  private static final String DATA_EXCEPTION_CLASS = "22";
+
   private final ResultTable result;
   private final List<SortKey> keyOrder;
   private final Map<List<SortKey>, OrderedIndex> indexes = new LinkedHashMap<>();
@@ -48,6 +50,16 @@ final class ResultIndexes {
   OrderedIndex obtainIndex(List<SortKey> keys) {
     lastUseVersions.put(keys, latestVersion);
     return createIndexIfAbsent(keys);
+  }
+
+  long getUndeclaredBytes() {
+    long byteCount = 0;
+    for (Map.Entry<List<SortKey>, OrderedIndex> entry : indexes.entrySet()) {
+      if (!declaredIndexes.contains(entry.getKey())) {
+        byteCount += entry.getValue().getTree().getByteCount();
+      }
+    }
+    return byteCount;
   }
 
   /** Returns the oldest version that an index needs in the undo log. */
@@ -97,13 +109,13 @@ final class ResultIndexes {
         }
       }
       return false;
-    } catch (TermflowException _) {
-      // A rollback can remove the record of a failing row, which the aborted version still has. If
-      // the cause is an unreadable page, the task's next step reports it.
-      discardIndexes();
-      return false;
     } catch (RuntimeException | Error failure) {
       discardIndexes();
+      // A rollback can remove the record of a failing row, which the aborted version still has.
+      if (failure instanceof TermflowException error
+          && error.getSqlState().getCode().startsWith(DATA_EXCEPTION_CLASS)) {
+        return false;
+      }
       throw failure;
     }
   }

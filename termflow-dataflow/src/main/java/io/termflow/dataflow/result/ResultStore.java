@@ -70,6 +70,9 @@ public interface ResultStore {
   /** Records a use of the ordered index on {@code keys}, and returns whether it is built. */
   boolean requestIndex(List<SortKey> keys);
 
+  /** Returns the size of the ordered indexes that exist only because reads have used them. */
+  long getUndeclaredIndexBytes();
+
   /** Returns whether {@link #runIndexStep} has anything to do. */
   boolean hasIndexWork();
 

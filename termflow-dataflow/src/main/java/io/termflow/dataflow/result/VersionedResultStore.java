@@ -122,6 +122,11 @@ public final class VersionedResultStore implements ResultStore {
   }
 
   @Override
+  public long getUndeclaredIndexBytes() {
+    return indexes.getUndeclaredBytes();
+  }
+
+  @Override
   public boolean hasIndexWork() {
     return indexes.hasWork();
   }

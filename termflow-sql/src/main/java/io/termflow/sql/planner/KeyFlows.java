@@ -7,6 +7,7 @@ import io.termflow.sql.analysis.Columns;
 import io.termflow.sql.analysis.Lists;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Traces the join keys and sort keys of a one-off plan to the columns of its sources. */
@@ -33,7 +34,12 @@ public final class KeyFlows {
 
   static List<KeyFlow> listFlows(PlanNode root) {
     List<KeyFlow> flows = new ArrayList<>();
-    addFlows(root, flows);
+    // A restriction of a source would also apply to its other scans.
+    List<Integer> sourceIndexes = new ArrayList<>();
+    collectSourceIndexes(root, sourceIndexes);
+    if (Set.copyOf(sourceIndexes).size() == sourceIndexes.size()) {
+      addFlows(root, flows);
+    }
     return flows;
   }
 
@@ -67,6 +73,13 @@ public final class KeyFlows {
       }
       default -> null;
     };
+  }
+
+  private static void collectSourceIndexes(PlanNode node, List<Integer> sourceIndexes) {
+    if (node instanceof PlanNode.Scan scan) {
+      sourceIndexes.add(scan.sourceIndex());
+    }
+    node.getInputs().forEach(input -> collectSourceIndexes(input, sourceIndexes));
   }
 
   private static void addFlows(PlanNode node, List<KeyFlow> flows) {

@@ -475,9 +475,9 @@ final class Task implements Scheduler.Job {
             > deployment.exceededLimitBytes();
   }
 
-  /** Replaced rows must not keep a view over a limit that its current rows fit. */
+  /** Neither replaced rows nor a reader must keep a view over a limit that its current rows fit. */
   private long measureCheckpointBytes(TaskProgram program) {
-    long stateBytes = program.getStateBytes();
+    long stateBytes = program.getStateBytes() - program.getResult().getUndeclaredIndexBytes();
     long limitBytes = deployment.exceededLimitBytes();
     return limitBytes > 0 && stateBytes > limitBytes / deployment.members().size()
         ? stateBytes - program.measureObsoleteBytes()
