@@ -24,6 +24,8 @@ PLANAR_QUERIES = [
 ]
 EARTH_QUERIES = [
     "SELECT a.id, b.id AS other FROM a JOIN b ON ST_Intersects(a.g, b.g)",
+    """SELECT a.id, b.id AS other FROM a JOIN b
+       ON ST_DWithin(ST_Point(a.id / 50.0 + 177, a.radius)::geography, ST_Point(b.id / 50.0 - 183, 1)::geography, 1)""",
     "SELECT a.id, b.id AS other FROM a, b WHERE ST_DWithin(b.g, a.g, a.radius * 20000)",
     """SELECT a.id, b.id AS other FROM a
        JOIN b ON ST_Covers(a.g, ST_Point(b.id / 50.0 + 177, -17.3 + b.radius)::geography)""",

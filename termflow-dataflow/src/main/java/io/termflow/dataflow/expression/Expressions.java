@@ -80,7 +80,8 @@ public final class Expressions {
 
   /**
    * A limit of a coordinate of all points near a geometry or geography; NULL if that is empty.
-   * Arguments: the shape, the axis, whether it is the upper limit, and the distance.
+   * Arguments: the shape, the axis, whether it is the upper limit, and the distance. With a
+   * negative one, the limit of a point has no margin for rounding errors.
    */
   public static final String SHAPE_BOUND = "shape_bound";
 

@@ -266,6 +266,11 @@ final class ShapeMeasures {
     double distance = row.getDouble(3) > 0 ? row.getDouble(3) : 0;
     if (shape.isEmpty()) {
       return null;
+    } else if (row.getDouble(3) < 0 && shape.findPoint() instanceof double[] point) {
+      return ShapeAccessors.toValue(
+          row.getType(0).kind() == GEOGRAPHY
+              ? Ellipsoid.computeCoordinate(point, axis)
+              : point[axis]);
     } else if (row.getType(0).kind() == GEOGRAPHY) {
       return ShapeAccessors.toValue(Ellipsoid.computeBound(shape, axis, isUpper, distance));
     }

@@ -78,9 +78,19 @@ public final class Ellipsoid {
   public static double computeBound(Shape shape, int axis, boolean isUpper, double meters) {
     double margin = meters / MIN_RADIUS + BOUND_MARGIN;
     return (shape.findPoint() instanceof double[] point
-            ? SpherePoint.fromDegrees(point[0], point[1]).getCoordinate(axis)
+            ? computeCoordinate(point, axis)
             : new SphereShape(shape).computeBound(axis, isUpper))
         + (isUpper ? margin : -margin);
+  }
+
+  /** Returns the coordinate {@code axis} of {@code point} on the unit sphere. */
+  public static double computeCoordinate(double[] point, int axis) {
+    double longitude = Math.toRadians(point[0]);
+    double latitude = Math.toRadians(point[1]);
+    return axis == 2
+        ? StrictMath.sin(latitude)
+        : StrictMath.cos(latitude)
+            * (axis == 0 ? StrictMath.cos(longitude) : StrictMath.sin(longitude));
   }
 
   /** Neither shape may be empty. The result is rounded to 10 nanometers, as in PostGIS. */

@@ -69,7 +69,7 @@ public record Shape(ShapeKind kind, int srid, List<List<double[]>> parts) {
 
   /** Returns x and y if this is a point that is not empty, and otherwise null. */
   public double @Nullable [] findPoint() {
-    return kind == ShapeKind.POINT && !isEmpty() ? parts.getFirst().getFirst() : null;
+    return kind == ShapeKind.POINT && !parts.get(0).isEmpty() ? parts.get(0).get(0) : null;
   }
 
   /** Returns the least or greatest x, for {@code axis} 0, or y. It must not be empty. */

@@ -1,6 +1,8 @@
 package io.termflow.dataflow.spatial;
 
 import io.termflow.core.TermflowException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -18,6 +20,11 @@ public final class Wkb {
   private static final int MAX_KNOWN_CODE = 17;
   private static final int HEADER_BYTES = 1 + Integer.BYTES;
   private static final int POINT_BYTES = 2 * Double.BYTES;
+
+  private static final VarHandle DOUBLES =
+      MethodHandles.byteArrayViewVarHandle(double[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
   private Wkb() {}
 
@@ -37,6 +44,14 @@ public final class Wkb {
 
   /** Reads a stored value. */
   public static Shape decodeShape(byte[] source, int start, int end) {
+    int header = (int) INTS.get(source, start + 1);
+    // Most values are points, which need no buffer.
+    if ((header & ~SRID_FLAG) == ShapeKind.POINT.getCode()) {
+      return Shape.createPoint(
+          (double) DOUBLES.get(source, end - POINT_BYTES),
+          (double) DOUBLES.get(source, end - Double.BYTES),
+          (header & SRID_FLAG) == 0 ? 0 : (int) INTS.get(source, start + HEADER_BYTES));
+    }
     return readShape(ByteBuffer.wrap(source, start, end - start));
   }
 
@@ -107,9 +122,8 @@ public final class Wkb {
 
   private static double[] readPath(ByteBuffer input, int pointCount) {
     double[] path = new double[2 * pointCount];
-    for (int index = 0; index < path.length; index++) {
-      path[index] = input.getDouble();
-    }
+    input.asDoubleBuffer().get(path);
+    input.position(input.position() + pointCount * POINT_BYTES);
     return path;
   }
 
@@ -117,6 +131,15 @@ public final class Wkb {
   public static byte[] encodeShape(Shape shape) {
     ShapeKind kind = shape.kind();
     int byteCount = HEADER_BYTES + (shape.srid() == 0 ? 0 : Integer.BYTES);
+    if (shape.findPoint() instanceof double[] point) {
+      byte[] value = new byte[byteCount + POINT_BYTES];
+      value[0] = 1;
+      INTS.set(value, 1, kind.getCode() | (shape.srid() == 0 ? 0 : SRID_FLAG));
+      INTS.set(value, HEADER_BYTES, shape.srid());
+      DOUBLES.set(value, byteCount, point[0]);
+      DOUBLES.set(value, byteCount + Double.BYTES, point[1]);
+      return value;
+    }
     byteCount += kind.isMultiple() ? Integer.BYTES + shape.parts().size() * HEADER_BYTES : 0;
     for (List<double[]> part : shape.parts()) {
       byteCount += countBytes(kind.getPartKind(), part);

@@ -61,10 +61,10 @@ final class JoinOperands {
    */
   private List<Expression> addImpliedBounds(List<Expression> conjuncts, BitSet leftIds) {
     List<Expression> bounds = new ArrayList<>();
+    ShapeBounds shapeBounds =
+        new ShapeBounds(leftIds, context, operand -> canFail(operand, leftIds));
     for (Expression conjunct : conjuncts) {
-      for (Expression bound : ShapeBounds.deriveBounds(conjunct, leftIds, context)) {
-        bounds.add(ShapeBounds.guardFailures(bound, operand -> canFail(operand, leftIds)));
-      }
+      bounds.addAll(shapeBounds.deriveBounds(conjunct));
       if (conjunct instanceof Expression.Call comparison
           && Set.of("<", "<=").contains(comparison.name())
           && comparison.arguments().getLast()
