@@ -32,7 +32,7 @@ def run_command(cluster, *arguments, directory=None):
     return result.returncode, result.stdout + result.stderr
 
 
-@pytest.mark.parametrize("target", ["s3://bucket/monday", "file:///backups", "operator@storage:/backups"])
+@pytest.mark.parametrize("target", ["gs://bucket/monday", "file:///backups", "operator@storage:/backups"])
 def test_url_is_refused(cluster, tmp_path, target):
     for command in ("backup", "restore"):
         status, output = run_command(cluster, command, target, directory=tmp_path)
@@ -52,7 +52,8 @@ def test_restore_publishes_its_relations_at_the_end(cluster, connection, tmp_pat
     assert run_command(cluster, "backup", tmp_path)[0] == 0
     connection.execute("DROP TABLE events, audit CASCADE")
 
-    data, version = (tmp_path / "data").read_bytes(), (tmp_path / "manifest").read_text().split()[1]
+    lines = [line.split() for line in (tmp_path / "manifest").read_text().splitlines()]
+    data, version = b"".join((tmp_path / line[1]).read_bytes() for line in lines if line[0] == "object"), lines[0][1]
     with cluster.connect() as loader, loader.cursor().copy(f"CALL termflow.restore({version})") as copy:
         copy.write(data[:-1])
         loader.pgconn.flush()

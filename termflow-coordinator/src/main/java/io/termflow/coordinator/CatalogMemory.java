@@ -69,6 +69,7 @@ final class CatalogMemory implements AutoCloseable {
   private long estimateGrowth(CatalogChange change) {
     return switch (change) {
       case CreateRelation create -> estimateBytes(create.relation());
+      case CatalogMessage.CreateRestoredView create -> estimateBytes(create.view());
       case ReplacePlainView replace -> estimateGrowth(replace.viewId(), _ -> replace.view());
       case AlterSchema alter ->
           estimateGrowth(

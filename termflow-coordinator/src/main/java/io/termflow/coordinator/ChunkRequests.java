@@ -2,14 +2,17 @@ package io.termflow.coordinator;
 
 import io.termflow.coordinator.state.ChunkLocations;
 import io.termflow.coordinator.state.ClusterState;
+import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.RetainedEpochs;
 import io.termflow.coordinator.state.ViewRecord;
 import io.termflow.coordinator.view.ViewRegistry;
+import io.termflow.protocol.message.BackupMessage;
 import io.termflow.protocol.message.ChangeMessage.GetHolders;
 import io.termflow.protocol.message.ChangeMessage.Holders;
 import io.termflow.protocol.message.ChangeMessage.NeededChunks;
 import io.termflow.protocol.message.ChangeMessage.ViewChunks;
 import io.termflow.protocol.model.CommittedEpoch;
+import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.WorkerEndpoint;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -22,8 +25,10 @@ final class ChunkRequests {
   private final ClusterState state;
   private final RetainedEpochs retained;
   private final ViewRegistry registry;
+  private final BackupLeases backups;
 
-  ChunkRequests(ClusterState state, ViewRegistry registry) {
+  ChunkRequests(ClusterState state, ViewRegistry registry, BackupLeases backups) {
+    this.backups = backups;
     this.registry = registry;
     this.state = state;
     retained = state.getRetainedEpochs();
@@ -43,6 +48,15 @@ final class ChunkRequests {
     return new Holders(List.copyOf(workers.values()));
   }
 
+  Holders selectHolders(BackupMessage.SelectHolders request) {
+    return new Holders(
+        registry
+            .selectHolders(request.viewId() * Relation.View.MAX_PARALLELISM + request.taskIndex())
+            .stream()
+            .map(NodeRecord::toEndpoint)
+            .toList());
+  }
+
   NeededChunks getNeededChunks(List<Long> viewIds) {
     List<ViewChunks> views = new ArrayList<>(viewIds.size());
     for (long viewId : viewIds) {
@@ -50,16 +64,19 @@ final class ChunkRequests {
       if (view != null) {
         List<CommittedEpoch> epochs = retained.listPinnedEpochs(viewId);
         epochs.addAll(registry.listRetainedEpochs(viewId));
+        epochs.addAll(backups.listEpochs(viewId));
         if (view.committed() != null) {
           epochs.add(view.committed());
         }
         views.add(
             new ViewChunks(viewId, view.term(), retained.getHistory(viewId).listSpans(epochs)));
-      } else if (retained.hasHistory(viewId)) {
-        // A change log still needs the last epochs of this replaced view.
+      } else if (retained.hasHistory(viewId) || !backups.listEpochs(viewId).isEmpty()) {
+        // A change log or a backup still needs epochs of this replaced or dropped view.
         views.add(
             new ViewChunks(
-                viewId, Long.MAX_VALUE, retained.getHistory(viewId).listSpans(List.of())));
+                viewId,
+                Long.MAX_VALUE,
+                retained.getHistory(viewId).listSpans(backups.listEpochs(viewId))));
       } else if (viewId > state.getCatalog().getLastRelationId()) {
         // The view was not dropped: this coordinator has lost entries, and has not been stopped
         // yet.

@@ -18,6 +18,7 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.logclient.RemoteLogClient;
 import io.termflow.protocol.catalog.RelationCatalog;
+import io.termflow.protocol.message.BackupMessage;
 import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.message.CatalogMessage.AwaitOffsets;
 import io.termflow.protocol.message.CatalogMessage.CatalogChanged;
@@ -99,6 +100,7 @@ final class Leader {
   private final ChangeTaskSupervisor changeTasks;
   private final SourceEpochRequests sourceEpochs;
   private final ChunkRequests chunks;
+  private final BackupLeases backups;
   private final DrainRequests drains;
   private final ViewRegistry views;
   private final StateQueries queries;
@@ -158,7 +160,8 @@ final class Leader {
                 environment.getSchedulingSettings()),
             log,
             this::handleViewChange);
-    chunks = new ChunkRequests(state, views);
+    backups = new BackupLeases(state, clock);
+    chunks = new ChunkRequests(state, views, backups);
     queries = new StateQueries(state, membership, views, group, timeCheck);
     retention = new RetentionOffsets(state, membership, views, clock);
     commands = new MembershipCommands(loop, state, proposer, membership, log);
@@ -299,7 +302,10 @@ final class Leader {
           readState(
               () ->
                   retention.getRetention(
-                      loop.getWallMicros(), clocks.isConfirmed(), changeTasks.listRetention()));
+                      loop.getWallMicros(),
+                      clocks.isConfirmed(),
+                      changeTasks.listRetention(),
+                      backups.listOffsets()));
 
       case GetClusterStatus _ ->
           readState(() -> queries.getClusterStatus(config.nodeId(), loop.getWallMicros()));
@@ -322,6 +328,11 @@ final class Leader {
       case RenewEpochs renewal -> changes.renewEpochs(renewal);
       case AwaitNextEpoch await -> changes.awaitNextEpoch(await);
       case GetNeededChunks(List<Long> viewIds) -> readState(() -> chunks.getNeededChunks(viewIds));
+      case BackupMessage.BeginBackup(long backupId) ->
+          readState(() -> backups.beginBackup(backupId));
+      case BackupMessage.BackupLease lease -> readState(() -> backups.renewLease(lease));
+      case BackupMessage.SelectHolders selection ->
+          readState(() -> chunks.selectHolders(selection));
       case GetHolders holders -> readState(() -> chunks.getHolders(holders));
       case CatalogMessage.PauseViews pause ->
           readState(

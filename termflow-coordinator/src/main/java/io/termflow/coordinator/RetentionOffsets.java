@@ -45,7 +45,10 @@ final class RetentionOffsets {
   }
 
   Retention getRetention(
-      long wallMicros, boolean isTimeConfirmed, List<TableRetention> changeLogs) {
+      long wallMicros,
+      boolean isTimeConfirmed,
+      List<TableRetention> changeLogs,
+      List<PartitionRange> backupOffsets) {
     Map<Long, TableRetention> tables = new LinkedHashMap<>();
     for (Relation.Table table : state.getCatalog().listTables()) {
       long[] offsets = new long[table.partitionCount()];
@@ -72,6 +75,13 @@ final class RetentionOffsets {
                 Math.min(table.activeOffsets()[partition], range.endOffset());
           }
         }
+      }
+    }
+    // A backup is not an active reader, so a short disk fails it rather than the writes.
+    for (PartitionRange range : backupOffsets) {
+      if (tables.get(range.relationId()) instanceof TableRetention table) {
+        long[] offsets = table.committedOffsets();
+        offsets[range.partition()] = Math.min(offsets[range.partition()], range.endOffset());
       }
     }
     return new Retention(

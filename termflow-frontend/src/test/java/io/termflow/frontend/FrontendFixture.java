@@ -152,6 +152,12 @@ final class FrontendFixture implements AutoCloseable {
   /** One partition per table; a fetch returns one batch. */
   static final class MemoryLog implements LogClient {
     @Override
+    public CompletableFuture<WriteResult> writePartition(
+        Relation.Table table, int partition, Mutation mutation) {
+      throw new UnsupportedOperationException("MemoryLog does not choose partitions");
+    }
+
+    @Override
     public CompletableFuture<LogPositions> getPositions(List<Relation.Table> tables) {
       return getOffsets(tables).thenApply(ranges -> new LogPositions(ranges, List.of(), 0));
     }

@@ -30,6 +30,10 @@ public interface LogClient {
   CompletableFuture<WriteResult> write(
       Relation.Table table, Mutation mutation, @Nullable WriteId writeId);
 
+  /** Like {@link #write} without a write id, but to the given partition. */
+  CompletableFuture<WriteResult> writePartition(
+      Relation.Table table, int partition, Mutation mutation);
+
   /**
    * Returns, without waiting for new rows, the data of each read in order: a few MiB per log group
    * at most, and progress on at least one read that has rows left. An offset that retention has

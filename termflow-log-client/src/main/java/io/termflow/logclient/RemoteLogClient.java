@@ -103,6 +103,28 @@ public final class RemoteLogClient implements LogClient {
   @Override
   public CompletableFuture<WriteResult> write(
       Relation.Table table, Mutation mutation, @Nullable WriteId writeId) {
+    return startWrite(
+        table,
+        mutation,
+        write ->
+            writeId == null
+                ? writeWithGeneratedId(
+                    write, selector.selectPartition(write.layout(), write.table()))
+                : producers
+                    .prepareWrite(table, writeId)
+                    .thenCompose(_ -> writeAtOwner(write, writeId, null)));
+  }
+
+  @Override
+  public CompletableFuture<WriteResult> writePartition(
+      Relation.Table table, int partition, Mutation mutation) {
+    return startWrite(table, mutation, write -> writeWithGeneratedId(write, partition));
+  }
+
+  private CompletableFuture<WriteResult> startWrite(
+      Relation.Table table,
+      Mutation mutation,
+      Function<Write, CompletableFuture<WriteResult>> sender) {
     Mutation statement =
         mutation instanceof CheckedMutation checked ? checked.mutation() : mutation;
     List<EncodedBatch> payload =
@@ -133,12 +155,8 @@ public final class RemoteLogClient implements LogClient {
         .thenCompose(
             layout -> {
               // The log has no use for the grants, which can be long.
-              var write = new Write(layout, table.withAccess(null), removeRows(mutation), payload);
-              return writeId == null
-                  ? writeWithGeneratedId(write)
-                  : producers
-                      .prepareWrite(table, writeId)
-                      .thenCompose(_ -> writeAtOwner(write, writeId, null));
+              return sender.apply(
+                  new Write(layout, table.withAccess(null), removeRows(mutation), payload));
             });
   }
 
@@ -218,8 +236,7 @@ public final class RemoteLogClient implements LogClient {
         : table.withWritablePartitionCount(partition + 1);
   }
 
-  private CompletableFuture<WriteResult> writeWithGeneratedId(Write write) {
-    int partition = selector.selectPartition(write.layout(), write.table());
+  private CompletableFuture<WriteResult> writeWithGeneratedId(Write write, int partition) {
     return submitWrite(
             write,
             partition,

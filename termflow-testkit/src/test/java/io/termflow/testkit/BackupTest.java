@@ -6,7 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.benchmark.client.SqlClient;
 import io.termflow.cli.TermflowCommand;
-import io.termflow.cli.backup.BackupDirectory;
+import io.termflow.cli.backup.BackupStore;
+import io.termflow.cli.backup.BackupWriter;
 import io.termflow.cli.cluster.ClusterLayout;
 import io.termflow.cli.cluster.ClusterSize;
 import io.termflow.cli.cluster.LocalCluster;
@@ -22,7 +23,6 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -142,8 +142,8 @@ final class BackupTest {
     writer.join();
     assertEquals(
         "rw-------",
-        PosixFilePermissions.toString(Files.getPosixFilePermissions(directory.resolve("data"))));
-    assertFailure(runBackup(), "is not an empty directory");
+        PosixFilePermissions.toString(Files.getPosixFilePermissions(listObjectFiles().getFirst())));
+    assertFailure(runCommand("backup", getAddress(1), List.of()), "a backup of another cluster");
     assertSuccess(runRestore(), "The restore is complete");
 
     long eventWriteCount = queryNumber(target, "SELECT max(write_number) FROM events");
@@ -234,7 +234,7 @@ final class BackupTest {
   }
 
   @Test
-  void viewOfRemovedRowsRequiresAnOption() throws Exception {
+  void viewKeepsItsRemovedRows() throws Exception {
     source.execute("CREATE TABLE events (amount integer)");
     source.execute("CREATE MATERIALIZED VIEW old_total AS SELECT sum(amount) FROM events");
     source.execute("INSERT INTO events VALUES (100)");
@@ -245,10 +245,9 @@ final class BackupTest {
     source.execute("ALTER TABLE events SET (retention = '1 hour')");
     source.execute("FLUSH");
 
-    assertFailure(runBackup(), "table events, views [old_total]");
-    assertSuccess(runBackup("--rebuild-from-retained-rows"), "Warning: retention has removed");
-    assertSuccess(runRestore(), "Warning: retention has removed");
-    assertEquals(1, queryNumber(target, "TABLE old_total"));
+    assertSuccess(runBackup(), "is complete");
+    assertSuccess(runRestore(), "The restore is complete");
+    assertEquals(101, queryNumber(target, "TABLE old_total"));
     assertEquals(1, queryNumber(target, "TABLE new_total"));
   }
 
@@ -281,7 +280,9 @@ final class BackupTest {
       // Removed rows stay readable until a later round of retention.
       source.execute("INSERT INTO events VALUES ('later')");
       removeAllEvents();
-      new BackupDirectory(directory).saveBackup(copy, Instant.now());
+      try (BackupStore store = BackupStore.open(directory.toString())) {
+        new BackupWriter(store, "source").saveBackup(copy);
+      }
     }
     assertSuccess(runRestore(), "is complete: 0 rows");
   }
@@ -303,7 +304,7 @@ final class BackupTest {
     source.execute("CREATE TABLE events (amount integer)");
     source.execute("INSERT INTO events SELECT * FROM generate_series(1, 1000)");
     assertSuccess(runBackup(), "is complete: 1000 rows");
-    Path dataFile = directory.resolve("data");
+    Path dataFile = listObjectFiles().getLast();
     Path manifestFile = directory.resolve("manifest");
     byte[] data = Files.readAllBytes(dataFile);
     String manifest = Files.readString(manifestFile);
@@ -314,7 +315,10 @@ final class BackupTest {
             .unwrap(PGConnection.class)
             .getCopyAPI()
             .copyIn("CALL termflow.restore(" + DiskFormat.BACKUP.getVersion() + ")");
-    copy.writeToCopy(data, 0, data.length - 1);
+    for (Path file : listObjectFiles()) {
+      copy.writeToCopy(
+          Files.readAllBytes(file), 0, (int) Files.size(file) - (file.equals(dataFile) ? 1 : 0));
+    }
     assertEquals("XX001", assertThrows(SQLException.class, copy::endCopy).getSQLState());
 
     Files.write(dataFile, Arrays.copyOf(data, data.length - 1));
@@ -330,6 +334,13 @@ final class BackupTest {
     assertFailure(runRestore(), "the backup is incomplete");
     assertEquals(
         0, queryNumber(target, "SELECT count(*) FROM pg_tables WHERE schemaname = 'public'"));
+  }
+
+  private List<Path> listObjectFiles() throws IOException {
+    return Files.readAllLines(directory.resolve("manifest")).stream()
+        .filter(line -> line.startsWith("object "))
+        .map(line -> directory.resolve(line.split(" ", -1)[1]))
+        .toList();
   }
 
   private void removeAllEvents() {

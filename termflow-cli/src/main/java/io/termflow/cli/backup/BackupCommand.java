@@ -4,8 +4,9 @@ import io.termflow.cli.cluster.FrontendOption;
 import io.termflow.core.codec.DiskFormat;
 import java.io.IOException;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.time.Instant;
+import java.sql.Statement;
 import java.util.concurrent.Callable;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyOut;
@@ -15,23 +16,30 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Saves the output of termflow.backup in a directory. */
+/** Saves the output of termflow.backup in a target, or verifies the backup that it has. */
 @Command(
     name = "backup",
     description =
-        "Save the tables, views and roles of a running cluster in a directory, while writes continue.")
+        "Save the tables, views with their state, and roles of a running cluster, while writes continue.")
 public final class BackupCommand implements Callable<Integer> {
   @Parameters(
-      paramLabel = "DIRECTORY",
-      description = "A new or empty directory on this machine.",
+      paramLabel = "TARGET",
+      description =
+          "A directory or s3://bucket/prefix that is empty or has this cluster's previous backup.",
       showDefaultValue = Visibility.NEVER)
-  String directory = "";
+  String target = "";
 
   @Mixin FrontendOption frontend = new FrontendOption();
 
   @Option(
+      names = "--verify",
+      description = "Check the backup in TARGET instead of writing one. It needs no cluster.")
+  boolean isVerifying;
+
+  @Option(
       names = "--rebuild-from-retained-rows",
-      description = "Accept that restored views lack the input rows that retention has removed.")
+      description =
+          "With --skip-kafka-rows, accept that the views on Kafka tables lose the rows of other tables that retention has removed.")
   boolean allowsRemovedRows;
 
   @Option(
@@ -47,11 +55,33 @@ public final class BackupCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, SQLException {
-    var backup = BackupDirectory.fromArgument(directory);
-    backup.checkEmpty();
-    Instant startTime = Instant.now();
+    try (BackupStore store = BackupStore.open(target)) {
+      if (isVerifying) {
+        System.out.println(
+            "The backup in "
+                + target
+                + " is valid: "
+                + new BackupReader(store).verifyBackup()
+                + ".");
+      } else {
+        saveBackup(store);
+      }
+    }
+    return 0;
+  }
+
+  private static String queryClusterId(Connection connection) throws SQLException {
+    try (Statement statement = connection.createStatement();
+        ResultSet rows = statement.executeQuery("SELECT cluster_id FROM termflow.cluster")) {
+      rows.next();
+      return String.valueOf(rows.getString(1));
+    }
+  }
+
+  private void saveBackup(BackupStore store) throws IOException, SQLException {
     try (Connection connection = frontend.openConnection()) {
       ClusterFeatureVersion.adoptVersion(connection);
+      var writer = new BackupWriter(store, queryClusterId(connection));
       CopyOut copy =
           connection
               .unwrap(PGConnection.class)
@@ -66,16 +96,17 @@ public final class BackupCommand implements Callable<Integer> {
                       + ", "
                       + omitsInvalidViews
                       + ")");
-      long byteCount = backup.saveBackup(copy, startTime);
+      BackupWriter.Result result = writer.saveBackup(copy);
       System.out.println(
           "The backup in "
-              + directory
+              + target
               + " is complete: "
               + copy.getHandledRowCount()
               + " rows, "
-              + byteCount
-              + " bytes.");
+              + result.totalBytes()
+              + " bytes, of which "
+              + result.writtenBytes()
+              + " are new.");
     }
-    return 0;
   }
 }

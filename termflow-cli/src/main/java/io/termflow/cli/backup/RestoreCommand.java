@@ -5,8 +5,6 @@ import io.termflow.cli.cluster.Waiting;
 import io.termflow.cli.command.CommandException;
 import io.termflow.core.codec.DiskFormat;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
@@ -15,6 +13,7 @@ import java.time.Instant;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicLong;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
 import picocli.CommandLine.Command;
@@ -32,10 +31,10 @@ public final class RestoreCommand implements Callable<Integer> {
   private static final int BUFFER_BYTES = 1 << 16;
 
   @Parameters(
-      paramLabel = "DIRECTORY",
-      description = "A directory that termflow backup wrote.",
+      paramLabel = "TARGET",
+      description = "A directory or s3://bucket/prefix that termflow backup wrote.",
       showDefaultValue = Visibility.NEVER)
-  String directory = "";
+  String target = "";
 
   @Mixin FrontendOption frontend = new FrontendOption();
 
@@ -48,11 +47,16 @@ public final class RestoreCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, SQLException {
-    var backup = BackupDirectory.fromArgument(directory);
-    backup.verifyBackup(byteCount -> progress.printBytes("Verified", byteCount));
-    System.out.println("The checksums are valid.");
-    try (Connection connection = frontend.openConnection();
-        InputStream data = Files.newInputStream(backup.getDataFile())) {
+    try (BackupStore store = BackupStore.open(target)) {
+      var backup = new BackupReader(store);
+      System.out.println("The checksums are valid: " + backup.verifyBackup() + ".");
+      loadBackup(backup);
+    }
+    return 0;
+  }
+
+  private void loadBackup(BackupReader backup) throws IOException, SQLException {
+    try (Connection connection = frontend.openConnection()) {
       ClusterFeatureVersion.adoptVersion(connection);
       CopyIn copy =
           connection
@@ -65,12 +69,14 @@ public final class RestoreCommand implements Callable<Integer> {
                       + omitsInvalidViews
                       + ")");
       byte[] buffer = new byte[BUFFER_BYTES];
-      long sentBytes = 0;
-      for (int length = data.read(buffer); length >= 0; length = data.read(buffer)) {
-        copy.writeToCopy(buffer, 0, length);
-        sentBytes += length;
-        progress.printBytes("Loaded", sentBytes);
-      }
+      var sentBytes = new AtomicLong();
+      backup.readObjects(
+          (content, _) -> {
+            for (int length = content.read(buffer); length >= 0; length = content.read(buffer)) {
+              copy.writeToCopy(buffer, 0, length);
+              progress.printBytes("Loaded", sentBytes.addAndGet(length));
+            }
+          });
       long rowCount = awaitViews(copy);
       for (SQLWarning warning = connection.getWarnings();
           warning != null;
@@ -79,7 +85,6 @@ public final class RestoreCommand implements Callable<Integer> {
       }
       System.out.println("The restore is complete: " + rowCount + " rows.");
     }
-    return 0;
   }
 
   /** Returns the number of restored rows. */
@@ -90,7 +95,7 @@ public final class RestoreCommand implements Callable<Integer> {
     while (!Waiting.waitUntil(POLL_INTERVAL, POLL_INTERVAL, completion::isDone)) {
       progress.printLine(
           () ->
-              "Rebuilding the views: "
+              "Waiting for the views: "
                   + Duration.between(startTime, Instant.now()).toSeconds()
                   + " s");
     }

@@ -28,6 +28,12 @@ public final class NodeJvm {
   private static final Pattern TOOL_LIBRARIES =
       Pattern.compile(
           "(duckdb|bcpkix|bcprov|bcutil|picocli|checker-qual|HdrHistogram|google-java-format|junit|termflow-benchmark).*");
+
+  /** The AWS SDK, which only the backup and restore commands use. */
+  private static final Pattern S3_LIBRARIES =
+      Pattern.compile(
+          "((annotations|arns|auth|aws-.*|checksums|crt-core|eventstream|http-auth.*|json-utils|profiles|protocol-core|regions|retries|s3|sdk-core|.*-spi|third-party-jackson-core|url-connection-client|utils|utils-lite)-2|reactive-streams-1)\\..*");
+
   private static final Pattern LIBRARIES_OF_OTHER_ROLES =
       Pattern.compile(
           "(ratis|scram|saslprep|stringprep|antlr|calcite|gson|jackson-(annotations|databind)|prometheus|postgresql|kafka|lz4|snappy|termflow-(sql|frontend|connector|formats|coordinator|consensus|log-\\d)).*");
@@ -69,7 +75,7 @@ public final class NodeJvm {
   public static List<Path> getOwnClassPath() {
     return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
         .map(entry -> Path.of(entry).toAbsolutePath())
-        .filter(entry -> !isMatch(TOOL_LIBRARIES, entry))
+        .filter(entry -> !isMatch(TOOL_LIBRARIES, entry) && !isMatch(S3_LIBRARIES, entry))
         .toList();
   }
 

@@ -137,7 +137,7 @@ public final class ChangeTaskTable {
     if (log.sink() != null && log.sink().isRestored()) {
       progress =
           progress.markDiscarded(
-              "the sink was restored from a backup, whose rebuilt view does not continue the epochs that the target has; drop the sink and create it again");
+              "the sink was restored from a backup, whose view does not continue the epochs that the target has; drop the sink and create it again");
     }
     return new ChangeTask(log.id(), 0, null, start, progress, -1);
   }

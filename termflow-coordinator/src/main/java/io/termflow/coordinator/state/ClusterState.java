@@ -31,6 +31,7 @@ import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Predecessor;
 import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.ViewSnapshot;
 import io.termflow.protocol.model.ViewState;
 import io.termflow.protocol.model.WorkerEndpoint;
 import java.util.ArrayDeque;
@@ -95,6 +96,9 @@ public final class ClusterState {
 
   /** Not in a snapshot. */
   private long lastEntryMicros = Long.MAX_VALUE;
+
+  /** The index of the entry that is being applied. Not in a snapshot. */
+  private long appliedIndex;
 
   public RelationCatalog getCatalog() {
     return catalog;
@@ -218,6 +222,7 @@ public final class ClusterState {
 
   public Outcome applyChange(Change change, long index, long wallMicros) {
     lastEntryMicros = wallMicros;
+    appliedIndex = index;
     try {
       boolean isApplied =
           switch (change) {
@@ -475,6 +480,17 @@ public final class ClusterState {
         }
         return relationId;
       }
+      case CatalogMessage.CreateRestoredView(Relation.View view) -> {
+        long viewId = catalog.createRelation(view);
+        // Workers delete no chunk of a view in term 1 without a commit.
+        views.put(
+            viewId,
+            ViewRecord.create(viewId, 0)
+                .withSuspension(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "a restore is loading its state"));
+        return viewId;
+      }
+      case CatalogMessage.StartRestoredViews start -> startRestoredViews(start);
       case DropRelations _, CatalogMessage.PublishTables _ ->
           removeViews(catalog.applyChange(change), wallMicros);
       case CatalogMessage.AlterSchema alteration -> {
@@ -523,6 +539,48 @@ public final class ClusterState {
           catalog.applyChange(change);
     }
     return 0;
+  }
+
+  private void startRestoredViews(CatalogMessage.StartRestoredViews start) {
+    for (ViewSnapshot snapshot : start.views()) {
+      ViewRecord view = getView(snapshot.viewId());
+      if (view.term() != 1 || view.state() != ViewState.SUSPENDED) {
+        throw new TermflowException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "materialized view \""
+                + catalog.getView(view.viewId()).name()
+                + "\" was reset during its restore");
+      }
+    }
+    for (ViewSnapshot snapshot : start.views()) {
+      views.put(snapshot.viewId(), ViewRecord.fromSnapshot(snapshot, appliedIndex));
+      retainedEpochs.loadSnapshot(snapshot, appliedIndex);
+    }
+  }
+
+  /** Returns the state of a view for a backup. */
+  public ViewSnapshot createViewSnapshot(ViewRecord view) {
+    if (view.committed() == null) {
+      return new ViewSnapshot(
+          view.viewId(), view.getRequestedParallelism(), null, List.of(), null, null);
+    }
+    RowFailure failure = retainedEpochs.findFailure(view.viewId());
+    List<PinnedEpoch> inputs =
+        Objects.requireNonNullElse(
+            retainedEpochs.findInputs(view, view.getCommittedEpoch()), List.of());
+    return new ViewSnapshot(
+        view.viewId(),
+        view.getRequestedParallelism(),
+        markIfLost(new PinnedEpoch(view.viewId(), view.committed(), view.holderIndex())),
+        inputs.stream()
+            .map(pin -> new ViewSnapshot.EpochOfView(pin.viewId(), markIfLost(pin)))
+            .toList(),
+        failure == null ? null : failure.row(),
+        failure == null || failure.lastGood() == null ? null : markIfLost(failure.lastGood()));
+  }
+
+  private CommittedEpoch markIfLost(PinnedEpoch pin) {
+    return nodes.isLost(pin.epoch(), pin.holderIndex()) ? pin.epoch().markLost() : pin.epoch();
   }
 
   private void applyErrorPolicy(long viewId, long wallMicros) {

@@ -3,6 +3,7 @@ package io.termflow.coordinator.state;
 import io.termflow.core.schema.Added;
 import io.termflow.dataflow.failure.FailedRow;
 import io.termflow.protocol.model.CommittedEpoch;
+import io.termflow.protocol.model.ViewSnapshot;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -358,6 +359,32 @@ public final class RetainedEpochs {
     failures.remove(viewId);
     handovers.remove(viewId);
     lostEpochs.remove(viewId);
+  }
+
+  /** Adds the pins and the failure of a restored view. */
+  void loadSnapshot(ViewSnapshot snapshot, long holderIndex) {
+    CommittedEpoch committed = snapshot.committed();
+    if (committed == null) {
+      return;
+    }
+    long viewId = snapshot.viewId();
+    if (!snapshot.inputs().isEmpty()) {
+      List<PinnedEpoch> inputs =
+          snapshot.inputs().stream()
+              .map(input -> new PinnedEpoch(input.viewId(), input.epoch(), holderIndex))
+              .toList();
+      pins.computeIfAbsent(viewId, _ -> new TreeMap<>())
+          .put(committed.epoch(), new Pin(viewId, committed.term(), committed.epoch(), inputs));
+    }
+    if (snapshot.failedRow() != null) {
+      CommittedEpoch lastGood = snapshot.lastGood();
+      failures.put(
+          viewId,
+          new RowFailure(
+              snapshot.failedRow(),
+              lastGood == null ? null : new PinnedEpoch(viewId, lastGood, holderIndex),
+              (lastGood == null ? committed : lastGood).timeMicros()));
+    }
   }
 
   Image createImage() {

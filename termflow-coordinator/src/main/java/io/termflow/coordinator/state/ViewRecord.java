@@ -3,6 +3,7 @@ package io.termflow.coordinator.state;
 import io.termflow.core.SqlState;
 import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.CommittedEpoch;
+import io.termflow.protocol.model.ViewSnapshot;
 import io.termflow.protocol.model.ViewState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,26 @@ public record ViewRecord(
   static ViewRecord create(long viewId, int requestedParallelism) {
     return new ViewRecord(viewId, ViewState.STARTING, 1, List.of(), 0, false, null, null, null, 0)
         .withRequestedParallelism(requestedParallelism);
+  }
+
+  /** The term is above that of every chunk, so the view's new chunks get other names. */
+  static ViewRecord fromSnapshot(ViewSnapshot snapshot, long holderIndex) {
+    CommittedEpoch epoch = snapshot.committed();
+    if (epoch == null) {
+      return create(snapshot.viewId(), snapshot.parallelism());
+    }
+    boolean isFixed = snapshot.parallelism() != 0;
+    return new ViewRecord(
+        snapshot.viewId(),
+        ViewState.RESETTING,
+        epoch.term() + 1,
+        List.of(),
+        isFixed ? snapshot.parallelism() : epoch.checkpoints().size(),
+        isFixed,
+        null,
+        null,
+        epoch,
+        holderIndex);
   }
 
   public long getCommittedEpoch() {

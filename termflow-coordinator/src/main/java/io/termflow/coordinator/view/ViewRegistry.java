@@ -160,6 +160,11 @@ public final class ViewRegistry implements Membership.Listener {
         .toList();
   }
 
+  /** Returns live workers for all copies of a checkpoint that has none. */
+  public List<NodeRecord> selectHolders(long key) {
+    return services.getHolderSelector().selectHolders(key, List.of());
+  }
+
   /** Takes over the views from the previous leader, whose workers still run their terms. */
   public void adoptViews() {
     context.state().getViews().forEach(this::addSupervisor);
@@ -204,7 +209,9 @@ public final class ViewRegistry implements Membership.Listener {
 
   private void synchronizeSupervisors(CatalogChange change, long createdId) {
     switch (change) {
-      case CreateRelation _ -> {
+      case CatalogMessage.StartRestoredViews start ->
+          start.views().forEach(view -> handleNewDefinition(view.viewId()));
+      case CreateRelation _, CatalogMessage.CreateRestoredView _ -> {
         ViewRecord view = context.state().findView(createdId);
         if (view != null) {
           ViewSupervisor supervisor = addSupervisor(view);

@@ -7,25 +7,24 @@ import io.termflow.connector.kafka.KafkaError;
 import io.termflow.connector.kafka.TopicIdentity;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
-import io.termflow.core.batch.Batch;
 import io.termflow.frontend.backup.BackupFormat.MessageType;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.cluster.ClusterGateway;
 import io.termflow.frontend.cluster.RowRetainer;
-import io.termflow.frontend.query.BatchSource;
-import io.termflow.frontend.query.TableSource;
 import io.termflow.frontend.session.ClientChannel;
 import io.termflow.frontend.session.Execution;
 import io.termflow.frontend.statement.SessionCatalog;
+import io.termflow.protocol.message.BackupMessage;
 import io.termflow.protocol.message.CatalogMessage.Epochs;
 import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
 import io.termflow.protocol.message.LogMessage.LogPositions;
 import io.termflow.protocol.message.LogMessage.ProducerPosition;
 import io.termflow.protocol.model.AccessCatalog;
 import io.termflow.protocol.model.ChangeLog;
+import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
-import io.termflow.protocol.model.StateTable;
+import io.termflow.protocol.model.ViewSnapshot;
 import io.termflow.protocol.model.ViewState;
 import io.termflow.sql.binder.ViewDefinition;
 import java.nio.charset.StandardCharsets;
@@ -33,16 +32,20 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
-import java.util.stream.IntStream;
 
-/** Streams the catalog, and the rows of all tables at one instant, as COPY data. */
+/**
+ * Streams as COPY data the catalog, the rows of all tables at one instant, and the checkpoint of an
+ * earlier epoch of each view.
+ */
 final class BackupExecutor {
   private static final int MAX_SNAPSHOT_ATTEMPTS = 20;
   private static final int PRODUCERS_PER_RECORD = 1000;
-  private static final long MAX_WINDOW_BYTES = 64 << 20;
 
   /**
    * {@code ranges} and {@code producers} were read at one instant, while {@code catalog} was
@@ -52,7 +55,8 @@ final class BackupExecutor {
       CatalogVersion catalog,
       List<PartitionRange> ranges,
       List<ProducerPosition> producers,
-      List<ViewEpoch> views) {}
+      List<ViewEpoch> views,
+      List<ViewSnapshot> viewSnapshots) {}
 
   private final Execution execution;
   private final ClusterGateway cluster;
@@ -60,7 +64,10 @@ final class BackupExecutor {
   private final boolean skipsKafkaRows;
   private final boolean omitsInvalidViews;
   private final Snapshot snapshot;
-  private final RemovedRowsCheck removedRows;
+  private final long backupId = ThreadLocalRandom.current().nextLong();
+  private final boolean allowsRemovedRows;
+  private final SavedOffsets offsets = new SavedOffsets();
+  private final RowExport rows;
 
   BackupExecutor(
       Execution execution,
@@ -73,22 +80,24 @@ final class BackupExecutor {
     cluster = execution.cluster;
     client = execution.session.client;
     snapshot = takeSnapshot();
-    removedRows = new RemovedRowsCheck(snapshot.catalog(), snapshot.views(), allowsRemovedRows);
+    this.allowsRemovedRows = allowsRemovedRows;
+    rows = new RowExport(execution, offsets, this::sendRecord);
   }
 
   /** Returns the number of saved rows. */
   long streamBackup() {
-    try (RowRetainer retainer =
-        cluster.retainRows(
-            snapshot.ranges().stream()
-                .filter(range -> !getTable(range.relationId()).primaryKey().isEmpty())
-                .filter(range -> !containsErrors(range))
-                .toList())) {
-      return streamRecords(retainer);
+    try (var lease = new LeaseRenewer(cluster, backupId, snapshot.viewSnapshots());
+        RowRetainer retainer =
+            cluster.retainRows(
+                snapshot.ranges().stream()
+                    .filter(range -> !getTable(range.relationId()).primaryKey().isEmpty())
+                    .filter(range -> !containsErrors(range))
+                    .toList())) {
+      return streamRecords(retainer, lease);
     }
   }
 
-  private long streamRecords(RowRetainer retainer) {
+  private long streamRecords(RowRetainer retainer, LeaseRenewer lease) {
     List<Relation.Table> tables = listTables(snapshot.catalog());
     List<String> warnings = new ArrayList<>();
     List<Relation> views = selectViews(warnings);
@@ -106,13 +115,37 @@ final class BackupExecutor {
                     "the backup omits the rows of the Kafka table "
                         + table.name()
                         + ", so the restored table reads what its topic still retains"));
-    snapshot.ranges().forEach(range -> recordStartOffset(range, range.startOffset()));
+    List<ViewSnapshot> viewSnapshots = selectSnapshots(views);
+    Set<Long> rebuiltIds =
+        viewSnapshots.stream()
+            .filter(view -> view.committed() == null)
+            .map(ViewSnapshot::viewId)
+            .collect(Collectors.toSet());
+    var removedRows =
+        new RemovedRowsCheck(
+            snapshot.catalog(),
+            snapshot.views().stream()
+                .filter(view -> view.committed() != null && rebuiltIds.contains(view.viewId()))
+                .toList(),
+            allowsRemovedRows);
+    snapshot.ranges().forEach(range -> recordStartOffset(removedRows, range, range.startOffset()));
     removedRows.checkAffectedViews();
 
     client.beginCopyOut(true, 0);
     for (Relation.Table table : tables) {
       sendRecord(new BackupRecord.SavedTable(isSkipped(table) ? addTopicId(table) : table));
     }
+    AccessCatalog access = snapshot.catalog().getAccess();
+    access.listRoles().forEach(role -> sendRecord(new BackupRecord.SavedRole(role)));
+    access
+        .listOtherEntries()
+        .forEach(entry -> sendRecord(new BackupRecord.SavedAccessEntry(entry)));
+    views.forEach(this::sendView);
+    for (ViewSnapshot view : viewSnapshots) {
+      offsets.addSnapshot((Relation.View) snapshot.catalog().getRelation(view.viewId()), view);
+      sendRecord(new BackupRecord.SavedViewSnapshot(view));
+    }
+
     long rowCount = 0;
     // Tables with a primary key go first, because their replaced rows are kept until they are read.
     for (Relation.Table table :
@@ -123,22 +156,7 @@ final class BackupExecutor {
       if (table.primaryKey().isEmpty()) {
         retainer.close();
       }
-      long tableRowCount = 0;
-      for (PartitionRange range : snapshot.ranges()) {
-        if (range.relationId() != table.id()) {
-          continue;
-        }
-        if (containsErrors(range)) {
-          sendPartition(KafkaError.createLogTable(table, cluster.getLogGroupCount(table)), range);
-        } else {
-          tableRowCount +=
-              table.primaryKey().isEmpty()
-                  ? sendPartition(table, range)
-                  : sendChanges(table, range);
-        }
-      }
-      sendProgress("Table " + table.name() + ": " + tableRowCount + " rows");
-      rowCount += tableRowCount;
+      rowCount += sendTable(table, lease, removedRows);
     }
     snapshot.producers().stream()
         .filter(
@@ -148,12 +166,7 @@ final class BackupExecutor {
         .filter(position -> !isSkipped(getTable(position.tableId())))
         .gather(Gatherers.windowFixed(PRODUCERS_PER_RECORD))
         .forEach(producers -> sendRecord(new BackupRecord.SavedProducers(producers)));
-    AccessCatalog access = snapshot.catalog().getAccess();
-    access.listRoles().forEach(role -> sendRecord(new BackupRecord.SavedRole(role)));
-    access
-        .listOtherEntries()
-        .forEach(entry -> sendRecord(new BackupRecord.SavedAccessEntry(entry)));
-    views.forEach(this::sendView);
+    long stateBytes = sendCheckpoints(viewSnapshots);
     for (ChangeLog log : snapshot.catalog().getChangeLogs()) {
       Relation.View view = snapshot.catalog().getViewOf(log);
       if (views.contains(view)) {
@@ -161,16 +174,25 @@ final class BackupExecutor {
       }
     }
     for (ViewEpoch epoch : snapshot.views()) {
-      if (epoch.state() == ViewState.SUSPENDED) {
+      String name = snapshot.catalog().getRelation(epoch.viewId()).name();
+      if (epoch.isLost()) {
         warnings.add(
-            "view "
-                + snapshot.catalog().getRelation(epoch.viewId()).name()
-                + " was suspended, and the backup does not contain its last result");
+            "the checkpoint of view "
+                + name
+                + " was lost, so a restore must rebuild it from the saved rows");
+      } else if (epoch.state() == ViewState.SUSPENDED
+          && !name.endsWith(Relation.REPLACEMENT_SUFFIX)) {
+        warnings.add("view " + name + " was suspended during the backup");
       }
     }
 
     sendProgress(
-        "Materialized views: " + snapshot.views().size() + "; roles: " + access.listRoles().size());
+        "Materialized views: "
+            + viewSnapshots.size()
+            + ", with "
+            + stateBytes
+            + " bytes of state; roles: "
+            + access.listRoles().size());
     if (removedRows.hasAffectedViews()) {
       warnings.add(
           removedRows.describeAffectedViews() + "; a restore rebuilds them from the retained rows");
@@ -218,7 +240,54 @@ final class BackupExecutor {
     return selected;
   }
 
+  /** A view on a table whose rows are skipped would count those rows twice, so it has no state. */
+  private List<ViewSnapshot> selectSnapshots(List<Relation> views) {
+    Map<Long, ViewSnapshot> snapshots =
+        snapshot.viewSnapshots().stream()
+            .collect(Collectors.toMap(ViewSnapshot::viewId, view -> view));
+    Set<Long> rebuiltIds =
+        listTables(snapshot.catalog()).stream()
+            .filter(this::isSkipped)
+            .map(Relation::id)
+            .collect(Collectors.toCollection(HashSet::new));
+    List<ViewSnapshot> selected = new ArrayList<>();
+    for (Relation relation : views) {
+      if (relation instanceof Relation.View view) {
+        ViewSnapshot saved = requireNonNull(snapshots.get(view.id()));
+        if (rebuiltIds.stream().anyMatch(view::hasSource)) {
+          rebuiltIds.add(view.id());
+          saved = saved.withoutState();
+        }
+        selected.add(saved);
+      }
+    }
+    return selected;
+  }
+
+  /** Returns the size of the chunks. */
+  private long sendCheckpoints(List<ViewSnapshot> views) {
+    Map<Long, List<CommittedEpoch>> epochsByViewId = new TreeMap<>();
+    views.stream()
+        .flatMap(view -> view.listEpochs().stream())
+        .forEach(
+            epoch ->
+                epochsByViewId
+                    .computeIfAbsent(epoch.viewId(), _ -> new ArrayList<>())
+                    .add(epoch.epoch()));
+    var chunks = new ChunkExport(execution, this::sendRecord);
+    long byteCount = 0;
+    for (Map.Entry<Long, List<CommittedEpoch>> view : epochsByViewId.entrySet()) {
+      byteCount +=
+          chunks.sendChunks(snapshot.catalog().getRelation(view.getKey()), view.getValue());
+    }
+    return byteCount;
+  }
+
   private void sendView(Relation relation) {
+    if (relation instanceof Relation.View planned) {
+      sendRecord(new BackupRecord.SavedPlannedView(planned));
+      return;
+    }
     ViewDefinition view = ViewDefinition.fromView(relation);
     sendRecord(
         new BackupRecord.SavedView(
@@ -226,18 +295,18 @@ final class BackupExecutor {
             view.columns(),
             view.query(),
             view.timeZone(),
-            view.isMaterialized(),
+            /* isMaterialized= */ false,
             relation.id(),
             view.inputBindings(),
-            relation instanceof Relation.View indexed ? indexed.indexes() : List.of(),
-            relation instanceof Relation.View materialized && materialized.skipsFailingRows(),
-            relation instanceof Relation.View limited ? limited.stateLimitBytes() : 0,
+            List.of(),
+            /* skipsFailingRows= */ false,
+            0,
             relation.comment(),
             /* hasDependencyIds= */ true,
             view.dependencyIds(),
             view.hasStrictInput(),
-            relation instanceof Relation.View planned && ViewDefinition.hasUncertainZone(planned),
-            relation instanceof Relation.View scheduled ? scheduled.freshnessMillis() : 0,
+            /* hasUncertainZone= */ false,
+            0,
             relation.access()));
   }
 
@@ -245,6 +314,9 @@ final class BackupExecutor {
     for (int attempt = 0; attempt < MAX_SNAPSHOT_ATTEMPTS; attempt++) {
       CatalogVersion catalog =
           execution.session.services.catalogCache().getCurrent(execution.cancellation);
+      // The log's snapshot is the later one, so it contains the input of each of these epochs.
+      BackupMessage.ViewSnapshots views =
+          cluster.callCoordinator(new BackupMessage.BeginBackup(backupId), execution.cancellation);
       LogPositions positions =
           cluster.takeSnapshot(
               listTables(catalog).stream()
@@ -267,7 +339,8 @@ final class BackupExecutor {
             positions.producers(),
             listRelations(catalog, Relation.View.class).stream()
                 .map(view -> requireNonNull(EpochClient.findView(epochs, view.id())))
-                .toList());
+                .toList(),
+            views.views());
       }
     }
     throw new TermflowException(
@@ -310,17 +383,42 @@ final class BackupExecutor {
     return range.partition() >= getTable(range.relationId()).partitionCount();
   }
 
+  /** Returns the number of rows of {@code table}. */
+  private long sendTable(Relation.Table table, LeaseRenewer lease, RemovedRowsCheck removedRows) {
+    long rowCount = 0;
+    for (PartitionRange range : snapshot.ranges()) {
+      if (range.relationId() != table.id()) {
+        continue;
+      }
+      sendMessage(MessageType.BEGIN_PARTITION, new byte[0]);
+      if (containsErrors(range)) {
+        sendPartition(
+            KafkaError.createLogTable(table, cluster.getLogGroupCount(table)), range, removedRows);
+      } else {
+        rowCount +=
+            table.primaryKey().isEmpty()
+                ? sendPartition(table, range, removedRows)
+                : rows.sendChanges(table, range);
+      }
+      lease.releaseRows(table.id(), range.partition());
+    }
+    sendProgress("Table " + table.name() + ": " + rowCount + " rows");
+    return rowCount;
+  }
+
   /**
    * Starts again at the new oldest row if retention overtakes the read, so the rows have no gap.
    */
-  private long sendPartition(Relation.Table table, PartitionRange range) {
-    sendMessage(MessageType.BEGIN_PARTITION, new byte[0]);
-    long startOffset = range.startOffset();
+  private long sendPartition(
+      Relation.Table table, PartitionRange range, RemovedRowsCheck removedRows) {
+    long neededOffset = rows.findFirstNeededOffset(table, range);
+    long startOffset = Math.min(range.startOffset(), neededOffset);
     while (true) {
       try {
-        return sendRange(
+        return rows.sendRows(
             table,
-            new PartitionRange(table.id(), range.partition(), startOffset, range.endOffset()));
+            new PartitionRange(table.id(), range.partition(), startOffset, range.endOffset()),
+            containsErrors(range));
       } catch (TermflowException failure) {
         if (failure.getSqlState() != SqlState.SERIALIZATION_FAILURE) {
           throw failure;
@@ -335,7 +433,15 @@ final class BackupExecutor {
           throw failure;
         }
         startOffset = Math.min(retainedOffset, range.endOffset());
-        recordStartOffset(range, startOffset);
+        if (startOffset > neededOffset) {
+          throw new TermflowException(
+              SqlState.SERIALIZATION_FAILURE,
+              "retention has removed rows of table \""
+                  + table.name()
+                  + "\" that the saved views need, as it does when a log disk is short; repeat the backup",
+              failure);
+        }
+        recordStartOffset(removedRows, range, startOffset);
         removedRows.checkAffectedViews();
         sendMessage(MessageType.RESTART_PARTITION, new byte[0]);
       }
@@ -343,68 +449,15 @@ final class BackupExecutor {
   }
 
   /** Notes that the backup has the partition of {@code range} only from {@code startOffset} on. */
-  private void recordStartOffset(PartitionRange range, long startOffset) {
+  private void recordStartOffset(
+      RemovedRowsCheck removedRows, PartitionRange range, long startOffset) {
     Relation.Table table = getTable(range.relationId());
-    if (startOffset == 0
-        || !table.primaryKey().isEmpty()
-        || isSkipped(table)
-        || containsErrors(range)) {
-      return;
+    if (startOffset > 0
+        && table.primaryKey().isEmpty()
+        && !isSkipped(table)
+        && !containsErrors(range)) {
+      removedRows.findAffectedViews(table, range, startOffset);
     }
-    removedRows.findAffectedViews(table, range, startOffset);
-  }
-
-  /** Returns the number of rows sent. */
-  private long sendRange(Relation.Table table, PartitionRange range) {
-    BatchSource source =
-        TableSource.openLog(cluster, execution.cancellation, execution.memory, table, range);
-    long rowCount = 0;
-    for (Batch batch = source.readBatch(); batch != null; batch = source.readBatch()) {
-      // The rows of a stream all have weight 1.
-      Batch rows = new Batch(batch.rowCount(), batch.columns(), null);
-      sendRecord(
-          containsErrors(range)
-              ? new BackupRecord.SavedKafkaErrors(table.id(), rows)
-              : new BackupRecord.SavedRows(table.id(), rows));
-      rowCount += batch.rowCount();
-    }
-    return rowCount;
-  }
-
-  /** Returns the number of rows of {@code table}, which has a primary key. */
-  private long sendChanges(Relation.Table table, PartitionRange range) {
-    long windowBytes = Math.min(MAX_WINDOW_BYTES, execution.memory.getLimitBytes() / 4);
-    execution.memory.reserveBytes(windowBytes);
-    var window = new ChangeWindow(table, windowBytes, this::sendRecord);
-    BatchSource source =
-        TableSource.openLog(cluster, execution.cancellation, execution.memory, table, range);
-    long rowCount = 0;
-    for (Batch batch = source.readBatch(); batch != null; batch = source.readBatch()) {
-      window.addChanges(batch);
-      rowCount += IntStream.range(0, batch.rowCount()).mapToLong(batch::getWeight).sum();
-    }
-    window.flushChanges();
-    if (table.kafka() != null) {
-      sendState(table, range, windowBytes);
-    }
-    execution.memory.releaseAll();
-    return rowCount;
-  }
-
-  private void sendState(Relation.Table table, PartitionRange range, long windowBytes) {
-    Relation.Table state = StateTable.createDefinition(table);
-    var window =
-        new ChangeWindow(
-            state,
-            windowBytes,
-            (batch, isDeletion) ->
-                sendRecord(new BackupRecord.SavedState(table.id(), batch, isDeletion)));
-    BatchSource source =
-        TableSource.openState(cluster, execution.cancellation, execution.memory, state, range);
-    for (Batch batch = source.readBatch(); batch != null; batch = source.readBatch()) {
-      window.addChanges(batch);
-    }
-    window.flushChanges();
   }
 
   private void sendRecord(BackupRecord record) {

@@ -3,20 +3,24 @@ package io.termflow.frontend.backup;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.schema.Added;
 import io.termflow.core.schema.StoredName;
+import io.termflow.dataflow.state.StateDelta;
 import io.termflow.protocol.message.LogMessage.ProducerPosition;
+import io.termflow.protocol.message.TaskMessage;
 import io.termflow.protocol.model.AccessEntry;
 import io.termflow.protocol.model.InputBinding;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.RelationAccess;
 import io.termflow.protocol.model.Sink;
 import io.termflow.protocol.model.SqlRole;
+import io.termflow.protocol.model.ViewSnapshot;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One record of a backup. A backup has all tables, then their rows, their producers, the roles and
- * other access entries, the views in dependency order, their change logs, the warnings and one
- * {@link EndOfBackup}.
+ * One record of a backup. A backup has all tables, the roles and other access entries, the views in
+ * dependency order, their snapshots, the rows, the producers, the chunks, the change logs, the
+ * warnings and one {@link EndOfBackup}. Before format version 5, it has no view state and no
+ * offsets, and the rows precede the roles.
  */
 public sealed interface BackupRecord {
   @StoredName("SavedTable")
@@ -25,6 +29,27 @@ public sealed interface BackupRecord {
   /** {@code tableId} is the table's id in the source cluster. The batch has no weights. */
   @StoredName("SavedRows")
   record SavedRows(long tableId, Batch batch) implements BackupRecord {}
+
+  /** The following rows of the table belong to {@code partition}, from {@code startOffset} on. */
+  @StoredName("SavedPartition")
+  record SavedPartition(long tableId, int partition, long startOffset) implements BackupRecord {}
+
+  /** The rows so far are the content that a table with a primary key had at {@code offset}. */
+  @StoredName("SavedOffset")
+  record SavedOffset(long tableId, long offset) implements BackupRecord {}
+
+  /** A materialized view with its plan, which defines the layout of its chunks. */
+  @StoredName("SavedPlannedView")
+  record SavedPlannedView(Relation.View view) implements BackupRecord {}
+
+  /** Its epochs have the ids, offsets and holders of the source cluster. */
+  @StoredName("SavedViewSnapshot")
+  record SavedViewSnapshot(ViewSnapshot snapshot) implements BackupRecord {}
+
+  /** A checkpoint chunk as its holders store it. */
+  @StoredName("SavedChunk")
+  record SavedChunk(TaskMessage.TaskId writer, long sequence, StateDelta.Chunk chunk)
+      implements BackupRecord {}
 
   /** Rows of earlier {@link SavedRows} that a table with a primary key no longer has. */
   @StoredName("SavedDeletions")

@@ -16,6 +16,10 @@ import java.util.function.Consumer;
  */
 public final class ChangeWindow {
   private static final long MAX_RECORD_BYTES = 2 << 20;
+
+  /** Windows end at fixed counts, so a later backup repeats all records but those of the last. */
+  private static final long MAX_CHANGE_COUNT = 1 << 16;
+
   private static final long ROW_OVERHEAD_BYTES = 128;
   private static final long VALUE_OVERHEAD_BYTES = 40;
 
@@ -24,6 +28,8 @@ public final class ChangeWindow {
   private final BiConsumer<Batch, Boolean> output;
   private final Map<List<Value>, Long> weights = new LinkedHashMap<>();
   private long byteCount;
+  private long changeCount;
+  private long rowCount;
 
   public ChangeWindow(Relation.Table table, long capacityBytes, Consumer<BackupRecord> output) {
     this(
@@ -53,10 +59,16 @@ public final class ChangeWindow {
                   (old, added) -> old + added == 0 ? null : old + added)
               == null;
       byteCount += isCanceled ? -estimateBytes(row) : estimateBytes(row);
-      if (byteCount > capacityBytes) {
+      rowCount += changes.getWeight(index);
+      if (++changeCount % MAX_CHANGE_COUNT == 0 || byteCount > capacityBytes) {
         flushChanges();
       }
     }
+  }
+
+  /** Returns the sum of the weights of all changes so far. */
+  long getRowCount() {
+    return rowCount;
   }
 
   /** Every prefix of the log has unique keys, so the deletions free those of the insertions. */

@@ -1,10 +1,11 @@
 package io.termflow.frontend.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
-import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import java.util.List;
@@ -15,7 +16,7 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /**
- * Finds the views that a restore cannot rebuild exactly, because retention has removed their input.
+ * Finds the views that a backup saves without their state, and whose input retention has removed.
  */
 final class RemovedRowsCheck {
   private final CatalogVersion catalog;
@@ -41,17 +42,14 @@ final class RemovedRowsCheck {
   void findAffectedViews(Relation.Table table, PartitionRange range, long startOffset) {
     for (ViewEpoch epoch : views) {
       Relation.View view = (Relation.View) catalog.getRelation(epoch.viewId());
-      CommittedEpoch committed = epoch.committed();
-      // The start of a view without a commit is unknown, so it counts as affected.
       boolean isAffected =
           view.hasSource(table.id())
-              && (committed == null
-                  || committed.offsets().stream()
-                      .anyMatch(
-                          input ->
-                              input.relationId() == table.id()
-                                  && input.partition() == range.partition()
-                                  && input.startOffset() < startOffset));
+              && requireNonNull(epoch.committed()).offsets().stream()
+                  .anyMatch(
+                      input ->
+                          input.relationId() == table.id()
+                              && input.partition() == range.partition()
+                              && input.startOffset() < startOffset);
       if (isAffected) {
         affectedViews.computeIfAbsent(table.name(), _ -> new TreeSet<>()).add(view.name());
       }
@@ -63,7 +61,7 @@ final class RemovedRowsCheck {
       throw new TermflowException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           describeAffectedViews()
-              + "; a restore would rebuild them, and the views that read them, from the retained rows only; to accept that, pass --rebuild-from-retained-rows");
+              + "; they also read a skipped Kafka table, so a restore would rebuild them, and the views that read them, from the retained rows only; to accept that, pass --rebuild-from-retained-rows");
     }
   }
 

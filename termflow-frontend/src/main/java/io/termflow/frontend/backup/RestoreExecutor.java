@@ -1,7 +1,5 @@
 package io.termflow.frontend.backup;
 
-import static java.util.Objects.requireNonNull;
-
 import io.termflow.connector.kafka.KafkaError;
 import io.termflow.connector.kafka.KafkaService;
 import io.termflow.core.SqlState;
@@ -16,6 +14,7 @@ import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.cluster.ClusterGateway;
 import io.termflow.frontend.cluster.ViewWaiter;
 import io.termflow.frontend.memory.MemoryPool;
+import io.termflow.frontend.replacement.ViewRepair;
 import io.termflow.frontend.session.Execution;
 import io.termflow.frontend.session.Session;
 import io.termflow.frontend.statement.SessionCatalog;
@@ -30,19 +29,25 @@ import io.termflow.protocol.message.LogMessage.ProducerPosition;
 import io.termflow.protocol.message.LogMessage.RecordWriteId;
 import io.termflow.protocol.message.LogMessage.StoreState;
 import io.termflow.protocol.message.LogMessage.WriteId;
+import io.termflow.protocol.message.TaskMessage;
 import io.termflow.protocol.model.AccessCatalog;
 import io.termflow.protocol.model.AccessEntry;
+import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.InputBinding;
+import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Predecessor;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.RelationAccess;
 import io.termflow.protocol.model.SqlRole;
 import io.termflow.protocol.model.StateTable;
+import io.termflow.protocol.model.ViewSnapshot;
 import io.termflow.protocol.model.ViewState;
 import io.termflow.sql.analysis.PlanDefect;
 import io.termflow.sql.binder.ViewDefinition;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -53,8 +58,9 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 
 /**
- * Loads a backup from COPY data into a cluster without relations, and rebuilds its views. The
- * relations have reserved names until all are complete.
+ * Loads a backup from COPY data into a cluster without relations, and continues its views from
+ * their checkpoints, or rebuilds those that have none. The relations have reserved names until all
+ * are complete.
  */
 final class RestoreExecutor {
   private static final long WRITE_BYTES = 16 << 20;
@@ -67,15 +73,23 @@ final class RestoreExecutor {
   /** By id in the source cluster; each has its new id and its saved retention and Kafka source. */
   private final Map<Long, Relation.Table> tables = new LinkedHashMap<>();
 
-  /** By new id. */
-  private final Map<Long, BackupRecord.SavedView> views = new LinkedHashMap<>();
+  /** The final names of the views, by new id. */
+  private final Map<Long, String> viewNames = new LinkedHashMap<>();
+
+  /** By id in the source cluster. */
+  private final Map<Long, Relation.View> plannedViews = new HashMap<>();
+
+  private final List<ViewSnapshot> snapshots = new ArrayList<>();
+  private final List<BackupRecord.SavedChangeLog> changeLogs = new ArrayList<>();
+  private final SavedOffsets offsets = new SavedOffsets();
+  private final ChunkImport chunks;
 
   /** By id in the source cluster. */
   private final Map<Long, Long> newViewIds = new HashMap<>();
 
   private final RestoredAccess access = new RestoredAccess();
   private final long statementBytes;
-  private final RowLoader loader;
+  private final RestoredLog log;
   private long rowCount;
 
   /** By new table id. */
@@ -87,13 +101,8 @@ final class RestoreExecutor {
     session = execution.session;
     cluster = execution.cluster;
     statementBytes = Math.min(WRITE_BYTES, execution.memory.getLimitBytes() / 16);
-    loader =
-        new RowLoader(
-            (table, mutation) -> {
-              execution.cancellation.throwIfCanceled();
-              execution.cluster.write(table, mutation, null);
-            },
-            statementBytes);
+    log = new RestoredLog(execution, offsets, statementBytes);
+    chunks = new ChunkImport(execution);
   }
 
   /** Returns the number of restored rows. A failure drops the relations that were created. */
@@ -115,12 +124,13 @@ final class RestoreExecutor {
     dropHiddenRelations(existing);
     try {
       applyRecords(new CopyStream(session.client.beginCopyIn(true, 0)));
+      startViews();
+      changeLogs.forEach(this::createChangeLog);
       awaitViews();
       restoreAccess();
-      Map<Long, String> viewNames = new LinkedHashMap<>();
-      views.forEach((viewId, saved) -> viewNames.put(viewId, saved.name()));
       cluster.changeCatalog(
           new CatalogMessage.PublishRestore(List.copyOf(tables.values()), viewNames));
+      ViewRepair.startThreadAfterRestore(session.services);
       return rowCount;
     } catch (IOException failure) {
       dropCreatedRelations(failure);
@@ -140,7 +150,7 @@ final class RestoreExecutor {
           RecordCodec.decode(BackupRecord.class, BackupFormat.readPayload(input, execution.memory));
       if (!(record instanceof BackupRecord.SavedRows
           || record instanceof BackupRecord.SavedDeletions)) {
-        loader.flushRows();
+        log.flushRows();
       }
 
       switch (record) {
@@ -157,7 +167,16 @@ final class RestoreExecutor {
         case BackupRecord.SavedProducers(List<ProducerPosition> producers) ->
             writeProducers(producers);
         case BackupRecord.SavedView view -> createView(view);
-        case BackupRecord.SavedChangeLog log -> createChangeLog(log);
+        case BackupRecord.SavedPlannedView(Relation.View view) -> createPlannedView(view);
+        case BackupRecord.SavedViewSnapshot(ViewSnapshot snapshot) -> {
+          offsets.addSnapshot(getPlannedView(snapshot.viewId()), snapshot);
+          snapshots.add(snapshot);
+        }
+        case BackupRecord.SavedPartition partition ->
+            log.beginPartition(getTable(partition.tableId()), partition);
+        case BackupRecord.SavedOffset offset -> log.recordOffset(offset);
+        case BackupRecord.SavedChunk chunk -> addChunk(chunk);
+        case BackupRecord.SavedChangeLog changeLog -> changeLogs.add(changeLog);
         case BackupRecord.SavedRole(SqlRole role) -> access.addEntry(role);
         case BackupRecord.SavedAccessEntry(AccessEntry entry) -> access.addEntry(entry);
         case BackupRecord.SavedWarning(String message)
@@ -256,7 +275,7 @@ final class RestoreExecutor {
 
   private void addRows(long tableId, Batch batch, boolean areDeleted) {
     checkRows(getTable(tableId), batch);
-    loader.addRows(getTable(tableId), batch, areDeleted);
+    log.addRows(getTable(tableId), batch, areDeleted);
     rowCount += areDeleted ? -batch.rowCount() : batch.rowCount();
   }
 
@@ -280,11 +299,96 @@ final class RestoreExecutor {
             .changeCatalog(
                 new CreateRelation(hideRelation(view), 0), catalog.listDependencies(view))
             .relationId();
-    views.put(id, saved);
+    viewNames.put(id, saved.name());
     newViewIds.put(saved.id(), id);
   }
 
-  /** A rebuilt view does not continue the epochs that a target has, so its sinks stay stopped. */
+  private void createPlannedView(Relation.View saved) {
+    plannedViews.put(saved.id(), saved);
+    if (saved.listDependencyIds().stream().anyMatch(id -> getNewId(id) == 0)) {
+      reportOmittedView(
+          "view "
+              + saved.name()
+              + " was not restored: it depends on an omitted view; its query is: "
+              + saved.query());
+      return;
+    }
+    CatalogVersion catalog = getCatalog();
+    Relation.View view =
+        ((Relation.View) saved.mapIds(this::getNewId))
+            .withPredecessor(
+                Predecessor.createInitial(catalog.getRelations(), ThreadLocalRandom.current()));
+    if (ViewDefinition.hasUncertainZone(view)
+        && ViewDefinition.markUncertainZone(
+                view,
+                SessionCatalog.createForRestore(revealRelations(catalog), session.getSettings()))
+            != null) {
+      warnOfUncertainZone(view.name());
+    }
+    long id =
+        cluster
+            .changeCatalog(
+                new CatalogMessage.CreateRestoredView((Relation.View) hideRelation(view)),
+                catalog.listDependencies(view))
+            .relationId();
+    viewNames.put(id, saved.name());
+    newViewIds.put(saved.id(), id);
+  }
+
+  private Relation.View getPlannedView(long savedId) {
+    Relation.View view = plannedViews.get(savedId);
+    if (view == null) {
+      throw BackupFormat.createCorruption("it has no materialized view with id " + savedId);
+    }
+    return view;
+  }
+
+  private void addChunk(BackupRecord.SavedChunk saved) {
+    TaskMessage.TaskId writer = saved.writer();
+    long viewId = getNewId(getPlannedView(writer.viewId()).id());
+    if (viewId != 0) {
+      chunks.addChunk(
+          new TaskMessage.TaskId(viewId, writer.term(), writer.taskIndex()),
+          saved.sequence(),
+          saved.chunk());
+    }
+  }
+
+  /** All start in one change, because a running view releases the epochs that no dependent pins. */
+  private void startViews() {
+    chunks.flushChunks();
+    snapshots.removeIf(view -> getNewId(view.viewId()) == 0);
+    if (!snapshots.isEmpty()) {
+      cluster.changeCatalog(
+          new CatalogMessage.StartRestoredViews(
+              snapshots.stream()
+                  .map(view -> view.mapEpochs(this::getNewId, this::translateEpoch))
+                  .toList()));
+    }
+  }
+
+  /** The new ids can be in another order, and a commit requires sorted offsets. */
+  private CommittedEpoch translateEpoch(ViewSnapshot.EpochOfView saved) {
+    return chunks
+        .assignHolders(getNewId(saved.viewId()), saved.epoch())
+        .withOffsets(
+            saved.epoch().offsets().stream()
+                .map(range -> log.translateRange(range, getNewId(range.relationId())))
+                .sorted(
+                    Comparator.comparingLong(PartitionRange::relationId)
+                        .thenComparingInt(PartitionRange::partition))
+                .toList());
+  }
+
+  private void warnOfUncertainZone(String viewName) {
+    sendWarning(
+        "reads of view "
+            + viewName
+            + " fail until you replace it or set allow_defective_plan, because "
+            + PlanDefect.OPPOSITE_OFFSET.getDescription());
+  }
+
+  /** A target can have epochs from after the backup, so its sink stays stopped. */
   private void createChangeLog(BackupRecord.SavedChangeLog saved) {
     long viewId = getNewId(saved.viewId());
     if (viewId == 0) {
@@ -343,11 +447,7 @@ final class RestoreExecutor {
     if ((saved.hasUncertainZone() || !saved.hasDependencyIds())
         && view instanceof Relation.View planned
         && ViewDefinition.markUncertainZone(planned, names) instanceof Relation.View marked) {
-      sendWarning(
-          "reads of view "
-              + saved.name()
-              + " fail until you replace it or set allow_defective_plan, because "
-              + PlanDefect.OPPOSITE_OFFSET.getDescription());
+      warnOfUncertainZone(saved.name());
       return marked;
     }
     return view;
@@ -365,7 +465,7 @@ final class RestoreExecutor {
             tables.keySet().stream()
                 .filter(id -> saved.id() == 0 || id < saved.id())
                 .map(this::getNewId),
-            views.keySet().stream())
+            viewNames.keySet().stream())
         .toList();
   }
 
@@ -377,17 +477,17 @@ final class RestoreExecutor {
 
   /** A suspended view is kept, as in the source cluster, so that it cannot prevent the restore. */
   private void awaitViews() {
+    CatalogVersion catalog = getCatalog();
     List<Long> viewIds =
-        views.entrySet().stream()
-            .filter(entry -> entry.getValue().isMaterialized())
-            .map(Map.Entry::getKey)
+        viewNames.keySet().stream()
+            .filter(id -> catalog.getRelation(id) instanceof Relation.View)
             .toList();
-    ViewWaiter.awaitViews(cluster, getCatalog(), viewIds, execution.cancellation);
+    ViewWaiter.awaitViews(cluster, catalog, viewIds, execution.cancellation);
     for (ViewEpoch view : cluster.getEpochs(viewIds, execution.cancellation).views()) {
       if (view.state() == ViewState.SUSPENDED) {
         sendWarning(
             "view "
-                + requireNonNull(views.get(view.viewId())).name()
+                + viewNames.get(view.viewId())
                 + " is suspended, and the views that read it wait for it: "
                 + view.lastError());
       }
@@ -405,7 +505,8 @@ final class RestoreExecutor {
     try {
       CatalogVersion catalog = session.services.catalogCache().getCurrent(new Cancellation());
       dropHiddenRelations(
-          Stream.concat(tables.values().stream().map(Relation.Table::id), views.keySet().stream())
+          Stream.concat(
+                  tables.values().stream().map(Relation.Table::id), viewNames.keySet().stream())
               .map(catalog::findRelation)
               .filter(Objects::nonNull)
               .filter(Relation::isReplacement)
@@ -433,10 +534,8 @@ final class RestoreExecutor {
         Stream.concat(
                 tables.values().stream()
                     .map(table -> catalog.getRelation(table.id()).withName(table.name())),
-                views.entrySet().stream()
-                    .map(
-                        view ->
-                            catalog.getRelation(view.getKey()).withName(view.getValue().name())))
+                viewNames.entrySet().stream()
+                    .map(view -> catalog.getRelation(view.getKey()).withName(view.getValue())))
             .toList(),
         access.createSourceCatalog(),
         catalog.getChangeLogs());

@@ -71,6 +71,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterGateway {
   private static final long COORDINATOR_TIMEOUT_MILLIS = 30_000;
   private static final long STATUS_TIMEOUT_MILLIS = 1000;
+  private static final long CHUNK_TIMEOUT_MILLIS = 20_000;
   private static final int MAX_LOG_LOOP_COUNT = 2;
 
   private record LogLoop(EventLoop loop, LogClient client) {}
@@ -82,6 +83,7 @@ public final class ClusterGateway {
   private final ViewReader viewReader;
   private final EventLoop statusLoop;
   private final ConnectionPool statusConnections;
+  private final ConnectionPool chunkConnections;
   private final List<LogLoop> logLoops = new ArrayList<>();
   private final AtomicInteger logCallCount = new AtomicInteger();
 
@@ -102,6 +104,7 @@ public final class ClusterGateway {
       EventLoop loop = environment.createEventLoop("log-" + index);
       logLoops.add(new LogLoop(loop, logClients.apply(loop, new LeaderClient(loop, coordinators))));
     }
+    chunkConnections = new ConnectionPool(logLoops.getLast().loop(), Connection.Handler.NONE);
   }
 
   public long getWallMicros() {
@@ -270,6 +273,19 @@ public final class ClusterGateway {
   /** Cannot be canceled, because the write could still take effect. */
   public WriteResult write(Relation.Table table, Mutation mutation, @Nullable WriteId writeId) {
     return callLog(log -> log.write(table, mutation, writeId), new Cancellation());
+  }
+
+  /** See {@link LogClient#writePartition}. Cannot be canceled. */
+  public WriteResult writePartition(Relation.Table table, int partition, Mutation mutation) {
+    return callLog(log -> log.writePartition(table, partition, mutation), new Cancellation());
+  }
+
+  /** Sends a request with checkpoint chunks in it or in its response, and does not block. */
+  public <R extends Message> CompletableFuture<R> startChunkCall(
+      WorkerEndpoint worker, Request<R> request) {
+    return startCall(
+        logLoops.getLast().loop(),
+        () -> chunkConnections.getConnection(worker.address()).call(request, CHUNK_TIMEOUT_MILLIS));
   }
 
   /** Does not block. The result completes on an event loop. */

@@ -46,7 +46,16 @@ public final class ViewRepair {
 
   /** Starts a thread that ends when no view has a defect. */
   public static void startThread(Services services) {
-    Thread.ofVirtual().name("view-repair").start(new ViewRepair(services)::repairUntilDone);
+    Thread.ofVirtual()
+        .name("view-repair")
+        .start(() -> new ViewRepair(services).repairUntilDone(false));
+  }
+
+  /** Like {@link #startThread}, for restored plans, of which no other frontend's thread knows. */
+  public static void startThreadAfterRestore(Services services) {
+    Thread.ofVirtual()
+        .name("view-repair")
+        .start(() -> new ViewRepair(services).repairUntilDone(true));
   }
 
   /** Returns the defect that prevents reads of {@code view}, given the rows that fail now. */
@@ -126,7 +135,7 @@ public final class ViewRepair {
         SqlState.STALE_CATALOG, "materialized view \"" + defect.view().name() + "\" was replaced");
   }
 
-  private void repairUntilDone() {
+  private void repairUntilDone(boolean isAlwaysResponsible) {
     while (true) {
       try {
         List<Relation.View> views = listDefectiveViews(getCatalog());
@@ -137,7 +146,7 @@ public final class ViewRepair {
             .defectiveViews()
             .recordErrors(
                 services.cluster().callCoordinator(new GetClusterProgress(), cancellation));
-        if (isResponsibleFrontend(services, cancellation)) {
+        if (isAlwaysResponsible || isResponsibleFrontend(services, cancellation)) {
           views.forEach(view -> repairView(view.name()));
         }
       } catch (TermflowException failure) {

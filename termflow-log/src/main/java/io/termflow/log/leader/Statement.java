@@ -6,6 +6,7 @@ import io.termflow.log.limits.StatementMemory;
 import io.termflow.log.state.LogCommand.ProducerKey;
 import io.termflow.log.storage.PartitionId;
 import io.termflow.logclient.EncodedBatches;
+import io.termflow.protocol.message.LogMessage;
 import io.termflow.protocol.message.LogMessage.EncodedBatch;
 import io.termflow.protocol.message.LogMessage.InsertRows;
 import io.termflow.protocol.message.LogMessage.Mutation;
@@ -80,7 +81,9 @@ public record Statement(
   private static boolean isAppend(Mutation mutation) {
     return mutation instanceof MutationSequence sequence
         ? sequence.steps().stream().allMatch(step -> isAppend(step.mutation()))
-        : mutation instanceof InsertRows || mutation instanceof RecordWriteId;
+        : mutation instanceof InsertRows
+            || mutation instanceof RecordWriteId
+            || mutation instanceof LogMessage.StartPartition;
   }
 
   Relation.Table getTable() {

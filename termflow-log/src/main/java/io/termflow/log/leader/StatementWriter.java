@@ -14,6 +14,7 @@ import io.termflow.log.state.ProducerTable;
 import io.termflow.log.storage.SegmentStore;
 import io.termflow.log.table.KeyedTable;
 import io.termflow.logclient.EncodedBatches;
+import io.termflow.protocol.message.LogMessage;
 import io.termflow.protocol.message.LogMessage.BlockAddress;
 import io.termflow.protocol.message.LogMessage.Continuation;
 import io.termflow.protocol.message.LogMessage.Mutation;
@@ -181,7 +182,12 @@ final class StatementWriter {
     }
 
     CompletableFuture<Submission> submitted;
-    if (statement.getTable().primaryKey().isEmpty()) {
+    if (statement.request().mutation() instanceof LogMessage.StartPartition(long offset)) {
+      submitted =
+          appender
+              .submitCommand(new LogCommand.SetFirstOffset(statement.getPartition(), offset))
+              .thenCompose(_ -> submitRows(statement, new KeyedTable.Outcome(List.of(), 0)));
+    } else if (statement.getTable().primaryKey().isEmpty()) {
       long rowCount =
           statement.request().mutation() instanceof RecordWriteId id
               ? id.rowCount()

@@ -118,6 +118,10 @@ public sealed interface LogCommand {
   record TrimPartition(PartitionId partition, long floorOffset, long startOffset)
       implements LogCommand {}
 
+  /** Has no effect on a partition whose end is not 0. */
+  @StoredName("SetFirstOffset")
+  record SetFirstOffset(PartitionId partition, long offset) implements LogCommand {}
+
   @StoredName("DropTable")
   record DropTable(long tableId) implements LogCommand {}
 

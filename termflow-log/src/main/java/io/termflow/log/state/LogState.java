@@ -196,6 +196,7 @@ public final class LogState {
         }
       }
       case TrimPartition trim -> trimPartition(trim);
+      case LogCommand.SetFirstOffset(PartitionId id, long offset) -> setFirstOffset(id, offset);
       case DropTable drop -> dropTable(drop.tableId());
       case LogCommand.FenceTable fence ->
           writeFences.merge(fence.tableId(), fence.renameCount(), Math::max);
@@ -353,6 +354,17 @@ public final class LogState {
    */
   private void submitRemoval(Supplier<Runnable> changeFactory) {
     lastRemoval = lastRemoval.thenCompose(_ -> stores.submitChange(changeFactory.get()));
+  }
+
+  private void setFirstOffset(PartitionId id, long offset) {
+    if (!seals.isSealed(id) && !isDropped(id.tableId()) && getBounds(id).endOffset() == 0) {
+      Partition partition =
+          createPartition(
+              new PartitionBounds(
+                  id, offset, offset, offset, List.of(), getBounds(id).generation()));
+      partitions.put(id, partition);
+      var _ = stores.submitChange(() -> partition.getStore().raiseFloor(offset));
+    }
   }
 
   private void trimPartition(TrimPartition trim) {

@@ -12,6 +12,7 @@ import io.termflow.log.limits.StatementMemory;
 import io.termflow.log.merge.RowSweep;
 import io.termflow.logclient.EncodedBatches;
 import io.termflow.logclient.MixedBatches;
+import io.termflow.protocol.message.LogMessage;
 import io.termflow.protocol.message.LogMessage.CheckedMutation;
 import io.termflow.protocol.message.LogMessage.DeleteRows;
 import io.termflow.protocol.message.LogMessage.EncodedBatch;
@@ -150,7 +151,7 @@ public final class KeyedTable {
               && KeyLookup.findKeys(table, update.filter()) != null;
       case DeleteRows delete ->
           areFast(delete.filter(), List.of()) && KeyLookup.findKeys(table, delete.filter()) != null;
-      case RecordWriteId _ -> true;
+      case RecordWriteId _, LogMessage.StartPartition _ -> true;
       case SourceMutation _, PreviousMutation _ -> false;
       case ReturnRows returning -> canRunOnEventLoop(returning.mutation(), inputRowCount);
       case MutationSequence sequence ->

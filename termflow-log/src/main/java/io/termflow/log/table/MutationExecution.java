@@ -5,6 +5,7 @@ import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Value;
 import io.termflow.log.index.PendingRows;
 import io.termflow.log.limits.StatementMemory;
+import io.termflow.protocol.message.LogMessage;
 import io.termflow.protocol.message.LogMessage.CheckedMutation;
 import io.termflow.protocol.message.LogMessage.DeleteRows;
 import io.termflow.protocol.message.LogMessage.InsertEncodedRows;
@@ -65,7 +66,7 @@ final class MutationExecution {
         changes = beginStep(NO_TIME_ZONE);
         changes.mergeRows(input, inputRowCount, merge);
       }
-      case RecordWriteId _ -> changes = beginStep(NO_TIME_ZONE);
+      case RecordWriteId _, LogMessage.StartPartition _ -> changes = beginStep(NO_TIME_ZONE);
       case MutationSequence sequence -> {
         return runSequence(sequence);
       }

@@ -235,6 +235,9 @@ public final class RelationCatalog {
   public Set<Long> applyChange(CatalogMessage.CatalogChange change) {
     switch (change) {
       case CatalogMessage.CreateRelation create -> createRelation(create.relation());
+      case CatalogMessage.CreateRestoredView create -> createRelation(create.view());
+      case CatalogMessage.StartRestoredViews start ->
+          start.views().forEach(view -> getView(view.viewId()));
       case CatalogMessage.DropRelations(List<Long> relationIds, boolean isCascade) -> {
         return dropRelations(relationIds, isCascade);
       }

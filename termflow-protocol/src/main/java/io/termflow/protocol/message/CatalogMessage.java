@@ -19,6 +19,7 @@ import io.termflow.protocol.model.Password;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.RelationAccess;
 import io.termflow.protocol.model.Sink;
+import io.termflow.protocol.model.ViewSnapshot;
 import io.termflow.protocol.model.ViewState;
 import io.termflow.protocol.model.WorkerEndpoint;
 import java.util.List;
@@ -252,6 +253,16 @@ public sealed interface CatalogMessage extends Message {
       @Added List<String> abandonedNames,
       @Added List<Comment> comments)
       implements CatalogChange {}
+
+  /**
+   * Creates a view that has no term until {@link StartRestoredViews}, and keeps all of its input.
+   */
+  @StoredName("CreateRestoredView")
+  record CreateRestoredView(Relation.View view) implements CatalogChange {}
+
+  /** Continues views of {@link CreateRestoredView} from chunks that their holders have synced. */
+  @StoredName("StartRestoredViews")
+  record StartRestoredViews(List<ViewSnapshot> views) implements CatalogChange {}
 
   /**
    * Gives the hidden relations of a restore their names, all at once.

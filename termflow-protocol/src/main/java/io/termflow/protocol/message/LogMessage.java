@@ -406,6 +406,12 @@ public sealed interface LogMessage extends Message {
    */
   record RecordWriteId(long rowCount, List<StatementOutcome> outcomes) implements Mutation {}
 
+  /**
+   * Makes {@code offset} the first offset of a partition that has no rows yet, as if retention had
+   * removed the earlier ones. A restore uses it.
+   */
+  record StartPartition(long offset) implements Mutation {}
+
   sealed interface WriteResponse extends LogMessage {}
 
   /** {@code rowCount} is the number for the command tag. */

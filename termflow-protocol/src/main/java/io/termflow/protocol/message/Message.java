@@ -15,6 +15,7 @@ public sealed interface Message
         LogMessage,
         ReconfigurationMessage,
         ChannelMessage,
+        BackupMessage,
         KafkaMessage,
         SinkMessage,
         StatusMessage,

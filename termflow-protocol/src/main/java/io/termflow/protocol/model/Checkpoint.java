@@ -24,6 +24,18 @@ public record Checkpoint(List<ChunkRange> ranges, long stateBytes, @Added long c
     this(ranges, stateBytes, 0);
   }
 
+  Checkpoint withHolders(List<String> holders) {
+    return new Checkpoint(
+        ranges.stream()
+            .map(
+                range ->
+                    new ChunkRange(
+                        range.term(), range.firstSequence(), range.endSequence(), holders))
+            .toList(),
+        stateBytes,
+        chainBytes);
+  }
+
   /** Returns the size that the time of a restore follows. */
   public long getRestoredBytes() {
     return computeRestoredBytes(stateBytes, chainBytes);

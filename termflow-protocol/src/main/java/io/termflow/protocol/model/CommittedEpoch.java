@@ -1,7 +1,9 @@
 package io.termflow.protocol.model;
 
 import io.termflow.core.schema.Added;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 
 /**
  * One committed epoch of a view. The first is epoch 1.
@@ -68,5 +70,43 @@ public record CommittedEpoch(
     return checkpoints.size() == taskCount
         ? checkpoints.get(taskIndex).stateBytes()
         : checkpoints.stream().mapToLong(Checkpoint::stateBytes).sum() / taskCount;
+  }
+
+  /**
+   * Returns this epoch with the {@code holders} of each task index, of which the first is its
+   * owner.
+   */
+  public CommittedEpoch withHolders(IntFunction<List<String>> holders) {
+    List<Checkpoint> moved = new ArrayList<>();
+    List<String> newOwners = new ArrayList<>();
+    for (Checkpoint checkpoint : checkpoints) {
+      List<String> nodeIds = holders.apply(moved.size());
+      newOwners.add(nodeIds.getFirst());
+      moved.add(checkpoint.withHolders(nodeIds));
+    }
+    return new CommittedEpoch(term, epoch, timeMicros, offsets, moved, newOwners, idleEpochCount);
+  }
+
+  /** Returns this epoch with chunks that no worker has. */
+  public CommittedEpoch markLost() {
+    return new CommittedEpoch(
+        term,
+        epoch,
+        timeMicros,
+        offsets,
+        checkpoints.stream().map(checkpoint -> checkpoint.withHolders(List.of())).toList(),
+        owners,
+        idleEpochCount);
+  }
+
+  public boolean isMarkedLost() {
+    return checkpoints.stream()
+        .flatMap(checkpoint -> checkpoint.ranges().stream())
+        .anyMatch(range -> range.holders().isEmpty());
+  }
+
+  public CommittedEpoch withOffsets(List<PartitionRange> newOffsets) {
+    return new CommittedEpoch(
+        term, epoch, timeMicros, newOffsets, checkpoints, owners, idleEpochCount);
   }
 }

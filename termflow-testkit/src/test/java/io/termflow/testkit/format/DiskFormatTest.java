@@ -64,7 +64,6 @@ final class DiskFormatTest {
             Commands.execute(
                 new BackupCommand(),
                 directory.resolve("new-backup").toString(),
-                "--rebuild-from-retained-rows",
                 "--frontend=" + cluster.getLayout().getSqlAddresses().getFirst()));
         client.execute("DROP TABLE events, labels, truncated_events, divisors CASCADE");
         fixture.readCatalogObjects().dropObjects(client);

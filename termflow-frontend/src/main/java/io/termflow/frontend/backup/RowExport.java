@@ -1,0 +1,151 @@
+package io.termflow.frontend.backup;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.core.batch.Batch;
+import io.termflow.dataflow.plan.ScanSpec;
+import io.termflow.frontend.cluster.ClusterGateway;
+import io.termflow.frontend.query.BatchSource;
+import io.termflow.frontend.query.TableSource;
+import io.termflow.frontend.session.Execution;
+import io.termflow.protocol.message.LogMessage.PartitionRead;
+import io.termflow.protocol.model.PartitionRange;
+import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.StateTable;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/**
+ * Reads the rows of a backup from the log. Each partition starts early enough for every view to
+ * continue from its saved epoch.
+ */
+final class RowExport {
+  private static final long MAX_WINDOW_BYTES = 64 << 20;
+
+  private final Execution execution;
+  private final ClusterGateway cluster;
+  private final Consumer<BackupRecord> output;
+  private final SavedOffsets offsets;
+
+  RowExport(Execution execution, SavedOffsets offsets, Consumer<BackupRecord> output) {
+    this.execution = execution;
+    this.offsets = offsets;
+    this.output = output;
+    cluster = execution.cluster;
+  }
+
+  /**
+   * Returns the lowest offset from which a view continues. It ignores a view that a short disk has
+   * cost its input, which fails in the restored cluster as it does here.
+   */
+  long findFirstNeededOffset(Relation.Table table, PartitionRange range) {
+    for (long offset : offsets.getReaderOffsets(range.relationId(), range.partition())) {
+      try {
+        if (offset < range.startOffset()) {
+          readFirstOffset(table, range.partition(), offset, offset);
+        }
+        return offset;
+      } catch (TermflowException failure) {
+        if (failure.getSqlState() != SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE) {
+          throw failure;
+        }
+      }
+    }
+    return range.endOffset();
+  }
+
+  private long readFirstOffset(
+      Relation.Table table, int partition, long fromOffset, long toOffset) {
+    var scan = new ScanSpec(List.of(), null, List.of(), -1, "Z");
+    return cluster
+        .fetch(
+            new PartitionRead(
+                table.id(),
+                partition,
+                fromOffset,
+                toOffset,
+                List.of(scan),
+                table.listMissingValues()),
+            execution.cancellation)
+        .startOffset();
+  }
+
+  /** Sends {@code range} of a table without a primary key, and returns its number of rows. */
+  long sendRows(Relation.Table table, PartitionRange range, boolean areKafkaErrors) {
+    if (!areKafkaErrors) {
+      output.accept(
+          new BackupRecord.SavedPartition(table.id(), range.partition(), range.startOffset()));
+    }
+    var aligner =
+        new RowAligner(
+            table.getColumnTypes(),
+            range.startOffset(),
+            rows ->
+                output.accept(
+                    areKafkaErrors
+                        ? new BackupRecord.SavedKafkaErrors(table.id(), rows)
+                        : new BackupRecord.SavedRows(table.id(), rows)));
+    readBatches(
+        TableSource.openLog(cluster, execution.cancellation, execution.memory, table, range),
+        aligner::addRows);
+    aligner.flushRows();
+    return range.endOffset() - range.startOffset();
+  }
+
+  /** Sends the log of a table with a primary key, and returns the table's number of rows. */
+  long sendChanges(Relation.Table table, PartitionRange range) {
+    long neededOffset = findFirstNeededOffset(table, range);
+    long offset =
+        neededOffset == range.endOffset()
+            ? range.startOffset()
+            : readFirstOffset(table, 0, -1, neededOffset);
+    output.accept(new BackupRecord.SavedPartition(table.id(), 0, offset));
+
+    long windowBytes = Math.min(MAX_WINDOW_BYTES, execution.memory.getLimitBytes() / 4);
+    execution.memory.reserveBytes(windowBytes);
+    var window = new ChangeWindow(table, windowBytes, output);
+    NavigableSet<Long> stops =
+        new TreeSet<>(offsets.getEpochOffsets(table.id(), 0).tailSet(offset));
+    stops.add(range.endOffset());
+    for (long stop : stops) {
+      readBatches(
+          TableSource.openLog(
+              cluster,
+              execution.cancellation,
+              execution.memory,
+              table,
+              new PartitionRange(table.id(), 0, offset, stop)),
+          window::addChanges);
+      window.flushChanges();
+      output.accept(new BackupRecord.SavedOffset(table.id(), stop));
+      offset = stop;
+    }
+    if (table.kafka() != null && table.kafka().isDebezium()) {
+      sendState(table, range, windowBytes);
+    }
+    execution.memory.releaseAll();
+    return window.getRowCount();
+  }
+
+  private void sendState(Relation.Table table, PartitionRange range, long windowBytes) {
+    Relation.Table state = StateTable.createDefinition(table);
+    var window =
+        new ChangeWindow(
+            state,
+            windowBytes,
+            (batch, isDeletion) ->
+                output.accept(new BackupRecord.SavedState(table.id(), batch, isDeletion)));
+    readBatches(
+        TableSource.openState(cluster, execution.cancellation, execution.memory, state, range),
+        window::addChanges);
+    window.flushChanges();
+  }
+
+  private static void readBatches(BatchSource source, Consumer<Batch> consumer) {
+    for (Batch batch = source.readBatch(); batch != null; batch = source.readBatch()) {
+      consumer.accept(batch);
+    }
+  }
+}
