@@ -26,15 +26,20 @@ def s3_environment(private_ports, exit_stack, tmp_path, output_directory):
     identity = {"name": "test", "credentials": [{"accessKey": KEY_ID, "secretKey": SECRET}], "actions": ["Admin"]}
     (directory / "s3.json").write_text(json.dumps({"identities": [identity]}))
     program = Path(os.environ["TERMFLOW_SEAWEEDFS_DIRECTORY"], "bin/weed")
-    command = [program, "server", "-s3", f"-dir={directory}", f"-s3.config={directory}/s3.json", "-s3.port.iceberg=0"]
-    command += ["-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false", "-master.volumeSizeLimitMB=256"]
-    command += ["-volume.max=32", "-volume.minFreeSpace=0"]
-    command += [f"-{name}.localSocket={directory}/{name}.sock" for name in ("s3", "filer")]
-    for index, name in enumerate(("s3", "master", "volume", "filer")):
-        command += [f"-{name}.port={port + index}", f"-{name}.port.grpc={port + 10 + index}"]
-    log = exit_stack.enter_context((output_directory / "seaweedfs.log").open("w"))
-    server = exit_stack.enter_context(subprocess.Popen(command, cwd=directory, stdout=log, stderr=log))
-    exit_stack.callback(server.kill)
+    master = f"-master=127.0.0.1:{port + 1}.{port + 11}"
+    s3_options = ["-s3", f"-s3.port={port}", f"-s3.port.grpc={port + 10}", "-s3.config=s3.json", "-s3.port.iceberg=0"]
+    # "weed server" would put sockets into /tmp, which tests share.
+    options_by_role = {
+        "master": ["-mdir=.", "-peers=none", "-telemetry=false", "-volumeSizeLimitMB=256"],
+        "volume": [master, "-dir=.", "-max=32", "-minFreeSpace=0"],
+        "filer": [master, "-localSocket=filer.sock", "-s3.localSocket=s3.sock", *s3_options],
+    }
+    for index, (role, options) in enumerate(options_by_role.items(), start=1):
+        addresses = ["-ip=127.0.0.1", "-ip.bind=127.0.0.1", f"-port={port + index}", f"-port.grpc={port + 10 + index}"]
+        log = exit_stack.enter_context((output_directory / f"seaweedfs-{role}.log").open("w"))
+        server = subprocess.Popen([program, role, *addresses, *options], cwd=directory, stdout=log, stderr=log)
+        exit_stack.enter_context(server)
+        exit_stack.callback(server.kill)
 
     def put_object(path):
         request = ["curl", "-sf", "--noproxy", "*", "-X", "PUT", "--aws-sigv4", "aws:amz:us-east-1:s3"]
