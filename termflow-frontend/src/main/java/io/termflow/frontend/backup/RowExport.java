@@ -122,7 +122,7 @@ final class RowExport {
       output.accept(new BackupRecord.SavedOffset(table.id(), stop));
       offset = stop;
     }
-    if (table.kafka() != null && table.kafka().isDebezium()) {
+    if (table.kafka() != null) {
       sendState(table, range, windowBytes);
     }
     execution.memory.releaseAll();
