@@ -34,6 +34,7 @@ import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.Role;
+import io.termflow.protocol.model.RowTimes;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.protocol.runtime.NodeEnvironment;
@@ -151,6 +152,11 @@ final class FrontendFixture implements AutoCloseable {
 
   /** One partition per table; a fetch returns one batch. */
   static final class MemoryLog implements LogClient {
+    @Override
+    public CompletableFuture<List<RowTimes>> getRowTimes(Relation.Table table, int partition) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+
     @Override
     public CompletableFuture<WriteResult> writePartition(
         Relation.Table table, int partition, Mutation mutation) {

@@ -10,6 +10,7 @@ import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.message.LogMessage.WriteResult;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.RowTimes;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +30,9 @@ public interface LogClient {
    */
   CompletableFuture<WriteResult> write(
       Relation.Table table, Mutation mutation, @Nullable WriteId writeId);
+
+  /** See {@link LogMessage.PartitionTimes}. */
+  CompletableFuture<List<RowTimes>> getRowTimes(Relation.Table table, int partition);
 
   /** Like {@link #write} without a write id, but to the given partition. */
   CompletableFuture<WriteResult> writePartition(

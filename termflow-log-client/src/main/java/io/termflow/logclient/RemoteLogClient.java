@@ -6,6 +6,7 @@ import io.termflow.client.node.CoordinatorClient;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
+import io.termflow.protocol.message.LogMessage;
 import io.termflow.protocol.message.LogMessage.CheckedMutation;
 import io.termflow.protocol.message.LogMessage.EncodedBatch;
 import io.termflow.protocol.message.LogMessage.EncodedPartitionData;
@@ -42,6 +43,7 @@ import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Request;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.RowTimes;
 import io.termflow.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -317,6 +319,17 @@ public final class RemoteLogClient implements LogClient {
             responses ->
                 mergeOffsets(
                     tables, layout, group -> requireNonNull(responses.get(group)).ranges()));
+  }
+
+  @Override
+  public CompletableFuture<List<RowTimes>> getRowTimes(Relation.Table table, int partition) {
+    return routeQuery(
+            List.of(table),
+            layout ->
+                router.queryLeader(
+                    layout.getGroup(table.id(), partition),
+                    new LogMessage.GetRowTimes(table.id(), partition)))
+        .thenApply(LogMessage.PartitionTimes::rowTimes);
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.termflow.log.scan.FetchScheduler;
 import io.termflow.log.scan.FetchService;
 import io.termflow.log.state.ReadPlan;
 import io.termflow.log.storage.SegmentStore;
+import io.termflow.protocol.message.LogMessage;
 import io.termflow.protocol.message.LogMessage.CopiedBlocks;
 import io.termflow.protocol.message.LogMessage.CopyBlocks;
 import io.termflow.protocol.message.LogMessage.ExpectGroup;
@@ -124,6 +125,8 @@ final class RequestHandler implements Connection.Handler {
       case GetLogPositions(GetLogOffsets tables) ->
           replica.callLeader(loop, leader -> leader.getPositions(tables));
       case GetDiskUsage _ -> loop.runBlocking(() -> replica.getDisk().measureUsage());
+      case LogMessage.GetRowTimes times ->
+          replica.callLeader(loop, leader -> leader.getRowTimes(times));
       case GetSequences(long tableId) ->
           replica.callLeader(loop, leader -> leader.getSequences(tableId));
       case GetLogProgress _ -> replica.callLeader(loop, LogLeader::getProgress);

@@ -73,7 +73,8 @@ public final class ClusterState {
       boolean isRebalancing,
       @Added FormerViewNames.@Nullable Image formerNames,
       @Added @Nullable ClusterVersion version,
-      @Added ChangeTaskTable.@Nullable Image changeTasks) {}
+      @Added ChangeTaskTable.@Nullable Image changeTasks,
+      @Added Map<Long, Long> acceptedRangesMicros) {}
 
   private final RelationCatalog catalog = new RelationCatalog();
   private final NodeTable nodes = new NodeTable();
@@ -92,6 +93,10 @@ public final class ClusterState {
   private final LinkedHashMap<Long, CatalogChanged> recentResponses = new LinkedHashMap<>();
   private final Deque<Long> droppedViewIds = new ArrayDeque<>();
   private final Map<Long, Long> channelHolds = new TreeMap<>();
+
+  /** By view id; see {@link CatalogMessage.AcceptInputRanges}. */
+  private final Map<Long, Long> acceptedRangesMicros = new TreeMap<>();
+
   private boolean isRebalancing;
 
   /** Not in a snapshot. */
@@ -149,7 +154,10 @@ public final class ClusterState {
                 ViewInputs.findErrorState(this, view),
                 served == null ? null : served.epoch(),
                 served != null && nodes.isLost(served.epoch(), served.holderIndex()),
-                ViewInputs.findStoppedInputError(this, viewId) != null));
+                ViewInputs.findStoppedInputError(this, viewId) != null,
+                served == null || acceptedRangesMicros.isEmpty()
+                    ? List.of()
+                    : InputRangeCheck.listFurtherRanges(this, viewId, served.epoch())));
         if (served != null) {
           nodes.collectLiveEndpoints(served.epoch(), workers);
         }
@@ -161,6 +169,10 @@ public final class ClusterState {
   /** Returns the number under which clients know the view's {@code epoch}. */
   public long getClientEpoch(long viewId, long epoch) {
     return catalog.getView(viewId).getEpochOffset() + epoch;
+  }
+
+  boolean areRangesAccepted(long viewId, long timeMicros) {
+    return acceptedRangesMicros.getOrDefault(viewId, Long.MAX_VALUE) <= timeMicros;
   }
 
   public RetainedEpochs getRetainedEpochs() {
@@ -520,6 +532,8 @@ public final class ClusterState {
         catalog.applyChange(change);
         applyErrorPolicy(viewId, wallMicros);
       }
+      case CatalogMessage.AcceptInputRanges(long viewId, long timeMicros) ->
+          acceptedRangesMicros.merge(getView(viewId).viewId(), timeMicros, Math::min);
       case ResetView(long viewId) ->
           resetView(getView(viewId), "requested by ALTER MATERIALIZED VIEW", wallMicros);
       case SetDraining(String target, boolean isDraining) -> nodes.setDraining(target, isDraining);
@@ -555,6 +569,9 @@ public final class ClusterState {
     for (ViewSnapshot snapshot : start.views()) {
       views.put(snapshot.viewId(), ViewRecord.fromSnapshot(snapshot, appliedIndex));
       retainedEpochs.loadSnapshot(snapshot, appliedIndex);
+      if (snapshot.acceptedRangesMicros() != null) {
+        acceptedRangesMicros.put(snapshot.viewId(), snapshot.acceptedRangesMicros());
+      }
     }
   }
 
@@ -562,7 +579,13 @@ public final class ClusterState {
   public ViewSnapshot createViewSnapshot(ViewRecord view) {
     if (view.committed() == null) {
       return new ViewSnapshot(
-          view.viewId(), view.getRequestedParallelism(), null, List.of(), null, null);
+          view.viewId(),
+          view.getRequestedParallelism(),
+          null,
+          List.of(),
+          null,
+          null,
+          acceptedRangesMicros.get(view.viewId()));
     }
     RowFailure failure = retainedEpochs.findFailure(view.viewId());
     List<PinnedEpoch> inputs =
@@ -576,7 +599,8 @@ public final class ClusterState {
             .map(pin -> new ViewSnapshot.EpochOfView(pin.viewId(), markIfLost(pin)))
             .toList(),
         failure == null ? null : failure.row(),
-        failure == null || failure.lastGood() == null ? null : markIfLost(failure.lastGood()));
+        failure == null || failure.lastGood() == null ? null : markIfLost(failure.lastGood()),
+        acceptedRangesMicros.get(view.viewId()));
   }
 
   private CommittedEpoch markIfLost(PinnedEpoch pin) {
@@ -746,6 +770,7 @@ public final class ClusterState {
     if (views.remove(relationId) instanceof ViewRecord view) {
       resets.endReset(relationId, ResetOutcome.SUPERSEDED, wallMicros);
       channelHolds.remove(relationId);
+      acceptedRangesMicros.remove(relationId);
       retainedEpochs.removeView(view, wallMicros);
       droppedViewIds.add(relationId);
       if (droppedViewIds.size() > MAX_RECENT_COUNT) {
@@ -770,7 +795,8 @@ public final class ClusterState {
             isRebalancing,
             formerNames.createImage(),
             versions.getVersion(),
-            changeTasks.createImage()),
+            changeTasks.createImage(),
+            acceptedRangesMicros),
         1024);
   }
 
@@ -788,6 +814,7 @@ public final class ClusterState {
     state.recentResponses.putAll(image.recentResponses());
     state.droppedViewIds.addAll(image.droppedViewIds());
     state.channelHolds.putAll(image.channelHolds());
+    state.acceptedRangesMicros.putAll(image.acceptedRangesMicros());
     state.isRebalancing = image.isRebalancing();
     if (image.formerNames() != null) {
       state.formerNames.loadImage(image.formerNames());

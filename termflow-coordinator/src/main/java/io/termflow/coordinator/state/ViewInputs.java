@@ -1,16 +1,13 @@
 package io.termflow.coordinator.state;
 
 import io.termflow.core.SqlState;
-import io.termflow.protocol.catalog.RelationCatalog;
 import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
 import io.termflow.protocol.model.EpochStep;
-import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.ViewState;
 import io.termflow.protocol.model.WorkerEndpoint;
 import java.util.ArrayDeque;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -21,9 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Queries about what a view reads, directly or through other views. */
 public final class ViewInputs {
-  private record Partition(long relationId, int index) {}
-
-  private record Start(long viewId, long offset) {}
 
   private ViewInputs() {}
 
@@ -97,59 +91,9 @@ public final class ViewInputs {
         && findSuspendedInput(state, view.viewId()) == null;
   }
 
-  /**
-   * Returns an error if the view and its upstream views start at different offsets of an
-   * append-only table, so that its rows equal no range of that table. A view's start never changes,
-   * and a compaction keeps all rows of a table with a primary key.
-   *
-   * @param offsets those of an epoch of the view
-   */
-  public static @Nullable String findRangeConflict(
-      ClusterState state, long viewId, List<PartitionRange> offsets) {
-    List<ViewRecord> upstreamViews = listUpstreamViews(state, viewId);
-    if (upstreamViews.isEmpty()) {
-      return null;
-    }
-    Map<Long, List<PartitionRange>> offsetsByView = new LinkedHashMap<>();
-    for (ViewRecord input : upstreamViews) {
-      offsetsByView.put(input.viewId(), listCommittedOffsets(input));
-    }
-    offsetsByView.put(viewId, offsets);
-    RelationCatalog catalog = state.getCatalog();
-    Map<Partition, Start> starts = new HashMap<>();
-    for (Map.Entry<Long, List<PartitionRange>> entry : offsetsByView.entrySet()) {
-      for (PartitionRange range : entry.getValue()) {
-        Start start = new Start(entry.getKey(), range.startOffset());
-        Start other =
-            starts.putIfAbsent(new Partition(range.relationId(), range.partition()), start);
-        if (other != null
-            && other.offset() != start.offset()
-            && catalog.getRelation(range.relationId()) instanceof Relation.Table table
-            && table.primaryKey().isEmpty()) {
-          return ("its inputs have no common prefix of table \"%s\": after retention removed rows, view \"%s\" starts at offset %d of partition %d, and view \"%s\" at offset %d;"
-                  + " use the query of the older view in place of its name, or read the table only through views that contain the same rows")
-              .formatted(
-                  table.name(),
-                  catalog.getView(other.viewId()).name(),
-                  other.offset(),
-                  range.partition(),
-                  catalog.getView(start.viewId()).name(),
-                  start.offset());
-        }
-      }
-    }
-    return null;
-  }
-
-  /** Only a view that an earlier release has created can have committed with a conflict. */
+  /** See {@link InputRangeCheck}. */
   public static @Nullable String findRangeConflict(ClusterState state, ViewRecord view) {
-    return view.committed() == null
-        ? null
-        : findRangeConflict(state, view.viewId(), listCommittedOffsets(view));
-  }
-
-  private static List<PartitionRange> listCommittedOffsets(ViewRecord view) {
-    return view.committed() == null ? List.of() : view.committed().offsets();
+    return InputRangeCheck.findConflict(state, view);
   }
 
   /**

@@ -11,7 +11,6 @@ import io.termflow.coordinator.state.Member;
 import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.NodeTable;
 import io.termflow.coordinator.state.RowFailure;
-import io.termflow.coordinator.state.ViewInputs;
 import io.termflow.coordinator.state.ViewRecord;
 import io.termflow.core.SqlState;
 import io.termflow.core.budget.ByteSizes;
@@ -399,9 +398,6 @@ final class TermDriver {
       case TermAction.ProposeCommit proposal
           when findLimitFailure(proposal) instanceof TaskFailed failure ->
           handleEvent(new TermEvent.TaskStopped(failure));
-      case TermAction.ProposeCommit proposal
-          when findRangeFailure(proposal) instanceof TaskFailed failure ->
-          handleEvent(new TermEvent.TaskStopped(failure));
       case TermAction.ProposeCommit proposal ->
           context
               .proposer()
@@ -448,19 +444,6 @@ final class TermDriver {
                             + " cannot be pinned"));
               }
             });
-  }
-
-  /** The first epoch fixes where the view starts in each table. */
-  private @Nullable TaskFailed findRangeFailure(TermAction.ProposeCommit proposal) {
-    String conflict =
-        proposal.commit().epoch() > 1
-            ? null
-            : ViewInputs.findRangeConflict(
-                context.state(), initialView.viewId(), proposal.commit().offsets());
-    return conflict == null
-        ? null
-        : new TaskFailed(
-            getTaskId(0), FailureKind.QUERY, SqlState.INPUT_RANGES_DIFFER, conflict, null);
   }
 
   private @Nullable TaskFailed findLimitFailure(TermAction.ProposeCommit proposal) {

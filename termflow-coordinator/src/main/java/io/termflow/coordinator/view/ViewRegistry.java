@@ -248,6 +248,7 @@ public final class ViewRegistry implements Membership.Listener {
           CatalogMessage.SetPartitionCount _,
           AttachKafkaSource _,
           CatalogMessage.PublishRestore _,
+          CatalogMessage.AcceptInputRanges _,
           CatalogMessage.InputChange _,
           CatalogMessage.ChangeLogChange _,
           ReplacePlainView _,

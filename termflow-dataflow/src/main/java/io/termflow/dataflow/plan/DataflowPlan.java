@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  *     all rows, null if any task may have any row
  * @param isAppendOnly true only if no row of the result is ever retracted
  * @param plannerVersion the {@link #PLANNER_VERSION} of the code that created the plan
+ * @param inputWindows one for each scan of an append-only table in a view's query; none in the plan
+ *     of an earlier release
  */
 public record DataflowPlan(
     List<Source> sources,
@@ -22,7 +24,8 @@ public record DataflowPlan(
     @Nullable List<Integer> partitionKeys,
     String timeZone,
     boolean isAppendOnly,
-    @Added int plannerVersion) {
+    @Added int plannerVersion,
+    @Added List<InputWindow> inputWindows) {
   /** Increases with each correction of a planner defect that remains in stored plans. */
   public static final int PLANNER_VERSION = 4;
 
@@ -33,7 +36,15 @@ public record DataflowPlan(
       @Nullable List<Integer> partitionKeys,
       String timeZone,
       boolean isAppendOnly) {
-    this(sources, root, uniqueKey, partitionKeys, timeZone, isAppendOnly, PLANNER_VERSION);
+    this(
+        sources,
+        root,
+        uniqueKey,
+        partitionKeys,
+        timeZone,
+        isAppendOnly,
+        PLANNER_VERSION,
+        List.of());
   }
 
   public DataflowPlan(
@@ -47,7 +58,12 @@ public record DataflowPlan(
 
   public DataflowPlan withPlannerVersion(int version) {
     return new DataflowPlan(
-        sources, root, uniqueKey, partitionKeys, timeZone, isAppendOnly, version);
+        sources, root, uniqueKey, partitionKeys, timeZone, isAppendOnly, version, inputWindows);
+  }
+
+  public DataflowPlan withInputWindows(List<InputWindow> windows) {
+    return new DataflowPlan(
+        sources, root, uniqueKey, partitionKeys, timeZone, isAppendOnly, plannerVersion, windows);
   }
 
   /** Applies {@code newId} to the relation id of each source. */
@@ -57,7 +73,16 @@ public record DataflowPlan(
             .map(source -> new Source(newId.applyAsLong(source.relationId()), source.scan()))
             .toList();
     return new DataflowPlan(
-        mapped, root, uniqueKey, partitionKeys, timeZone, isAppendOnly, plannerVersion);
+        mapped,
+        root,
+        uniqueKey,
+        partitionKeys,
+        timeZone,
+        isAppendOnly,
+        plannerVersion,
+        inputWindows.stream()
+            .map(window -> new InputWindow(newId.applyAsLong(window.tableId()), window.expiries()))
+            .toList());
   }
 
   /** One read of a table or view. Sources of the same relation receive the same prefix of it. */

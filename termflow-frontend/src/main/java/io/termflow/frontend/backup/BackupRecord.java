@@ -10,6 +10,7 @@ import io.termflow.protocol.model.AccessEntry;
 import io.termflow.protocol.model.InputBinding;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.RelationAccess;
+import io.termflow.protocol.model.RowTimes;
 import io.termflow.protocol.model.Sink;
 import io.termflow.protocol.model.SqlRole;
 import io.termflow.protocol.model.ViewSnapshot;
@@ -32,7 +33,9 @@ public sealed interface BackupRecord {
 
   /** The following rows of the table belong to {@code partition}, from {@code startOffset} on. */
   @StoredName("SavedPartition")
-  record SavedPartition(long tableId, int partition, long startOffset) implements BackupRecord {}
+  record SavedPartition(
+      long tableId, int partition, long startOffset, List<RowTimes> removedRowTimes)
+      implements BackupRecord {}
 
   /** The rows so far are the content that a table with a primary key had at {@code offset}. */
   @StoredName("SavedOffset")

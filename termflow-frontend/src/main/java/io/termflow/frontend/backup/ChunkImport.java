@@ -1,6 +1,5 @@
 package io.termflow.frontend.backup;
 
-
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.dataflow.state.StateDelta;

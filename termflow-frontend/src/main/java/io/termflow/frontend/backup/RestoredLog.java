@@ -54,7 +54,7 @@ final class RestoredLog {
       firstOffset = translated.size();
     }
     if (firstOffset > 0) {
-      writeStatement(table, new LogMessage.StartPartition(firstOffset));
+      writeStatement(table, new LogMessage.StartPartition(firstOffset, saved.removedRowTimes()));
     }
   }
 

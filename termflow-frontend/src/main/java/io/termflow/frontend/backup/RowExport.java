@@ -11,6 +11,7 @@ import io.termflow.frontend.session.Execution;
 import io.termflow.protocol.message.LogMessage.PartitionRead;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.RowTimes;
 import io.termflow.protocol.model.StateTable;
 import java.util.List;
 import java.util.NavigableSet;
@@ -76,7 +77,11 @@ final class RowExport {
   long sendRows(Relation.Table table, PartitionRange range, boolean areKafkaErrors) {
     if (!areKafkaErrors) {
       output.accept(
-          new BackupRecord.SavedPartition(table.id(), range.partition(), range.startOffset()));
+          new BackupRecord.SavedPartition(
+              table.id(),
+              range.partition(),
+              range.startOffset(),
+              listRemovedRowTimes(table, range)));
     }
     var aligner =
         new RowAligner(
@@ -94,6 +99,19 @@ final class RowExport {
     return range.endOffset() - range.startOffset();
   }
 
+  private List<RowTimes> listRemovedRowTimes(Relation.Table table, PartitionRange range) {
+    return cluster.getRowTimes(table, range.partition(), execution.cancellation).stream()
+        .filter(times -> times.startOffset() < range.startOffset())
+        .map(
+            times ->
+                new RowTimes(
+                    times.startOffset(),
+                    Math.min(times.endOffset(), range.startOffset()),
+                    times.writeMicros(),
+                    times.maxMicros()))
+        .toList();
+  }
+
   /** Sends the log of a table with a primary key, and returns the table's number of rows. */
   long sendChanges(Relation.Table table, PartitionRange range) {
     long neededOffset = findFirstNeededOffset(table, range);
@@ -101,7 +119,7 @@ final class RowExport {
         neededOffset == range.endOffset()
             ? range.startOffset()
             : readFirstOffset(table, 0, -1, neededOffset);
-    output.accept(new BackupRecord.SavedPartition(table.id(), 0, offset));
+    output.accept(new BackupRecord.SavedPartition(table.id(), 0, offset, List.of()));
 
     long windowBytes = Math.min(MAX_WINDOW_BYTES, execution.memory.getLimitBytes() / 4);
     execution.memory.reserveBytes(windowBytes);

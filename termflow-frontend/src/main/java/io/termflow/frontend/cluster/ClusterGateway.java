@@ -38,6 +38,7 @@ import io.termflow.protocol.model.EpochStep;
 import io.termflow.protocol.model.InputBinding;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.RowTimes;
 import io.termflow.protocol.model.WorkerEndpoint;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.ConnectionPool;
@@ -301,6 +302,11 @@ public final class ClusterGateway {
 
   public int getLogGroupCount(Relation.Table table) {
     return callLog(log -> log.getGroupCount(table), new Cancellation());
+  }
+
+  public List<RowTimes> getRowTimes(
+      Relation.Table table, int partition, Cancellation cancellation) {
+    return callLog(log -> log.getRowTimes(table, partition), cancellation);
   }
 
   public Map<String, Long> getSequences(Relation.Table table) {

@@ -19,7 +19,8 @@ public record NewViewCheck(CatalogVersion catalog, Consumer<String> warningSink)
     if (epoch.errorState() == SqlState.INPUT_SUSPENDED) {
       warningSink.accept(
           "materialized view \"" + name + "\" has no result yet: " + epoch.lastError());
-    } else if (epoch.state() == ViewState.SUSPENDED) {
+    } else if (epoch.state() == ViewState.SUSPENDED
+        || epoch.errorState() == SqlState.INPUT_RANGES_DIFFER) {
       throw new TermflowException(
           requireNonNull(epoch.errorState()),
           "materialized view \"" + name + "\" failed on its input: " + epoch.lastError());

@@ -8,6 +8,7 @@ import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.cluster.ProvisionalIds;
 import io.termflow.frontend.cluster.ViewWaiter;
 import io.termflow.frontend.definition.StagedDefinitions.ViewCheck;
+import io.termflow.frontend.replacement.InputRanges;
 import io.termflow.frontend.replacement.ViewReplacement;
 import io.termflow.frontend.service.Services;
 import io.termflow.protocol.message.CatalogMessage;
@@ -48,6 +49,9 @@ public final class ViewBuilder {
   /** The cluster's ids of the staged materialized views. */
   private final List<Long> newViewIds = new ArrayList<>();
 
+  /** Those of {@link #newViewIds} that have the option allow_removed_rows. */
+  private final Set<Long> allowingViewIds = new HashSet<>();
+
   /** The staged views that replace none, with provisional ids. */
   private final List<Relation.View> createdViews = new ArrayList<>();
 
@@ -87,6 +91,7 @@ public final class ViewBuilder {
     CatalogVersion catalog = definitions.getCatalog(services.catalogCache().getCached());
     Map<Long, Relation.View> replacements = startViews(catalog);
     awaitViews();
+    resolveRangeConflicts();
     checkViews(ViewCheck.BEFORE_WRITES);
     checkViews(ViewCheck.EVALUATED);
     if (!replacements.isEmpty()) {
@@ -128,6 +133,9 @@ public final class ViewBuilder {
       int parallelism = getParallelism(view);
       createIfAbsent(catalog, view, parallelism, replaced == null ? null : replaced.name());
       newViewIds.add(hidden.getStoredId(view.id()));
+      if (definitions.allowsRemovedRows(view)) {
+        allowingViewIds.add(hidden.getStoredId(view.id()));
+      }
       hasPendingInput |= readsPendingWrites(view);
       if (replaced == null) {
         createdViews.add(view);
@@ -183,6 +191,16 @@ public final class ViewBuilder {
         .orElse(0);
   }
 
+  /** Each view precedes its dependents, which inherit its accepted ranges. */
+  private void resolveRangeConflicts() {
+    if (!newViewIds.isEmpty()) {
+      var ranges = new InputRanges(services, cancellation);
+      for (ViewEpoch epoch : services.cluster().getEpochs(newViewIds, cancellation).views()) {
+        ranges.resolveConflict(epoch, allowingViewIds.contains(epoch.viewId()));
+      }
+    }
+  }
+
   /** Checks each view once, so that a write after its check suspends it instead. */
   private void checkViews(ViewCheck time) {
     List<Relation.View> views =
@@ -199,6 +217,7 @@ public final class ViewBuilder {
       if (epoch == null) {
         throw StagedChange.createConflict("an input of \"" + view.name() + "\" was dropped");
       }
+
       // The pending writes of an evaluated view correct its failing rows.
       SqlState error = epoch.errorState();
       if (error == null

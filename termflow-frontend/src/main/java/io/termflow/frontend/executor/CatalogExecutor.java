@@ -20,6 +20,8 @@ import io.termflow.frontend.cluster.ProvisionalIds;
 import io.termflow.frontend.cluster.ViewWaiter;
 import io.termflow.frontend.definition.IndexBuilds;
 import io.termflow.frontend.definition.NewViewCheck;
+import io.termflow.frontend.replacement.InputRanges;
+import io.termflow.frontend.replacement.UnchangedDefinition;
 import io.termflow.frontend.replacement.ViewReplacement;
 import io.termflow.frontend.session.Execution;
 import io.termflow.frontend.session.Session;
@@ -191,7 +193,12 @@ final class CatalogExecutor {
     Relation.View view = create.createRelation(plan);
     Relation.View replaced = create.replaced();
     if (replaced != null) {
-      replaceView(create, replaced, view);
+      if (UnchangedDefinition.isUnchanged(
+          session.services, execution.plan.catalog(), create, view, execution.cancellation)) {
+        keepView(create, replaced);
+      } else {
+        replaceView(create, replaced, view);
+      }
       retainChanges(create);
       return Result.fromTag(CREATE_VIEW);
     }
@@ -211,11 +218,14 @@ final class CatalogExecutor {
                 + state);
       }
       if (execution.isStaged()) {
+        if (create.allowsRemovedRows()) {
+          transaction.getDefinitions().allowRemovedRows(created.relationId());
+        }
         PendingRowCheck.checkView(session, create.name());
       } else {
         Relation.View createdView = view.withId(created.relationId());
         session.services.catalogCache().addCreatedRelation(created.version(), createdView);
-        awaitNewView(createdView, created.version());
+        awaitNewView(createdView, created.version(), create.allowsRemovedRows());
       }
     } else if (!awaitExistingRelation(create.name())) {
       return createView(create);
@@ -235,6 +245,69 @@ final class CatalogExecutor {
           CREATE_VIEW,
           new CatalogMessage.RetainChanges(view.id(), create.retainedChangeMillis()),
           List.of(view));
+    }
+  }
+
+  /** Applies the options of a replacement whose query is that of {@code view}, as ALTER would. */
+  private void keepView(BoundStatement.CreateView create, Relation.View view) {
+    if (!ProvisionalIds.isProvisional(view)) {
+      checkReadable(view, create.allowsRemovedRows());
+    } else if (create.allowsRemovedRows()) {
+      transaction.getDefinitions().allowRemovedRows(view.id());
+    }
+    long stateLimitBytes =
+        create.stateLimitBytes() > 0 ? create.stateLimitBytes() : view.stateLimitBytes();
+    long freshnessMillis =
+        create.freshnessMillis() > 0 ? create.freshnessMillis() : view.freshnessMillis();
+    if (stateLimitBytes != view.stateLimitBytes() || freshnessMillis != view.freshnessMillis()) {
+      changeCatalog(
+          CREATE_VIEW,
+          new CatalogMessage.AlterSchema(
+              execution.plan.catalog().getVersion(),
+              view.id(),
+              view.name(),
+              view.columns(),
+              view.indexes(),
+              List.of(),
+              stateLimitBytes,
+              /* isRename= */ false,
+              view.acceptedPlannerVersion(),
+              freshnessMillis),
+          List.of(view));
+    }
+    if (create.skipsFailingRows() != null && create.skipsFailingRows() != view.skipsFailingRows()) {
+      changeCatalog(
+          CREATE_VIEW,
+          new CatalogMessage.SetErrorPolicy(view.id(), create.skipsFailingRows()),
+          List.of(view));
+    }
+    if (create.parallelism() > 0) {
+      changeParallelism(view.id(), create.parallelism());
+    }
+    session.client.sendNotice(
+        "materialized view \"" + view.name() + "\" is unchanged, and keeps its state");
+  }
+
+  /**
+   * An interrupted CREATE leaves a view that has not caught up, or whose ranges are not accepted.
+   */
+  private void checkReadable(Relation.View view, boolean allowsRemovedRows) {
+    List<Long> viewIds = List.of(view.id());
+    ViewEpoch epoch =
+        EpochClient.findView(cluster.getEpochs(viewIds, execution.cancellation), view.id());
+    if (epoch != null && epoch.committed() == null) {
+      awaitExistingRelation(view.name());
+      epoch = EpochClient.findView(cluster.getEpochs(viewIds, execution.cancellation), view.id());
+    }
+    if (epoch == null) {
+      checkViewIsUnchanged(view.id());
+      return;
+    }
+    epoch =
+        new InputRanges(session.services, execution.cancellation)
+            .resolveConflict(epoch, allowsRemovedRows);
+    if (epoch.errorState() == SqlState.INPUT_RANGES_DIFFER) {
+      createViewCheck().checkEpoch(view.name(), session.filterError(epoch));
     }
   }
 
@@ -486,7 +559,7 @@ final class CatalogExecutor {
    * As in PostgreSQL, a CREATE that is canceled or fails on its data leaves no view behind, and one
    * whose client disconnects does.
    */
-  private void awaitNewView(Relation.View created, long catalogVersion) {
+  private void awaitNewView(Relation.View created, long catalogVersion, boolean allowsRemovedRows) {
     String name = created.name();
     List<Long> viewIds = List.of(created.id());
     session.client.flush();
@@ -510,6 +583,9 @@ final class CatalogExecutor {
         throw new TermflowException(
             SqlState.UNDEFINED_TABLE, "materialized view \"" + name + "\" was dropped");
       }
+      view =
+          new InputRanges(session.services, execution.cancellation)
+              .resolveConflict(view, allowsRemovedRows);
       createViewCheck().checkEpoch(name, session.filterError(view));
     } catch (TermflowException failure) {
       if (failure.getSqlState().isRetryable()

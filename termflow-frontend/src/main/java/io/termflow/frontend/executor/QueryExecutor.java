@@ -408,7 +408,7 @@ final class QueryExecutor {
     return EpochTable.computeRows(
         relationId,
         pin == null ? view : pin.definition(),
-        requireNonNull(execution.getEpoch(view).committed()),
+        execution.getEpoch(view),
         definitions.isHidden(view)
             ? definitions.mapToStoredIds(execution.plan.catalog())
             : catalog);

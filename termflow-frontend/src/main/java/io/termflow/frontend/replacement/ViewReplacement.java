@@ -74,6 +74,7 @@ public final class ViewReplacement {
   private final ClusterGateway cluster;
   private final CatalogVersion oldCatalog;
   private final boolean allowsRemovedRows;
+  private final InputRanges inputRanges;
 
   /** The replaced views to which allow_removed_rows applies without {@link #allowsRemovedRows}. */
   private Set<Long> truncatedViewIds = Set.of();
@@ -112,6 +113,7 @@ public final class ViewReplacement {
     this.noticeSink = noticeSink;
     this.allowsRemovedRows = allowsRemovedRows;
     cluster = services.cluster();
+    inputRanges = new InputRanges(services, cancellation);
     catalogCache = services.catalogCache();
     defectiveViews = services.defectiveViews();
     catalogWriter = (change, bound) -> cluster.changeCatalog(change, bound).relationId();
@@ -194,13 +196,19 @@ public final class ViewReplacement {
    * {@code definition} replaces the first of {@code oldViews}, and the others keep their queries.
    */
   private void checkInputIsRetained(List<Relation> oldViews, Relation.View definition) {
-    checkRemovedRows(
-        oldViews.getFirst(), cluster.getOffsets(listStreams(definition), cancellation));
+    checkRetainedRows(oldViews.getFirst(), definition);
     for (Relation dependent : oldViews.subList(1, oldViews.size())) {
       if (dependent instanceof Relation.View view) {
-        checkRemovedRows(view, cluster.getOffsets(listStreams(view), cancellation));
+        checkRetainedRows(view, view);
       }
     }
+  }
+
+  /** Checks a {@code definition} that would start now. */
+  private void checkRetainedRows(Relation replaced, Relation.View definition) {
+    List<PartitionRange> ranges = cluster.getOffsets(listStreams(definition), cancellation);
+    checkRemovedRows(
+        replaced, InputRanges.listReaders(definition, ranges, oldCatalog.getCommitted()), 0);
   }
 
   /** A new plan would keep the stored zone, and so hide its defect. */
@@ -605,17 +613,19 @@ public final class ViewReplacement {
         (replacedId, replacement) -> {
           Relation replaced = oldCatalog.getRelation(replacedId);
           ViewEpoch epoch = EpochClient.findView(epochs, replacement.id());
+          if (epoch != null) {
+            epoch = inputRanges.resolveConflict(epoch, allowsRemovedRowsIn(replacedId));
+          }
           if (epoch != null
               && epoch.errorState() != null
               && copiedViewIds.contains(replacedId)
               && isUnreadable(replacedId)) {
-            checkRemovedRows(
-                replaced,
-                cluster.getOffsets(listStreams((Relation.View) replacement), cancellation));
+            checkRetainedRows(replaced, (Relation.View) replacement);
             unreadableViewIds.add(replacedId);
           } else if (epoch != null
               && epoch.errorState() != null
-              && !hasCaughtUp(epoch, replacedId)) {
+              && (epoch.errorState() == SqlState.INPUT_RANGES_DIFFER
+                  || !hasCaughtUp(epoch, replacedId))) {
             throw new TermflowException(
                 epoch.errorState(),
                 "the replacement of materialized view \""
@@ -626,7 +636,7 @@ public final class ViewReplacement {
                     + errorFilter.apply(epoch).lastError());
           } else if (epoch != null) {
             List<PartitionRange> ranges = requireNonNull(epoch.committed()).offsets();
-            checkRemovedRows(replaced, ranges);
+            checkRemovedRows(replaced, listNewReaders(replacement), replacement.id());
             readRanges.put(replacedId, ranges);
           }
         });
@@ -651,32 +661,35 @@ public final class ViewReplacement {
         && !isBehind(replacement, findEpoch(replacedId));
   }
 
-  /** {@code newRanges} start at the first offsets that the replacement reads. */
-  private void checkRemovedRows(Relation replaced, List<PartitionRange> newRanges) {
-    ViewEpoch epoch = findEpoch(replaced.id());
-    if (allowsRemovedRows
-        || truncatedViewIds.contains(replaced.id())
-        || epoch == null
-        || epoch.committed() == null) {
-      return;
-    }
-    for (PartitionRange old : epoch.committed().offsets()) {
-      Relation input = oldCatalog.getCommitted().getRelation(old.relationId());
-      if (isStream(input)
-          && newRanges.stream()
-              .anyMatch(
-                  range ->
-                      range.relationId() == old.relationId()
-                          && range.partition() == old.partition()
-                          && range.startOffset() > old.startOffset())) {
-        throw new TermflowException(
-            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-            "retention has removed rows of table \""
-                + input.name()
-                + "\" that materialized view \""
-                + replaced.name()
-                + "\" has read; to compute it from the retained rows only, add WITH (allow_removed_rows = true)");
-      }
+  /** Omits the reads of the replacements that may lack removed rows. */
+  private List<InputRanges.Reader> listNewReaders(Relation replacement) {
+    Set<Long> allowedIds =
+        replacements.entrySet().stream()
+            .filter(entry -> allowsRemovedRowsIn(entry.getKey()))
+            .map(entry -> entry.getValue().id())
+            .collect(Collectors.toSet());
+    return inputRanges.listReaders(replacement.id()).stream()
+        .filter(reader -> !allowedIds.contains(reader.view().id()))
+        .toList();
+  }
+
+  private boolean allowsRemovedRowsIn(long replacedId) {
+    return allowsRemovedRows || truncatedViewIds.contains(replacedId);
+  }
+
+  /** See {@link InputRanges#findLostInput}. */
+  private void checkRemovedRows(
+      Relation replaced, List<InputRanges.Reader> newReaders, long replacementId) {
+    if (!allowsRemovedRowsIn(replaced.id())
+        && inputRanges.findLostInput(replaced.id(), newReaders, replacementId)
+            instanceof Relation.Table table) {
+      throw new TermflowException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "retention has removed rows of table \""
+              + table.name()
+              + "\" that materialized view \""
+              + replaced.name()
+              + "\" has read, and they may affect its result; to compute it from the retained rows only, add WITH (allow_removed_rows = true)");
     }
   }
 

@@ -1,17 +1,21 @@
 package io.termflow.frontend.system;
 
+import static java.util.Objects.requireNonNull;
+
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.BytesVectorBuilder;
 import io.termflow.core.batch.LongVector;
 import io.termflow.core.batch.Vector;
 import io.termflow.dataflow.value.Utf8;
 import io.termflow.frontend.cluster.CatalogVersion;
+import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import io.termflow.sql.ast.QualifiedName;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,10 +55,16 @@ public final class EpochTable {
   }
 
   public static Batch computeRows(
-      long relationId, Relation.View view, CommittedEpoch epoch, CatalogVersion catalog) {
+      long relationId,
+      Relation.View view,
+      CatalogMessage.ViewEpoch status,
+      CatalogVersion catalog) {
+    CommittedEpoch epoch = requireNonNull(status.committed());
     boolean isPrefix = (FIRST_RELATION_ID - relationId) % FUNCTION_NAMES.size() == 1;
     List<PartitionRange> ranges =
-        epoch.offsets().stream()
+        Stream.concat(
+                epoch.offsets().stream(),
+                isPrefix ? status.furtherRanges().stream() : Stream.empty())
             .filter(
                 range ->
                     isPrefix

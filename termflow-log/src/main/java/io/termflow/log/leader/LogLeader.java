@@ -10,6 +10,8 @@ import io.termflow.log.state.LogState;
 import io.termflow.log.state.PartitionBounds;
 import io.termflow.log.state.RowFileTable;
 import io.termflow.log.storage.PartitionId;
+import io.termflow.log.table.PageCache;
+import io.termflow.protocol.message.LogMessage;
 import io.termflow.protocol.message.LogMessage.FenceWrites;
 import io.termflow.protocol.message.LogMessage.GetLogOffsets;
 import io.termflow.protocol.message.LogMessage.LogOffsets;
@@ -230,6 +232,16 @@ public final class LogLeader {
       }
     }
     return ranges;
+  }
+
+  public CompletableFuture<LogMessage.PartitionTimes> getRowTimes(LogMessage.GetRowTimes request) {
+    var id = new PartitionId(request.tableId(), request.partition());
+    return confirmLeadership()
+        .thenApply(
+            _ -> {
+              state.getSeals().checkNotSealed(id);
+              return new LogMessage.PartitionTimes(state.getBounds(id).rowTimes());
+            });
   }
 
   public CompletableFuture<Sequences> getSequences(long tableId) {

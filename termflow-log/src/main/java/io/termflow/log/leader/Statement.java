@@ -2,6 +2,8 @@ package io.termflow.log.leader;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.core.batch.LongVector;
+import io.termflow.core.codec.EncodedVector;
 import io.termflow.log.limits.StatementMemory;
 import io.termflow.log.state.LogCommand.ProducerKey;
 import io.termflow.log.storage.PartitionId;
@@ -14,6 +16,8 @@ import io.termflow.protocol.message.LogMessage.MutationSequence;
 import io.termflow.protocol.message.LogMessage.RecordWriteId;
 import io.termflow.protocol.message.LogMessage.WriteStatement;
 import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.RowTimes;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -84,6 +88,31 @@ public record Statement(
         : mutation instanceof InsertRows
             || mutation instanceof RecordWriteId
             || mutation instanceof LogMessage.StartPartition;
+  }
+
+  /**
+   * Returns {@link RowTimes#maxMicros} of the inserted rows; null for a table with a primary key.
+   */
+  @Nullable List<Long> findMaxMicros() {
+    Relation.Table table = getTable();
+    if (!table.primaryKey().isEmpty()) {
+      return null;
+    }
+    List<Long> maxMicros = new ArrayList<>();
+    for (int column : RowTimes.listTimeColumns(table)) {
+      long maximum = Long.MIN_VALUE;
+      for (EncodedBatch batch : input) {
+        var values =
+            (LongVector)
+                new EncodedVector(batch.columns().get(column), batch.rowCount())
+                    .readRows(0, batch.rowCount(), new long[batch.rowCount()]);
+        for (int row = 0; row < batch.rowCount(); row++) {
+          maximum = values.isNull(row) ? maximum : Math.max(maximum, values.values()[row]);
+        }
+      }
+      maxMicros.add(RowTimes.toMicros(maximum, table.columns().get(column).type()));
+    }
+    return maxMicros;
   }
 
   Relation.Table getTable() {

@@ -29,6 +29,7 @@ import io.termflow.protocol.message.LogMessage.WriteStatement;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Message.Done;
 import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.RowTimes;
 import io.termflow.protocol.model.WriteDigest;
 import io.termflow.protocol.runtime.EventLoop;
 import java.util.ArrayList;
@@ -182,10 +183,12 @@ final class StatementWriter {
     }
 
     CompletableFuture<Submission> submitted;
-    if (statement.request().mutation() instanceof LogMessage.StartPartition(long offset)) {
+    if (statement.request().mutation()
+        instanceof LogMessage.StartPartition(long offset, List<RowTimes> rowTimes)) {
       submitted =
           appender
-              .submitCommand(new LogCommand.SetFirstOffset(statement.getPartition(), offset))
+              .submitCommand(
+                  new LogCommand.SetFirstOffset(statement.getPartition(), offset, rowTimes))
               .thenCompose(_ -> submitRows(statement, new KeyedTable.Outcome(List.of(), 0)));
     } else if (statement.getTable().primaryKey().isEmpty()) {
       long rowCount =
@@ -535,17 +538,18 @@ final class StatementWriter {
     return new Submission(
         appender.submitCommand(
             new LogCommand.CommitStatement(
-                0,
-                statement.getPartition(),
-                statement.getProducer(),
-                request.writeId().sequence(),
-                outcome.tagRowCount(),
-                baseRowCount,
-                payload,
-                blocks,
-                listOutcomes(request, outcome),
-                request.writeId().getPosition(),
-                request.writeId().digest())));
+                    0,
+                    statement.getPartition(),
+                    statement.getProducer(),
+                    request.writeId().sequence(),
+                    outcome.tagRowCount(),
+                    baseRowCount,
+                    payload,
+                    blocks,
+                    listOutcomes(request, outcome),
+                    request.writeId().getPosition(),
+                    request.writeId().digest())
+                .withMaxMicros(statement.findMaxMicros())));
   }
 
   /** The counts of a report are stored for a generated id too, because the response can be lost. */

@@ -9,6 +9,7 @@ import io.termflow.protocol.message.LogMessage.StatementOutcome;
 import io.termflow.protocol.model.ConnectorPosition;
 import io.termflow.protocol.model.LegacyPosition;
 import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.RowTimes;
 import io.termflow.protocol.model.WriteDigest;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,7 @@ public sealed interface LogCommand {
    * pieces and {@code lastPiece}.
    *
    * @param tagRowCount the number for the command tag
+   * @param maxMicros as in {@link RowTimes}; null for a table with a primary key
    * @param outcomes what each statement of a named producer's transaction block reported
    * @param baseRowCount how many of the last rows are a {@link PartitionBounds.Base}; -1 without
    *     one
@@ -57,7 +59,8 @@ public sealed interface LogCommand {
       @Added List<StatementOutcome> outcomes,
       @Added @Nullable LegacyPosition legacyPosition,
       @Added @Nullable WriteDigest digest,
-      @Added @Nullable ConnectorPosition position)
+      @Added @Nullable ConnectorPosition position,
+      @Added @Nullable List<Long> maxMicros)
       implements LogCommand {
     public CommitStatement {
       position = ConnectorPosition.migrateLegacy(legacyPosition, position);
@@ -88,7 +91,25 @@ public sealed interface LogCommand {
           outcomes,
           null,
           digest,
-          position);
+          position,
+          null);
+    }
+
+    public CommitStatement withMaxMicros(@Nullable List<Long> values) {
+      return new CommitStatement(
+          statementId,
+          partition,
+          producer,
+          sequence,
+          tagRowCount,
+          baseRowCount,
+          lastPiece,
+          blocks,
+          outcomes,
+          null,
+          digest,
+          position,
+          values);
     }
 
     public long countBlockRows() {
@@ -120,7 +141,8 @@ public sealed interface LogCommand {
 
   /** Has no effect on a partition whose end is not 0. */
   @StoredName("SetFirstOffset")
-  record SetFirstOffset(PartitionId partition, long offset) implements LogCommand {}
+  record SetFirstOffset(PartitionId partition, long offset, List<RowTimes> rowTimes)
+      implements LogCommand {}
 
   @StoredName("DropTable")
   record DropTable(long tableId) implements LogCommand {}

@@ -16,6 +16,7 @@ import io.termflow.protocol.message.LogMessage.EncodedBatch;
 import io.termflow.protocol.message.LogMessage.PartitionFloor;
 import io.termflow.protocol.message.LogMessage.WriteResult;
 import io.termflow.protocol.message.Message;
+import io.termflow.protocol.model.RowTimes;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -196,7 +197,8 @@ public final class LogState {
         }
       }
       case TrimPartition trim -> trimPartition(trim);
-      case LogCommand.SetFirstOffset(PartitionId id, long offset) -> setFirstOffset(id, offset);
+      case LogCommand.SetFirstOffset(PartitionId id, long offset, List<RowTimes> rowTimes) ->
+          setFirstOffset(id, offset, rowTimes);
       case DropTable drop -> dropTable(drop.tableId());
       case LogCommand.FenceTable fence ->
           writeFences.merge(fence.tableId(), fence.renameCount(), Math::max);
@@ -331,7 +333,8 @@ public final class LogState {
           partitions.computeIfAbsent(
               commit.partition(), id -> createPartition(PartitionBounds.createEmpty(id)));
       long endOffset =
-          partition.appendStatement(rows, commit.blocks(), commit.baseRowCount(), timeMicros);
+          partition.appendStatement(
+              rows, commit.blocks(), commit.baseRowCount(), commit.maxMicros(), timeMicros);
       commit
           .blocks()
           .forEach(block -> rowFiles.recordUse(block.fileId(), commit.partition(), endOffset));
@@ -356,12 +359,12 @@ public final class LogState {
     lastRemoval = lastRemoval.thenCompose(_ -> stores.submitChange(changeFactory.get()));
   }
 
-  private void setFirstOffset(PartitionId id, long offset) {
+  private void setFirstOffset(PartitionId id, long offset, List<RowTimes> rowTimes) {
     if (!seals.isSealed(id) && !isDropped(id.tableId()) && getBounds(id).endOffset() == 0) {
       Partition partition =
           createPartition(
               new PartitionBounds(
-                  id, offset, offset, offset, List.of(), getBounds(id).generation()));
+                  id, offset, offset, offset, List.of(), getBounds(id).generation(), rowTimes));
       partitions.put(id, partition);
       var _ = stores.submitChange(() -> partition.getStore().raiseFloor(offset));
     }

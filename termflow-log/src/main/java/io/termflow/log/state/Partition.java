@@ -14,10 +14,12 @@ import io.termflow.protocol.message.LogMessage.BlockAddress;
 import io.termflow.protocol.message.LogMessage.EncodedBatch;
 import io.termflow.protocol.message.LogMessage.PartitionRead;
 import io.termflow.protocol.message.LogMessage.StoredBlock;
+import io.termflow.protocol.model.RowTimes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The committed rows of one partition: the recent blocks in memory, and the rest in its store. Only
@@ -61,6 +63,7 @@ public final class Partition {
       List<EncodedBatch> batches,
       List<BlockAddress> addresses,
       long baseRowCount,
+      @Nullable List<Long> maxMicros,
       long timeMicros) {
     long offset = bounds.endOffset();
     if (batches.size() < addresses.size()) {
@@ -90,9 +93,20 @@ public final class Partition {
       bases = new ArrayList<>(bases);
       bases.add(new PartitionBounds.Base(startOffset, offset));
     }
+    List<RowTimes> rowTimes =
+        maxMicros == null || offset == bounds.endOffset()
+            ? bounds.rowTimes()
+            : RowTimeHistory.appendTimes(
+                bounds.rowTimes(), new RowTimes(bounds.endOffset(), offset, timeMicros, maxMicros));
     bounds =
         new PartitionBounds(
-            bounds.id(), bounds.floorOffset(), startOffset, offset, bases, bounds.generation());
+            bounds.id(),
+            bounds.floorOffset(),
+            startOffset,
+            offset,
+            bases,
+            bounds.generation(),
+            rowTimes);
     return offset;
   }
 
@@ -105,7 +119,8 @@ public final class Partition {
             Math.max(startOffset, bounds.startOffset()),
             bounds.endOffset(),
             bounds.bases().stream().filter(base -> base.startOffset() >= floor).toList(),
-            bounds.generation());
+            bounds.generation(),
+            bounds.rowTimes());
   }
 
   /** Passes the open tail to the store. Replicas need not do this at the same offsets. */

@@ -2,6 +2,7 @@ package io.termflow.log.state;
 
 import io.termflow.core.schema.Added;
 import io.termflow.log.storage.PartitionId;
+import io.termflow.protocol.model.RowTimes;
 import java.util.List;
 
 /**
@@ -11,6 +12,7 @@ import java.util.List;
  * @param startOffset where a new reader starts; readers that began earlier may be below it
  * @param bases those at or above the floor, in order
  * @param generation how often the partition has moved between groups
+ * @param rowTimes in order; see {@link RowTimeHistory}
  */
 public record PartitionBounds(
     PartitionId id,
@@ -18,7 +20,19 @@ public record PartitionBounds(
     long startOffset,
     long endOffset,
     List<Base> bases,
-    @Added int generation) {
+    @Added int generation,
+    @Added List<RowTimes> rowTimes) {
+  /** The bounds of a partition whose rows' times are unknown. */
+  public PartitionBounds(
+      PartitionId id,
+      long floorOffset,
+      long startOffset,
+      long endOffset,
+      List<Base> bases,
+      int generation) {
+    this(id, floorOffset, startOffset, endOffset, bases, generation, List.of());
+  }
+
   /**
    * A copy of the whole content of a table with a primary key, as rows whose weights sum to it. A
    * reader may start at {@code startOffset}. One that comes from below stops at the offset before
@@ -32,7 +46,8 @@ public record PartitionBounds(
   }
 
   public PartitionBounds withGeneration(int newGeneration) {
-    return new PartitionBounds(id, floorOffset, startOffset, endOffset, bases, newGeneration);
+    return new PartitionBounds(
+        id, floorOffset, startOffset, endOffset, bases, newGeneration, rowTimes);
   }
 
   /** Returns the start of the last base that ends at or before {@code offset}; 0 without one. */

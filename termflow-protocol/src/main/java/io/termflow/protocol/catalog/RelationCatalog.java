@@ -276,6 +276,7 @@ public final class RelationCatalog {
       case CatalogMessage.ChangeLogChange logChange -> alterChangeLogs(logChange);
       case CatalogMessage.SetParallelism(long viewId, _) -> getView(viewId);
       case CatalogMessage.ResetView(long viewId) -> getView(viewId);
+      case CatalogMessage.AcceptInputRanges(long viewId, _) -> getView(viewId);
       case CatalogMessage.SetDraining _, CatalogMessage.Rebalance _ -> {}
     }
     return Set.of();

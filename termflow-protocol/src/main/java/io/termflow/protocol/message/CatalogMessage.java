@@ -80,6 +80,13 @@ public sealed interface CatalogMessage extends Message {
   @StoredName("SetErrorPolicy")
   record SetErrorPolicy(long viewId, boolean skipsFailingRows) implements CatalogChange {}
 
+  /**
+   * From its epochs at {@code timeMicros} on, a view may reach a table by paths that start at
+   * different rows: either those rows have no effect, or the user has allowed it.
+   */
+  @StoredName("AcceptInputRanges")
+  record AcceptInputRanges(long viewId, long timeMicros) implements CatalogChange {}
+
   /** Starts a new term, also for a suspended view. */
   @StoredName("ResetView")
   record ResetView(long viewId) implements CatalogChange {}
@@ -409,6 +416,8 @@ public sealed interface CatalogMessage extends Message {
    *
    * @param isLost whether no copy of a chunk of {@code committed} is left
    * @param hasStoppedInput whether the connector of one of the view's base tables has stopped
+   * @param furtherRanges those of upstream views that start elsewhere than the offsets of {@code
+   *     committed}
    */
   record ViewEpoch(
       long viewId,
@@ -418,7 +427,30 @@ public sealed interface CatalogMessage extends Message {
       @Nullable SqlState errorState,
       @Nullable CommittedEpoch committed,
       boolean isLost,
-      boolean hasStoppedInput) {
+      boolean hasStoppedInput,
+      List<PartitionRange> furtherRanges) {
+    /** The status of a view whose inputs have one range of each partition. */
+    public ViewEpoch(
+        long viewId,
+        ViewState state,
+        long term,
+        @Nullable String lastError,
+        @Nullable SqlState errorState,
+        @Nullable CommittedEpoch committed,
+        boolean isLost,
+        boolean hasStoppedInput) {
+      this(
+          viewId,
+          state,
+          term,
+          lastError,
+          errorState,
+          committed,
+          isLost,
+          hasStoppedInput,
+          List.of());
+    }
+
     /** In {@code lastError}, it precedes the values of a failing row. */
     public static final String ROW_PREFIX = ", in row ";
 
@@ -432,7 +464,15 @@ public sealed interface CatalogMessage extends Message {
 
     public ViewEpoch withLastError(@Nullable String error) {
       return new ViewEpoch(
-          viewId, state, term, error, errorState, committed, isLost, hasStoppedInput);
+          viewId,
+          state,
+          term,
+          error,
+          errorState,
+          committed,
+          isLost,
+          hasStoppedInput,
+          furtherRanges);
     }
   }
 

@@ -16,6 +16,7 @@ import io.termflow.protocol.model.LegacyPosition;
 import io.termflow.protocol.model.MergeContext;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.RowTimes;
 import io.termflow.protocol.model.SourceChange;
 import io.termflow.protocol.model.StateTable;
 import io.termflow.protocol.model.WriteDigest;
@@ -408,9 +409,9 @@ public sealed interface LogMessage extends Message {
 
   /**
    * Makes {@code offset} the first offset of a partition that has no rows yet, as if retention had
-   * removed the earlier ones. A restore uses it.
+   * removed the earlier ones, which {@code rowTimes} describe. A restore uses it.
    */
-  record StartPartition(long offset) implements Mutation {}
+  record StartPartition(long offset, List<RowTimes> rowTimes) implements Mutation {}
 
   sealed interface WriteResponse extends LogMessage {}
 
@@ -676,6 +677,12 @@ public sealed interface LogMessage extends Message {
 
   /** The highest count of a table's {@link FenceWrites}, or 0. */
   record WriteFence(long renameCount) implements LogMessage {}
+
+  /** To the leader; linearizable. */
+  record GetRowTimes(long tableId, int partition) implements LogMessage, Request<PartitionTimes> {}
+
+  /** In order. Nothing is known about an offset that none of {@code rowTimes} covers. */
+  record PartitionTimes(List<RowTimes> rowTimes) implements LogMessage {}
 
   /** Only the leader answers, after it has confirmed its leadership. */
   record GetLogProgress() implements LogMessage, Request<LogProgress> {}

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param inputs the epochs of the input views that {@code committed} contains
  * @param failedRow set if failing rows keep {@code committed} from the view's readers
  * @param lastGood the epoch that those readers receive instead
+ * @param acceptedRangesMicros the time from which its inputs may start at different rows
  */
 public record ViewSnapshot(
     long viewId,
@@ -24,13 +25,14 @@ public record ViewSnapshot(
     @Nullable CommittedEpoch committed,
     List<EpochOfView> inputs,
     @Nullable FailedRow failedRow,
-    @Nullable CommittedEpoch lastGood) {
+    @Nullable CommittedEpoch lastGood,
+    @Nullable Long acceptedRangesMicros) {
   /** An epoch of the view {@code viewId}. */
   public record EpochOfView(long viewId, CommittedEpoch epoch) {}
 
   /** Returns the snapshot of a view that starts from the retained input. */
   public ViewSnapshot withoutState() {
-    return new ViewSnapshot(viewId, parallelism, null, List.of(), null, null);
+    return new ViewSnapshot(viewId, parallelism, null, List.of(), null, null, null);
   }
 
   /** Returns each epoch whose checkpoint the view needs, those of its inputs included. */
@@ -54,6 +56,7 @@ public record ViewSnapshot(
             .map(input -> new EpochOfView(newId.applyAsLong(input.viewId()), newEpoch.apply(input)))
             .toList(),
         failedRow,
-        lastGood == null ? null : newEpoch.apply(new EpochOfView(viewId, lastGood)));
+        lastGood == null ? null : newEpoch.apply(new EpochOfView(viewId, lastGood)),
+        acceptedRangesMicros);
   }
 }

@@ -304,7 +304,7 @@ final class ClockInverter {
         : null;
   }
 
-  private static @Nullable Interval getTruncationUnit(Call truncation) {
+  static @Nullable Interval getTruncationUnit(Call truncation) {
     return truncation.arguments().size() == 2
             && truncation.arguments().getFirst() instanceof Literal(Value.BytesValue name, _)
         ? TRUNCATION_UNITS.get(name.getString().toLowerCase(Locale.ROOT))

@@ -68,6 +68,7 @@ public sealed interface BoundStatement {
       List<Long> dependencyIds,
       Relation.@Nullable View replaced,
       boolean allowsRemovedRows,
+      boolean isRebuild,
       long retainedChangeMillis,
       boolean hasStrictInput,
       List<InputBinding> inputBindings,

@@ -113,6 +113,7 @@ final class DefinitionBinder {
     long stateLimitBytes = options.takeSize("state_limit");
     long freshnessMillis = parseFreshness(options.takeText("freshness"));
     boolean allowsRemovedRows = options.takeBoolean("allow_removed_rows");
+    boolean isRebuild = options.takeBoolean("rebuild");
     long retainedChangeMillis = SinkBinder.takeRetention(options, context.getZone());
     if (create.isReplace() && create.isIfNotExists()) {
       throw createSyntaxError("OR REPLACE cannot be combined with IF NOT EXISTS");
@@ -136,6 +137,7 @@ final class DefinitionBinder {
             ? null
             : (Relation.View) checkKind(existing, create.name(), RelationKind.MATERIALIZED_VIEW),
         allowsRemovedRows,
+        isRebuild,
         retainedChangeMillis,
         context.hasStrictInput(),
         context.listInitialBindings(),

@@ -141,6 +141,29 @@ public record ViewDefinition(
     return null;
   }
 
+  /**
+   * Returns whether the stored text of {@code view} is bound to {@code query}, column names
+   * included.
+   */
+  public static boolean hasQuery(Relation.View view, BoundStatement.Query query, Catalog catalog) {
+    BoundStatement.Query stored;
+    try {
+      stored =
+          ((BoundStatement.CreateView)
+                  fromView(view)
+                      .bindMaterializedView(catalog, /* hasTextShifts= */ false)
+                      .statement())
+              .query();
+    } catch (TermflowException _) {
+      return false;
+    }
+    return stored.plan().equals(query.plan())
+        && stored.getColumns().equals(query.getColumns())
+        && view.hasColumnKinds(
+            query.getColumns().stream().map(Relation.ColumnDefinition::type).toList())
+        && findBindingError(view, catalog) == null;
+  }
+
   /** Returns the defects of an older planner that can affect the rows of {@code view}. */
   public static List<PlanDefect> findPlanDefects(Relation.View view, Catalog catalog) {
     Binding binding = fromView(view).bindMaterializedView(catalog, /* hasTextShifts= */ false);

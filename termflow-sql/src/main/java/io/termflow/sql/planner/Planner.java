@@ -6,6 +6,7 @@ import io.termflow.dataflow.plan.Expression.Column;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.window.WindowOperator;
 import io.termflow.protocol.model.Relation;
+import io.termflow.sql.analysis.InputWindows;
 import io.termflow.sql.analysis.PartialSums;
 import io.termflow.sql.analysis.PlanDefect;
 import io.termflow.sql.analysis.PlannerContext;
@@ -94,7 +95,8 @@ public final class Planner {
     OPTIONAL_RULES.stream()
         .filter(rule -> isDisabled.test(rule.getSimpleName()))
         .forEach(context.disabledRules()::add);
-    return planView(root, context);
+    return planView(root, context)
+        .withInputWindows(InputWindows.findWindows(query, context.zone()));
   }
 
   /**
