@@ -1,7 +1,7 @@
 """Exits 1 if COPY ... TO or INSERT ... SELECT reports 42P01 for a view that CREATE OR REPLACE only replaces."""
 from operator_support import *
 
-DEFINITION = "CREATE OR REPLACE MATERIALIZED VIEW totals AS SELECT n FROM events"
+DEFINITION = "CREATE OR REPLACE MATERIALIZED VIEW totals WITH (rebuild = true) AS SELECT n FROM events"
 READS = [] if IS_CONTROL else ["COPY (TABLE totals) TO STDOUT", "COPY dependent TO STDOUT", "INSERT INTO reports TABLE totals"]
 # Each entry has the statements of one client and its pause in seconds. The other clients make the race more likely.
 CLIENTS = [([statement], 0.003) for statement in [DEFINITION, *READS, "TABLE dependent", "FLUSH", "TABLE termflow.views",

@@ -3,7 +3,7 @@ import collections, itertools
 from operator_support import *
 
 DURATION_SECONDS = 30
-DEFINITION = "MATERIALIZED VIEW totals AS SELECT count(*) AS row_count FROM events"
+DEFINITION = "MATERIALIZED VIEW totals WITH (rebuild = true) AS SELECT count(*) AS row_count FROM events"
 
 
 def copy_rows(connection, _):

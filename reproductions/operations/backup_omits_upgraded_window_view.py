@@ -30,7 +30,7 @@ def has_bug():
             expected = read_views(cluster)
             cluster.upgrade()
             check_setup(wait_until(lambda: read_views(cluster) == expected, 30), "the views differ after the upgrade")
-            replacement = cluster.try_sql(f"CREATE OR REPLACE MATERIALIZED VIEW long_trips AS {VIEWS['long_trips']}")
+            replacement = cluster.try_sql(f"CREATE OR REPLACE MATERIALIZED VIEW long_trips WITH (rebuild = true) AS {VIEWS['long_trips']}")
             print(f"replacement: {replacement}")
             print(require_command(cluster, "backup", backup_path))
         with Cluster("omitted_window_view_target", 21490, workers=1) as target:

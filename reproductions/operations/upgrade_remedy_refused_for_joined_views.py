@@ -24,7 +24,7 @@ def has_bug():
         check_setup(wait_until(lambda: cluster.run_sql("SELECT count(*) FROM messages") == [(0,)], 40), "retention removed no row")
         cluster.upgrade()
         for name, query in [*QUERIES.items()] * 2:
-            print(name, cluster.try_sql(f"CREATE OR REPLACE MATERIALIZED VIEW {name} WITH (allow_removed_rows = true) AS {query}"))
+            print(name, cluster.try_sql(f"CREATE OR REPLACE MATERIALIZED VIEW {name} WITH (allow_removed_rows = true, rebuild = true) AS {query}"))
         rows = cluster.try_sql("TABLE alerts")
         print(f"alerts: {rows}")
         return rows != []

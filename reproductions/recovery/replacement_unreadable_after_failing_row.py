@@ -26,7 +26,7 @@ with Cluster("replacement_failing_row", 17610, workers=2) as cluster:
         if not IS_CONTROL:
             thread.start()
         try:
-            connection.execute(f"CREATE OR REPLACE MATERIALIZED VIEW ratios AS {QUERY}")
+            connection.execute(f"CREATE OR REPLACE MATERIALIZED VIEW ratios WITH (rebuild = true) AS {QUERY}")
             delay_seconds = time.time() - start_time
         except psycopg.errors.DivisionByZero:
             pass

@@ -37,7 +37,7 @@ def has_bug():
             ("ERROR 55000", cluster.try_sql("TABLE dependent")),
             ("55000", subscribe(cluster, "mixed")),
             ("[(0,)]", cluster.try_sql("TABLE consistent")),
-            ("ERROR 55000", cluster.try_sql(f"CREATE OR REPLACE MATERIALIZED VIEW second_total WITH (allow_removed_rows) AS {TOTAL}")),
+            ("ERROR 55000", cluster.try_sql(f"CREATE OR REPLACE MATERIALIZED VIEW second_total WITH (rebuild) AS {TOTAL}")),
             ("[(0,)]", cluster.try_sql("TABLE consistent")),
             ("CREATE", cluster.try_sql("CREATE OR REPLACE MATERIALIZED VIEW mixed WITH (allow_removed_rows) AS "
                                        f"SELECT expanded.total - new_total.total AS difference FROM ({TOTAL}) expanded, new_total")),

@@ -27,15 +27,15 @@ def s3_environment(private_ports, exit_stack, tmp_path, output_directory):
     (directory / "s3.json").write_text(json.dumps({"identities": [identity]}))
     program = Path(os.environ["TERMFLOW_SEAWEEDFS_DIRECTORY"], "bin/weed")
     master = f"-master=127.0.0.1:{port + 1}.{port + 11}"
-    s3_options = ["-s3", f"-s3.port={port}", f"-s3.port.grpc={port + 10}", "-s3.config=s3.json", "-s3.port.iceberg=0"]
     # "weed server" would put sockets into /tmp, which tests share.
     options_by_role = {
-        "master": ["-mdir=.", "-peers=none", "-telemetry=false", "-volumeSizeLimitMB=256"],
-        "volume": [master, "-dir=.", "-max=32", "-minFreeSpace=0"],
-        "filer": [master, "-localSocket=filer.sock", "-s3.localSocket=s3.sock", *s3_options],
+        "s3": [f"-filer=127.0.0.1:{port + 3}.{port + 13}", "-config=s3.json", "-port.iceberg=0", "-localSocket=s3.sock"],
+        "master": ["-ip=127.0.0.1", "-mdir=.", "-peers=none", "-telemetry=false", "-volumeSizeLimitMB=256"],
+        "volume": ["-ip=127.0.0.1", master, "-dir=.", "-max=32", "-minFreeSpace=0"],
+        "filer": ["-ip=127.0.0.1", master, "-localSocket=filer.sock"],
     }
-    for index, (role, options) in enumerate(options_by_role.items(), start=1):
-        addresses = ["-ip=127.0.0.1", "-ip.bind=127.0.0.1", f"-port={port + index}", f"-port.grpc={port + 10 + index}"]
+    for index, (role, options) in enumerate(options_by_role.items()):
+        addresses = ["-ip.bind=127.0.0.1", f"-port={port + index}", f"-port.grpc={port + 10 + index}"]
         log = exit_stack.enter_context((output_directory / f"seaweedfs-{role}.log").open("w"))
         server = subprocess.Popen([program, role, *addresses, *options], cwd=directory, stdout=log, stderr=log)
         exit_stack.enter_context(server)

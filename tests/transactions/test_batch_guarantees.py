@@ -203,7 +203,7 @@ def test_concurrent_replacements_fail_only_with_40001(cluster, client, mode):
                 run_script(
                     session,
                     f"CREATE TABLE u_{session_index}_{index} (n int); "
-                    f"CREATE OR REPLACE MATERIALIZED VIEW total AS SELECT sum(n + {index}) FROM t",
+                    f"CREATE OR REPLACE MATERIALIZED VIEW total WITH (rebuild) AS SELECT sum(n + {index}) FROM t",
                     mode,
                 )
                 for index in range(40)

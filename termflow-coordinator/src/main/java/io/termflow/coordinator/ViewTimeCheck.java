@@ -64,7 +64,8 @@ final class ViewTimeCheck {
             SqlState.VIEW_TIME_AHEAD,
             view.committed(),
             view.isLost(),
-            view.hasStoppedInput());
+            view.hasStoppedInput(),
+            view.furtherRanges());
   }
 
   /** Throws the error of {@link #findError}. */

@@ -388,7 +388,7 @@ final class SchemaChangeTest {
     execute(
         "CREATE TABLE events (amount int); CREATE MATERIALIZED VIEW totals AS SELECT count(*) FROM events");
     String replace =
-        "CREATE OR REPLACE MATERIALIZED VIEW totals AS SELECT count(*) + 1 FROM events";
+        "CREATE OR REPLACE MATERIALIZED VIEW totals WITH (rebuild) AS SELECT count(*) + 1 FROM events";
     var first =
         new FutureTask<>(
             () -> {
@@ -422,17 +422,17 @@ final class SchemaChangeTest {
           """
           DROP TABLE events CASCADE | ALTER TABLE events RENAME TO renamed
           DROP TABLE events CASCADE; CREATE TABLE events (id int); INSERT INTO events VALUES (1) | ALTER TABLE events RENAME TO renamed
-          DROP MATERIALIZED VIEW totals | CREATE OR REPLACE MATERIALIZED VIEW totals AS TABLE events
+          DROP MATERIALIZED VIEW totals | CREATE OR REPLACE MATERIALIZED VIEW totals WITH (rebuild) AS TABLE events
           COMMENT ON COLUMN events.amount IS 'x' | ALTER TABLE events RENAME amount TO cents
           CREATE VIEW other AS TABLE events | ALTER TABLE events ADD extra int
           CREATE OR REPLACE VIEW plain AS TABLE events | ALTER VIEW plain RENAME TO other
           CREATE MATERIALIZED VIEW other AS TABLE plain | ALTER VIEW plain RENAME amount TO cents
-          CREATE OR REPLACE MATERIALIZED VIEW totals AS TABLE events | ALTER MATERIALIZED VIEW totals RENAME TO other
+          CREATE OR REPLACE MATERIALIZED VIEW totals WITH (rebuild) AS TABLE events | ALTER MATERIALIZED VIEW totals RENAME TO other
           ALTER TABLE events SET (retention = '1 second') | ALTER TABLE events RENAME TO renamed
           ALTER TABLE events SET (partitions = 8) | ALTER TABLE events RENAME TO renamed
           ALTER MATERIALIZED VIEW totals SET (on_error = 'skip') | ALTER MATERIALIZED VIEW totals RENAME TO other
           ALTER MATERIALIZED VIEW totals SET (parallelism = 2) | ALTER MATERIALIZED VIEW totals RENAME TO other
-          ALTER MATERIALIZED VIEW totals RESET | CREATE OR REPLACE MATERIALIZED VIEW totals AS TABLE events
+          ALTER MATERIALIZED VIEW totals RESET | CREATE OR REPLACE MATERIALIZED VIEW totals WITH (rebuild) AS TABLE events
           """)
   void blockFailsIfWhatItWasBoundToChanges(String block, String concurrentChange)
       throws SQLException {

@@ -11,11 +11,14 @@ import io.termflow.frontend.service.DefectiveViews;
 import io.termflow.frontend.service.Services;
 import io.termflow.frontend.statement.SessionCatalog;
 import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
+import io.termflow.protocol.message.StatusMessage.ClusterProgress;
+import io.termflow.protocol.message.StatusMessage.GetClusterProgress;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.ViewState;
 import io.termflow.sql.binder.BoundStatement;
 import io.termflow.sql.binder.ViewDefinition;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Decides whether CREATE OR REPLACE MATERIALIZED VIEW can keep the view that it names. */
 public final class UnchangedDefinition {
@@ -38,7 +41,26 @@ public final class UnchangedDefinition {
         && ViewDefinition.hasQuery(
             view, create.query(), SessionCatalog.createForStoredViews(catalog))
         && (ProvisionalIds.isProvisional(view)
-            || !needsRepair(services, catalog, view, cancellation));
+            || !(needsRepair(services, catalog, view, cancellation)
+                || wouldSuspend(services, create, view, cancellation)));
+  }
+
+  /** Such a statement fails like a replacement, and changes nothing. */
+  private static boolean wouldSuspend(
+      Services services,
+      BoundStatement.CreateView create,
+      Relation.View view,
+      Cancellation cancellation) {
+    if (!view.skipsFailingRows() || !Boolean.FALSE.equals(create.skipsFailingRows())) {
+      return false;
+    }
+    ClusterProgress progress =
+        services.cluster().callCoordinator(new GetClusterProgress(), cancellation);
+    return IntStream.range(0, progress.views().size())
+        .anyMatch(
+            index ->
+                progress.status().views().get(index).viewId() == view.id()
+                    && !progress.views().get(index).failedRows().isEmpty());
   }
 
   private static boolean needsRepair(
