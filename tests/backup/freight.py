@@ -22,7 +22,7 @@ VIEWS = {
     "progress": "SELECT max(step) AS step, count(*) AS ping_count, count(DISTINCT note) AS note_count FROM pings",
     "fleet": "SELECT carrier, count(*) AS truck_count FROM trucks GROUP BY carrier",
     "carriers": "SELECT carrier, sum(meters) AS meters FROM pings JOIN trucks USING (truck) GROUP BY carrier",
-    "positions": "SELECT truck, step, ping_count, carrier FROM odometer JOIN latest USING (truck) JOIN trucks USING (truck)",
+    "positions": "SELECT * FROM odometer JOIN (SELECT truck, step FROM latest) l USING (truck) NATURAL JOIN trucks",
     "leaders": "SELECT truck, ping_count FROM positions ORDER BY ping_count DESC, truck LIMIT 5",
 }
 
@@ -30,8 +30,8 @@ VIEWS = {
 def format_step(step: int) -> list[str]:
     """The second statement is idempotent."""
     return [
-        f"""INSERT INTO pings SELECT {step}, (n * n + {step}) % 97, n + {step}, nullif('note ' || (n + {step}) % 300, 'note 7')
-            FROM generate_series(1, {PINGS_PER_STEP}) n""",
+        f"""INSERT INTO pings SELECT {step}, (n * n + {step}) % 97, n + {step},
+            nullif('note ' || (n + {step}) % 300, 'note 7') FROM generate_series(1, {PINGS_PER_STEP}) n""",
         f"""INSERT INTO trucks SELECT (n + 7 * {step}) % 97, (n + {step}) % 5 FROM generate_series(1, 20) n
             ON CONFLICT (truck) DO UPDATE SET carrier = excluded.carrier""",
     ]
@@ -60,7 +60,9 @@ def check_views(connection: psycopg.Connection, postgres: psycopg.Connection, la
             postgres.execute(statement)
     connection.execute("FLUSH")
     for (name,) in postgres.execute("SELECT viewname FROM pg_views WHERE schemaname = 'public'").fetchall():
-        actual, expected = (sorted(client.execute(f"TABLE {name}").fetchall(), key=str) for client in (connection, postgres))
+        actual, expected = (
+            sorted(client.execute(f"TABLE {name}").fetchall(), key=str) for client in (connection, postgres)
+        )
         assert actual == expected, name
 
 

@@ -29,7 +29,12 @@ def s3_environment(private_ports, exit_stack, tmp_path, output_directory):
     master = f"-master=127.0.0.1:{port + 1}.{port + 11}"
     # "weed server" would put sockets into /tmp, which tests share.
     options_by_role = {
-        "s3": [f"-filer=127.0.0.1:{port + 3}.{port + 13}", "-config=s3.json", "-port.iceberg=0", "-localSocket=s3.sock"],
+        "s3": [
+            f"-filer=127.0.0.1:{port + 3}.{port + 13}",
+            "-config=s3.json",
+            "-port.iceberg=0",
+            "-localSocket=s3.sock",
+        ],
         "master": ["-ip=127.0.0.1", "-mdir=.", "-peers=none", "-telemetry=false", "-volumeSizeLimitMB=256"],
         "volume": ["-ip=127.0.0.1", master, "-dir=.", "-max=32", "-minFreeSpace=0"],
         "filer": ["-ip=127.0.0.1", master, "-localSocket=filer.sock"],

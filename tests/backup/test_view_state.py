@@ -20,7 +20,9 @@ from harness import wait_until
 @pytest.mark.cpu_load(4)
 @pytest.mark.memory(8)
 @pytest.mark.parametrize("target_size", [{"workers": 1}, {"workers": 4, "log_servers": 3}], ids=["smaller", "larger"])
-def test_backup_under_load_restores_into_another_size(start_cluster, cluster, connection, postgres, tmp_path, target_size):
+def test_backup_under_load_restores_into_another_size(
+    start_cluster, cluster, connection, postgres, tmp_path, target_size
+):
     create_schema(connection, postgres)
     connection.execute("ALTER MATERIALIZED VIEW odometer SET (parallelism = 2)")
     connection.execute("CREATE USER dispatcher; GRANT SELECT ON leaders TO dispatcher")
@@ -62,7 +64,9 @@ def test_suspended_view_keeps_its_last_result_and_resumes(cluster, connection, t
     connection.execute("CREATE TABLE scales (id int PRIMARY KEY, divisor int)")
     connection.execute("INSERT INTO scales SELECT n, 2 FROM generate_series(1, 20000) n")
     connection.execute("CREATE MATERIALIZED VIEW total AS SELECT sum(weight) AS weight FROM loads")
-    connection.execute("CREATE MATERIALIZED VIEW scaled AS SELECT weight / divisor AS weight FROM total, scales WHERE id = 1")
+    connection.execute(
+        "CREATE MATERIALIZED VIEW scaled AS SELECT weight / divisor AS weight FROM total, scales WHERE id = 1"
+    )
     connection.execute("CREATE MATERIALIZED VIEW doubled AS SELECT 2 * weight AS weight FROM scaled")
     connection.execute("INSERT INTO loads VALUES (1, 100); FLUSH")
     connection.execute("UPDATE scales SET divisor = 0; FLUSH")
@@ -81,7 +85,9 @@ def test_suspended_view_keeps_its_last_result_and_resumes(cluster, connection, t
 def test_window_keeps_expiring_and_offsets_continue(cluster, connection, tmp_path):
     connection.execute("CREATE TABLE alarms (step int, ends_at timestamptz) WITH (retention = '1 millisecond')")
     connection.execute("CREATE MATERIALIZED VIEW active AS SELECT count(*) FROM alarms WHERE ends_at > now()")
-    connection.execute("INSERT INTO alarms VALUES (1, now() + '20 s'), (1, now() + '1 day'), (1, now() - '1 s'::interval)")
+    connection.execute(
+        "INSERT INTO alarms VALUES (1, now() + '20 s'), (1, now() + '1 day'), (1, now() - '1 s'::interval)"
+    )
     wait_for_removal(connection, 1, "alarms")
     prefix_query = "SELECT partition_id, start_offset, end_offset FROM termflow.get_epoch('active') ORDER BY 1"
     prefix = connection.execute(prefix_query).fetchall()
@@ -93,7 +99,9 @@ def test_window_keeps_expiring_and_offsets_continue(cluster, connection, tmp_pat
         connection.execute("CREATE OR REPLACE MATERIALIZED VIEW active AS SELECT count(step) FROM alarms")
 
 
-def test_lost_checkpoint_of_a_restored_view_is_not_rebuilt_from_fewer_rows(start_cluster, cluster, connection, tmp_path):
+def test_lost_checkpoint_of_a_restored_view_is_not_rebuilt_from_fewer_rows(
+    start_cluster, cluster, connection, tmp_path
+):
     connection.execute("CREATE TABLE loads (step int) WITH (retention = '1 millisecond')")
     connection.execute("CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM loads")
     connection.execute("INSERT INTO loads VALUES (1), (1)")

@@ -40,7 +40,11 @@ WINDOWS = [
         "61 min",
     ),
     (f"SELECT id FROM trucks WHERE NOT EXISTS (SELECT FROM pings WHERE id = truck AND {HOUR})", "50 min", "61 min"),
-    (f"SELECT * FROM (SELECT at FROM pings UNION ALL SELECT at + '1 h' FROM pings) u WHERE {HOUR}", "110 min", "121 min"),
+    (
+        f"SELECT * FROM (SELECT at FROM pings UNION ALL SELECT at + '1 h' FROM pings) u WHERE {HOUR}",
+        "110 min",
+        "121 min",
+    ),
 ]
 
 # Rows of any age affect these.
@@ -83,7 +87,9 @@ def create_inputs(connection, age, condition=HOUR):
     )
     insert_ping(connection, 100, age)
     remove_rows(connection, "pings")
-    connection.execute(f"CREATE MATERIALIZED VIEW counts AS SELECT truck, count(*) AS n FROM pings WHERE {HOUR} GROUP BY 1")
+    connection.execute(
+        f"CREATE MATERIALIZED VIEW counts AS SELECT truck, count(*) AS n FROM pings WHERE {HOUR} GROUP BY 1"
+    )
     insert_ping(connection, 1, "0 s")
     connection.execute("FLUSH")
 
@@ -100,13 +106,17 @@ def test_replacement_succeeds_exactly_for_rows_beyond_the_window(connection, zon
         insert_ping(connection, 1, age, table)
         connection.execute(f"INSERT INTO {table} (step) VALUES (2)")
     for index, (_, age, _) in enumerate(cases):
-        connection.execute(f"CREATE MATERIALIZED VIEW v_{index} WITH (parallelism = 1) AS SELECT count(step) FROM {tables[age]}")
+        connection.execute(
+            f"CREATE MATERIALIZED VIEW v_{index} WITH (parallelism = 1) AS SELECT count(step) FROM {tables[age]}"
+        )
     remove_rows(connection, *tables.values())
 
     wrong_cases = []
     for index, (query, age, is_expired) in enumerate(cases):
         try:
-            connection.execute(f"CREATE OR REPLACE MATERIALIZED VIEW v_{index} AS {query.replace('pings', tables[age])}")
+            connection.execute(
+                f"CREATE OR REPLACE MATERIALIZED VIEW v_{index} AS {query.replace('pings', tables[age])}"
+            )
             is_replaced = True
         except REFUSED:
             is_replaced = False
@@ -134,7 +144,9 @@ def test_total_is_joined_with_a_newer_window_also_after_a_restore(cluster, conne
     run_command(cluster.port, "backup", tmp_path)
     cluster.drop_all_objects()
     run_command(cluster.port, "restore", tmp_path)
-    connection.execute(f"CREATE MATERIALIZED VIEW recent AS SELECT top, step FROM speeds JOIN pings USING (truck) WHERE {HOUR}")
+    connection.execute(
+        f"CREATE MATERIALIZED VIEW recent AS SELECT top, step FROM speeds JOIN pings USING (truck) WHERE {HOUR}"
+    )
     assert connection.execute("SELECT * FROM board, recent").fetchall() == [(1, 100, 1, 100, 1)]
 
 
@@ -149,14 +161,19 @@ def test_row_dated_in_the_future_needs_the_option(cluster, connection, template)
     for statement in [statements] if "BEGIN" in template else statements.split(";"):
         connection.execute(template.format(statement))
     assert connection.execute("TABLE report").fetchall() == [(1, 100, 1)]
-    ranges = connection.execute("SELECT partition_id, start_offset, end_offset FROM termflow.get_prefix('report')").fetchall()
+    ranges = connection.execute(
+        "SELECT partition_id, start_offset, end_offset FROM termflow.get_prefix('report')"
+    ).fetchall()
     ((partition, _, end_offset),) = [row for row in ranges if row[1] > 0]
     assert sorted(row[1:] for row in ranges if row[0] == partition) == [(0, end_offset), (1, end_offset)]
 
     replacement = f"VIEW speeds {{}} AS SELECT truck, min(step) AS top FROM pings WHERE {HOUR} GROUP BY 1"
     with pytest.raises(REFUSED, match="retention has removed rows"):
         connection.execute(template.format("CREATE OR REPLACE MATERIALIZED " + replacement.format("")))
-    connection.execute(template.format("CREATE OR REPLACE MATERIALIZED " + replacement.format("WITH (allow_removed_rows)")))
+    connection.execute("ROLLBACK")
+    connection.execute(
+        template.format("CREATE OR REPLACE MATERIALIZED " + replacement.format("WITH (allow_removed_rows)"))
+    )
     assert connection.execute("TABLE report").fetchall() == [(1, 1, 1)]
 
 
@@ -166,18 +183,24 @@ def test_row_dated_in_the_future_blocks_only_the_views_that_have_read_it(connect
     connection.execute("CREATE MATERIALIZED VIEW older AS SELECT count(*) AS total FROM pings")
     # Each second of writes has its own bound.
     (second,) = connection.execute("SELECT now()").fetchone()
-    assert wait_until(lambda: connection.execute("SELECT now() > %s + interval '1 s'", [second]).fetchone()[0], TIMEOUT_SECONDS)
+    assert wait_until(
+        lambda: connection.execute("SELECT now() > %s + interval '1 s'", [second]).fetchone()[0], TIMEOUT_SECONDS
+    )
     for _ in range(8):
         insert_ping(connection, 3, "2 hours")
     remove_rows(connection, "pings")
-    connection.execute(f"CREATE MATERIALIZED VIEW joined AS SELECT total, (SELECT count(*) FROM pings WHERE {HOUR}) FROM older")
+    connection.execute(
+        f"CREATE MATERIALIZED VIEW joined AS SELECT total, (SELECT count(*) FROM pings WHERE {HOUR}) FROM older"
+    )
     assert connection.execute("TABLE joined").fetchall() == [(8, 0)]
 
 
 def test_default_of_an_added_column_counts_for_removed_rows(connection):
     create_inputs(connection, "2 hours")
     connection.execute("ALTER TABLE pings ADD seen_at timestamptz DEFAULT now(), ADD left_at timestamptz")
-    replacement = "CREATE OR REPLACE MATERIALIZED VIEW speeds AS SELECT count(*) FROM pings WHERE {} > now() - interval '1 hour'"
+    replacement = (
+        "CREATE OR REPLACE MATERIALIZED VIEW speeds AS SELECT count(*) FROM pings WHERE {} > now() - interval '1 hour'"
+    )
     with pytest.raises(REFUSED):
         connection.execute(replacement.format("seen_at"))
     connection.execute(replacement.format("left_at"))

@@ -28,7 +28,8 @@ def test_state_and_subscription_continue(cluster, deployed, template):
     statements = [
         *DEPLOYMENT,
         "; ".join(DEPLOYMENT),
-        "create or replace materialized view odometer as select p.truck, SUM(p.meters) meters /* m */ from pings p group by 1",
+        "create or replace materialized view odometer as "
+        "select p.truck, SUM(p.meters) meters /* m */ from pings p group by 1",
         f"CREATE OR REPLACE MATERIALIZED VIEW odometer WITH (allow_removed_rows = true) AS {QUERY}",
         "ALTER TABLE pings ADD note text",
         "ALTER TABLE pings RENAME step TO number",

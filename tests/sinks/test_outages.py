@@ -136,7 +136,8 @@ def test_duplicate_key_is_resumed_after_a_restart_and_a_replacement(
     run_epochs(cluster, "DELETE FROM t WHERE id = 2")
     sink.wait_for_status("lag_ms > 4000")
     cluster.restart()
-    run_epochs(cluster, "CREATE OR REPLACE MATERIALIZED VIEW v WITH (rebuild) AS TABLE t", f"ALTER SINK {sink.name} RESUME")
+    replacement = "CREATE OR REPLACE MATERIALIZED VIEW v WITH (rebuild) AS TABLE t"
+    run_epochs(cluster, replacement, f"ALTER SINK {sink.name} RESUME")
     pairs = [
         (record.parse_key(), record.parse_value()) for record in sink.read_records(lambda records: len(records) > 3)
     ]

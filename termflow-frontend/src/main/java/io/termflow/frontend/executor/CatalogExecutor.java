@@ -281,7 +281,10 @@ final class CatalogExecutor {
           new CatalogMessage.SetErrorPolicy(view.id(), create.skipsFailingRows()),
           List.of(view));
     }
-    if (create.parallelism() > 0) {
+    if (create.parallelism() > 0 && execution.isStaged()) {
+      changeCatalog(
+          CREATE_VIEW, new SetParallelism(view.id(), create.parallelism()), List.of(view));
+    } else if (create.parallelism() > 0) {
       changeParallelism(view.id(), create.parallelism());
     }
     session.client.sendNotice(

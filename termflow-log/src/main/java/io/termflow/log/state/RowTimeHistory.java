@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
  * which older ones are merged. Offsets that none covers, as those of earlier releases, are unknown.
  */
 final class RowTimeHistory {
-  /** Over a year of writes, each then spans under a tenth of its age, and under 2% over an hour. */
+  /** After a day of writes, each spans at most a second and a sixteenth of its age. */
   private static final int MAX_COUNT = 256;
 
   private static final long SECOND_MICROS = 1_000_000;

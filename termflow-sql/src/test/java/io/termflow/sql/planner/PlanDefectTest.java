@@ -104,8 +104,8 @@ UNREADABLE | SELECT regexp_match(s, '^(.*?)-(.*)$'), regexp_match(s, '\\*?([0-9]
         Planner.findDefects(
             ((BoundStatement.Query) binding.statement()).plan(),
             binding.avoidedDefects(),
-            new DataflowPlan(
-                other.sources(), other.root(), null, null, other.timeZone(), false, 2));
+            new DataflowPlan(other.sources(), other.root(), null, null, other.timeZone())
+                .withPlannerVersion(2));
     Effect actual =
         defects.stream().anyMatch(defect -> defect.needsReplacement(RowErrors.NONE))
             ? Effect.REPLACED
