@@ -16,6 +16,7 @@ it would change the result of a view that the statement does not name.
 
 **Workaround.** For failing rows, set `on_error = 'skip'` on one input, and then replace the other one first. The third view stays.
 
-**Left to try.** A block with several `CREATE OR REPLACE` statements could switch them in one `ReplaceViews` change.
+**Since then.** Under retention, an input is replaced if the removed rows [have no effect](proofs-about-removed-rows.md), or with `allow_removed_rows`.
+Two suspended inputs are replaced in one query or block (`tests/retention`). Only replacing them one at a time still fails.
 
 **Test.** `reproductions/operations/two_suspended_inputs_block_replacement.py` is an expected failure.

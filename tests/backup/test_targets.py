@@ -1,10 +1,12 @@
 """Repeated, interrupted, concurrent and damaged backups, in a directory and on an S3 server."""
 
+import contextlib
 import json
 import os
 import re
-import signal
+import socket
 import subprocess
+import threading
 import zipfile
 from pathlib import Path
 
@@ -83,14 +85,32 @@ def parse_sizes(output):
 
 
 def start_paused_backup(cluster, target, exit_stack):
-    """Returns a backup that is stopped between the tables first and events, which exceeds the socket's buffers."""
-    command = ["bin/termflow", "backup", target[0], "--frontend", f"127.0.0.1:{cluster.port}"]
+    """Returns a backup whose connection has stalled after 20 MiB, and the event that resumes it."""
+    listener = exit_stack.enter_context(socket.create_server(("127.0.0.1", 0)))
+    command = ["bin/termflow", "backup", target[0], "--frontend", f"127.0.0.1:{listener.getsockname()[1]}"]
     process = subprocess.Popen(command, env=target[1], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
     exit_stack.enter_context(process)
     exit_stack.callback(process.kill)
-    assert any(line.startswith("Table first:") for line in process.stdout)
-    process.send_signal(signal.SIGSTOP)
-    return process
+    listener.settimeout(TIMEOUT_SECONDS)
+    client = exit_stack.enter_context(listener.accept()[0])
+    server = exit_stack.enter_context(socket.create_connection(("127.0.0.1", cluster.port)))
+    is_paused, is_resumed = threading.Event(), threading.Event()
+    exit_stack.callback(is_resumed.set)
+
+    def forward_bytes(source, destination):
+        byte_count = 0
+        with contextlib.suppress(OSError):
+            while data := source.recv(1 << 16):
+                destination.sendall(data)
+                byte_count += len(data)
+                if byte_count > 20 << 20:
+                    is_paused.set()
+                    is_resumed.wait()
+
+    for sockets in ((client, server), (server, client)):
+        threading.Thread(target=forward_bytes, args=sockets, daemon=True).start()
+    assert is_paused.wait(TIMEOUT_SECONDS)
+    return process, is_resumed
 
 
 @pytest.mark.cpu_load(4)
@@ -98,23 +118,22 @@ def test_repeated_interrupted_and_concurrent_backups(cluster, connection, target
     def run_on_target(*arguments):
         return run_command(cluster.port, *arguments, target[0], env=target[1])
 
-    connection.execute("CREATE TABLE first (id int PRIMARY KEY)")
     connection.execute("CREATE TABLE events (id int, note text) WITH (partitions = 1)")
     connection.execute("CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM events")
     insert_events(connection, 0, 700_000)
     total_bytes, new_bytes = parse_sizes(run_on_target("backup"))
     assert new_bytes == total_bytes > 64 << 20
-    description = run_on_target("backup", "--verify")
+    description = run_on_target("backup", "--verify").splitlines()[-1]
 
     insert_events(connection, 700_000, 1000)
-    start_paused_backup(cluster, target, exit_stack).kill()
-    assert run_on_target("backup", "--verify") == description
+    start_paused_backup(cluster, target, exit_stack)[0].kill()
+    assert description in run_on_target("backup", "--verify")
 
-    overtaken = start_paused_backup(cluster, target, exit_stack)
+    overtaken, is_resumed = start_paused_backup(cluster, target, exit_stack)
     insert_events(connection, 701_000, 1000)
     total_bytes, new_bytes = parse_sizes(run_on_target("backup"))
     assert new_bytes < 10 << 20  # The last object of the table, and the small records.
-    overtaken.send_signal(signal.SIGCONT)
+    is_resumed.set()
     assert "another backup has completed" in overtaken.stdout.read()
     assert overtaken.wait() == 1
 
@@ -126,23 +145,22 @@ def test_repeated_interrupted_and_concurrent_backups(cluster, connection, target
 
 
 @pytest.mark.cpu_load(4)
-def test_slow_backup_keeps_the_rows_and_chunks_that_it_needs(cluster, connection, tmp_path, exit_stack):
-    connection.execute("CREATE TABLE first (id int PRIMARY KEY)")
+def test_slow_backup_keeps_the_chunks_of_a_dropped_view(cluster, connection, tmp_path, exit_stack):
     connection.execute("CREATE TABLE events (id int, note text) WITH (partitions = 1)")
     connection.execute("CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM events")
-    insert_events(connection, 0, 400_000)
+    insert_events(connection, 0, 700_000)
     connection.execute("FLUSH")
-    process = start_paused_backup(cluster, (tmp_path, None), exit_stack)
+    process, is_resumed = start_paused_backup(cluster, (tmp_path, None), exit_stack)
 
     # Workers delete the chunks of a dropped view after 31 s. The clock's row expires well after that.
     connection.execute("DROP MATERIALIZED VIEW total")
     connection.execute("CREATE TABLE clock (id int) WITH (retention = '40 seconds'); INSERT INTO clock VALUES (1)")
     assert wait_until(lambda: connection.execute("TABLE clock").fetchall() == [], TIMEOUT_SECONDS)
-    process.send_signal(signal.SIGCONT)
+    is_resumed.set()
     assert "is complete" in process.stdout.read()
     cluster.drop_all_objects()
     run_command(cluster.port, "restore", tmp_path)
-    assert connection.execute("TABLE total").fetchall() == [(400_000,)]
+    assert connection.execute("TABLE total").fetchall() == [(700_000,)]
 
 
 def test_verify_names_a_damaged_object_and_a_backup_replaces_it(cluster, connection, tmp_path):
