@@ -9,6 +9,6 @@ An independent tester of the operator's tools found it. Nothing tells the replac
 
 Cost: if both statements are running, that of `report` now fails with `40001`, and no longer that of `totals`.
 
-The repair still defers to a client's replacement of the current release. If that is abandoned, the client has to repeat it; see [PROMISE-48](promise-48-orphaned-replacement-blocks-drop.md).
+The repair defers to a client's replacement of the current release until that has caught up; see [PROMISE-48](promise-48-orphaned-replacement-blocks-drop.md).
 
 Tests: `abandoned_replacement_blocks_input.py` and `abandoned_replacement_blocks_plan_repair.py` in `reproductions/operations`.

@@ -1,4 +1,4 @@
-# PROMISE-48: the abandoned replacement of a dropped view prevented the drop of its input (open)
+# PROMISE-48: the abandoned replacement of a dropped view prevented the drop of its input
 
 An independent tester of transactions found it.
 
@@ -9,9 +9,9 @@ An independent tester of transactions found it.
 **Fix.** A `DROP` includes the dependents that are replacements of views that do not remain. The replacement of an existing view still protects its inputs.
 Dropping the replacement together with `m` was rejected, because a concurrent `CREATE OR REPLACE` could then fail instead of starting again.
 
-**What remains.** An abandoned replacement still causes `2BP01` for `DROP COLUMN`, and for `DROP TABLE` once another view has the dropped view's name.
-One of the current release also holds up the [repair of a defective plan](hang-56-abandoned-replacement-causes-conflicts.md). No fix was tried.
+`DROP COLUMN` follows the same rule, and a view that is newer than the replacement does not count as the one that it replaces.
+The [repair of a defective plan](hang-56-abandoned-replacement-causes-conflicts.md) supersedes a client's replacement that has caught up and was not switched within its next round.
 
-**Cost.** None.
+**Cost.** A statement whose replacement has caught up while the copy of a dependent has not can be superseded by the repair, and fails with `40001`.
 
-**Test.** `reproductions/operations/abandoned_replacement_blocks_drop.py`. `abandoned_replacement_blocks_later_changes.py` is the expected failure.
+**Tests.** `abandoned_replacement_blocks_drop.py` and `abandoned_replacement_blocks_later_changes.py` in `reproductions/operations`.

@@ -1,4 +1,3 @@
-# Expected failure: PROMISE-48
 """Exits 1 if an abandoned replacement prevents DROP COLUMN, DROP TABLE or the repair of a defective plan.
 
 The control abandons none. Needs TERMFLOW_SECOND_RELEASE.

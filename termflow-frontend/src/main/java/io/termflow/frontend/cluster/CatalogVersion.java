@@ -191,7 +191,7 @@ public final class CatalogVersion {
     for (Relation relation : relations) {
       if (relation.isReplacement()
           && relation.listDependencyIds().stream().anyMatch(droppedById::containsKey)) {
-        Relation replaced = findRelation(relation.name().replace(Relation.REPLACEMENT_SUFFIX, ""));
+        Relation replaced = relation.findReplaced(relations);
         if (replaced == null || droppedById.containsKey(replaced.id())) {
           droppedById.putIfAbsent(relation.id(), relation);
         }

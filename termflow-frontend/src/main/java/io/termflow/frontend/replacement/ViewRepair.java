@@ -5,12 +5,15 @@ import io.termflow.core.TermflowException;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.cluster.CatalogVersion;
+import io.termflow.frontend.cluster.ClusterGateway;
 import io.termflow.frontend.service.DefectiveViews;
 import io.termflow.frontend.service.Services;
+import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.message.MembershipMessage;
 import io.termflow.protocol.message.MembershipMessage.NodeState;
 import io.termflow.protocol.message.StatusMessage.ClusterProgress;
 import io.termflow.protocol.message.StatusMessage.GetClusterProgress;
+import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.Role;
 import java.util.HashMap;
@@ -34,9 +37,18 @@ public final class ViewRepair {
   private static final long READ_TIMEOUT_MILLIS = 30_000;
   private static final long READ_POLL_MILLIS = 50;
 
+  /**
+   * A statement switches to a replacement that has caught up, or drops one that has failed, sooner.
+   */
+  private static final long ABANDONED_MILLIS = 1500;
+
   private record Retry(long delayMillis, long dueMillis) {}
 
   private final Map<Long, Retry> retriesByViewId = new HashMap<>();
+
+  /** By the id of a client's replacement, when it was first seen to be ready for its switch. */
+  private final Map<Long, Long> readySinceMillis = new HashMap<>();
+
   private final Services services;
   private final Cancellation cancellation = new Cancellation();
 
@@ -199,7 +211,8 @@ public final class ViewRepair {
     }
     if (catalog.findRelation(name + Relation.REPLACEMENT_SUFFIX) instanceof Relation.View pending
         && pending.plan().plannerVersion() == DataflowPlan.PLANNER_VERSION
-        && !pending.query().equals(view.query())) {
+        && !pending.query().equals(view.query())
+        && !isAbandoned(pending, catalog)) {
       // A client is replacing the view. The statements of an earlier release ended at the upgrade.
       return;
     }
@@ -217,6 +230,29 @@ public final class ViewRepair {
           name,
           failure.getMessage());
     }
+  }
+
+  /** If the statement is still running, the repair supersedes it, and it fails with 40001. */
+  private boolean isAbandoned(Relation.View replacement, CatalogVersion catalog) {
+    ClusterGateway cluster = services.cluster();
+    if (!readySinceMillis.containsKey(replacement.id())) {
+      List<Long> ids = List.of(replacement.id());
+      List<Relation.Table> tables =
+          catalog.getRelations().stream()
+              .filter(input -> input instanceof Relation.Table && replacement.hasSource(input.id()))
+              .map(Relation.Table.class::cast)
+              .toList();
+      List<PartitionRange> ends = cluster.getOffsets(tables, cancellation);
+      if (!cluster
+          .callCoordinator(new CatalogMessage.AwaitOffsets(ids, ends), cancellation)
+          .viewIds()
+          .isEmpty()) {
+        return false;
+      }
+    }
+    long nowMillis = cluster.getMonotonicMillis();
+    return nowMillis - readySinceMillis.computeIfAbsent(replacement.id(), _ -> nowMillis)
+        >= ABANDONED_MILLIS;
   }
 
   private CatalogVersion getCatalog() {

@@ -111,6 +111,18 @@ public sealed interface Relation {
     return name().endsWith(REPLACEMENT_SUFFIX);
   }
 
+  /**
+   * Returns the relation among {@code relations} that this unfinished replacement would replace, or
+   * null. A newer relation of that name has taken it from a dropped one.
+   */
+  default @Nullable Relation findReplaced(List<Relation> relations) {
+    String replacedName = name().replace(REPLACEMENT_SUFFIX, "");
+    return relations.stream()
+        .filter(other -> other.name().equals(replacedName) && other.id() < id())
+        .findFirst()
+        .orElse(null);
+  }
+
   /** Returns the relations that cannot be dropped while this one exists. */
   default List<Long> listDependencyIds() {
     return switch (this) {

@@ -187,7 +187,10 @@ final class SchemaBinder {
     }
     for (Relation view : context.getCatalog().listRelations()) {
       if (ViewDefinition.usesColumn(view, original, position, context.getCatalog())) {
-        if (!drop.isCascade()) {
+        // Nothing can finish the replacement of a view that no longer exists.
+        boolean isOrphaned =
+            view.isReplacement() && view.findReplaced(context.getCatalog().listRelations()) == null;
+        if (!drop.isCascade() && !isOrphaned) {
           throw createError(
               SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
               "cannot drop "
