@@ -44,11 +44,13 @@ final class RowTimeHistory {
     for (int index = 0; index + 1 < history.size(); index++) {
       RowTimes first = history.get(index);
       RowTimes second = history.get(index + 1);
-      double spanMicros =
-          Math.abs(second.writeMicros() - history.get(Math.max(0, index - 1)).writeMicros());
+      double ageMicros = Math.max(SECOND_MICROS, nowMicros - second.writeMicros());
+      // The start of the oldest range is unknown, so it counts as one of a typical length.
+      double startMicros =
+          index == 0 ? first.writeMicros() - ageMicros / 32 : history.get(index - 1).writeMicros();
       double cost =
-          spanMicros
-              / Math.max(SECOND_MICROS, nowMicros - second.writeMicros())
+          Math.abs(second.writeMicros() - startMicros)
+              / ageMicros
               * (differsInFuture(first, second, nowMicros) ? FUTURE_PENALTY : 1);
       if (first.endOffset() == second.startOffset() && cost < bestCost) {
         bestIndex = index;
