@@ -195,6 +195,18 @@ def test_row_dated_in_the_future_blocks_only_the_views_that_have_read_it(connect
     assert connection.execute("TABLE joined").fetchall() == [(8, 0)]
 
 
+def test_joins_that_are_exact_from_different_starts_need_the_option(connection):
+    create_inputs(connection, "2 hours", "true")
+    connection.execute(f"CREATE MATERIALIZED VIEW from_start AS {BOARD}")
+    connection.execute("CREATE MATERIALIZED VIEW new_total AS SELECT max(step) AS top FROM pings")
+    connection.execute("CREATE MATERIALIZED VIEW copy AS TABLE from_start")
+    connection.execute("CREATE MATERIALIZED VIEW diamond AS SELECT a.top FROM from_start a, copy b")
+    accepted = "WITH (allow_removed_rows) AS SELECT new_total.top FROM new_total, speeds"
+    connection.execute(f"CREATE MATERIALIZED VIEW from_later {accepted}")
+    with pytest.raises(REFUSED, match="no common prefix"):
+        connection.execute("CREATE MATERIALIZED VIEW joined AS SELECT a.top - b.top FROM from_start a, from_later b")
+
+
 def test_default_of_an_added_column_counts_for_removed_rows(connection):
     create_inputs(connection, "2 hours")
     connection.execute("ALTER TABLE pings ADD seen_at timestamptz DEFAULT now(), ADD left_at timestamptz")

@@ -26,13 +26,24 @@ import org.jspecify.annotations.Nullable;
 final class InputRangeCheck {
   private record Partition(long tableId, int index) {}
 
+  /**
+   * The offsets at which a view and its upstream views start in one partition.
+   *
+   * @param readerIds one view for each offset
+   * @param mergingViewId the last view in which different starts have met; 0 for a single start.
+   *     The same offsets can be exact from another one of them in another view
+   */
+  private record Starts(NavigableMap<Long, Long> readerIds, long mergingViewId) {
+    boolean matchesStarts(Starts other) {
+      return mergingViewId == other.mergingViewId
+          && readerIds.keySet().equals(other.readerIds.keySet());
+    }
+  }
+
   private final ClusterState state;
   private final long timeMicros;
 
-  /**
-   * By view id and partition, each start among the view and its upstream views, with one reader.
-   */
-  private final Map<Long, Map<Partition, Map<Long, Long>>> readerIds = new HashMap<>();
+  private final Map<Long, Map<Partition, Starts>> startsByViewId = new HashMap<>();
 
   /** By view id, its own unaccepted conflict or that of an input. */
   private final Map<Long, String> conflicts = new HashMap<>();
@@ -64,17 +75,16 @@ final class InputRangeCheck {
       ClusterState state, long viewId, CommittedEpoch epoch) {
     Set<PartitionRange> further = new LinkedHashSet<>();
     for (ViewRecord upstream : ViewInputs.listUpstreamViews(state, viewId)) {
-      Map<Partition, Map<Long, Long>> starts = listOwnStarts(state, upstream);
+      Map<Partition, Starts> starts = listOwnStarts(state, upstream);
       for (PartitionRange range : epoch.offsets()) {
-        for (long start :
-            starts
-                .getOrDefault(new Partition(range.relationId(), range.partition()), Map.of())
-                .keySet()) {
-          if (start != range.startOffset()) {
-            further.add(
-                new PartitionRange(
-                    range.relationId(), range.partition(), start, range.endOffset()));
-          }
+        if (starts.get(new Partition(range.relationId(), range.partition())) instanceof Starts own
+            && own.readerIds().firstKey() != range.startOffset()) {
+          further.add(
+              new PartitionRange(
+                  range.relationId(),
+                  range.partition(),
+                  own.readerIds().firstKey(),
+                  range.endOffset()));
         }
       }
     }
@@ -84,42 +94,41 @@ final class InputRangeCheck {
   /** Follows the calls for the view's inputs. */
   private void addView(ViewRecord view) {
     boolean isAccepted = state.areRangesAccepted(view.viewId(), timeMicros);
-    Map<Partition, Map<Long, Long>> merged = listOwnStarts(state, view);
+    Map<Partition, Starts> merged = listOwnStarts(state, view);
     for (ViewRecord input : state.listInputViews(view.viewId())) {
       if (!isAccepted && conflicts.get(input.viewId()) instanceof String conflict) {
         conflicts.putIfAbsent(view.viewId(), conflict);
       }
-      requireNonNull(readerIds.get(input.viewId()))
+      requireNonNull(startsByViewId.get(input.viewId()))
           .forEach(
-              (partition, readers) -> {
-                Map<Long, Long> others = merged.putIfAbsent(partition, readers);
-                if (others != null && !others.keySet().equals(readers.keySet())) {
-                  NavigableMap<Long, Long> all = new TreeMap<>(others);
-                  all.putAll(readers);
-                  merged.put(partition, all);
+              (partition, starts) -> {
+                Starts others = merged.putIfAbsent(partition, starts);
+                if (others != null && !others.matchesStarts(starts)) {
+                  NavigableMap<Long, Long> all = new TreeMap<>(others.readerIds());
+                  all.putAll(starts.readerIds());
+                  merged.put(partition, new Starts(all, view.viewId()));
                   if (!isAccepted) {
                     conflicts.computeIfAbsent(view.viewId(), _ -> describeConflict(partition, all));
                   }
                 }
               });
     }
-    readerIds.put(view.viewId(), merged);
+    startsByViewId.put(view.viewId(), merged);
   }
 
-  private static Map<Partition, Map<Long, Long>> listOwnStarts(
-      ClusterState state, ViewRecord view) {
+  private static Map<Partition, Starts> listOwnStarts(ClusterState state, ViewRecord view) {
     Set<Long> streamIds =
         state.getCatalog().listInputTables(view.viewId()).stream()
             .filter(table -> table.primaryKey().isEmpty())
             .map(Relation.Table::id)
             .collect(Collectors.toSet());
-    Map<Partition, Map<Long, Long>> starts = new LinkedHashMap<>();
+    Map<Partition, Starts> starts = new LinkedHashMap<>();
     for (PartitionRange range :
         view.committed() == null ? List.<PartitionRange>of() : view.committed().offsets()) {
       if (streamIds.contains(range.relationId())) {
         starts.put(
             new Partition(range.relationId(), range.partition()),
-            Map.of(range.startOffset(), view.viewId()));
+            new Starts(new TreeMap<>(Map.of(range.startOffset(), view.viewId())), 0));
       }
     }
     return starts;
