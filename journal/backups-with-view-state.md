@@ -22,3 +22,6 @@ Sinks are still restored as stopped: their target can have epochs from after the
 
 **What failed.** `weed server` creates sockets in `/tmp` that are named by port, which concurrent tests would share, and `weed filer -s3` never
 opened its port with a custom gRPC port. The test starts four processes.
+
+**A hang that restores exposed.** An independent tester saw about one restore in ten of a diamond of views never return. A view that reads a view and a table had ended its epoch before a cut's
+target, and the input epoch of that cut was then evicted, so it repeated its previous epoch for ever. The planner now discards a target that a view with a backlog cannot reach. `CutPlannerTest` has the order of commits.

@@ -18,4 +18,6 @@ time column for ranges of offsets (`RowTimeHistory`). A view whose paths start a
 **An unchanged definition** is one whose stored text binds to an equal logical plan. Equal texts would miss a `*` or a name with a new meaning, and equal physical plans would
 reset every view after a change of the planner. Tests that relied on an identical statement now say `WITH (rebuild)`.
 
+**A wrong guess.** The first check let a view join two accepted views whose sets of starts were equal. An independent tester joined two that were exact from different ones of those starts. Sets now match only if they met in the same view.
+
 **What remains.** Earlier releases recorded no maxima, so PROMISE-27 stays open; `allow_removed_rows` now accepts such a view without a rebuild.

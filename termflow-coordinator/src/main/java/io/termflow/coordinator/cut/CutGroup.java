@@ -160,9 +160,10 @@ final class CutGroup {
 
   /**
    * Called when the view has found no new input epochs. A target that its inputs have reached is
-   * then unreachable: it had no offsets, and they ended at different ones.
+   * then unreachable: it had no offsets, and they ended at different ones. A view that {@code
+   * hasBacklog} has ended its epoch before the target, and the input epoch of that cut can be gone.
    */
-  void discardUnreachableTargets(long viewId) {
+  void discardUnreachableTargets(long viewId, boolean hasBacklog) {
     List<ViewRecord> inputs = state.listInputViews(viewId);
     targets
         .entrySet()
@@ -170,7 +171,7 @@ final class CutGroup {
             entry -> {
               CutTarget target = entry.getValue();
               return (entry.getKey() == viewId || target.isAwaitingView(viewId))
-                  && !target.hasOpenedEpoch(viewId)
+                  && (hasBacklog || !target.hasOpenedEpoch(viewId))
                   && inputs.stream().noneMatch(input -> target.isAwaitingView(input.viewId()));
             });
   }

@@ -298,7 +298,7 @@ public final class CutPlanner {
       group.recordBarrier(viewId, cut);
     }
     if (group != null && (plan == null || plan.freshMicros() == EpochPlan.UNCHANGED)) {
-      group.discardUnreachableTargets(viewId);
+      group.discardUnreachableTargets(viewId, hasBacklog);
     }
     return plan;
   }

@@ -61,6 +61,13 @@ public record DataflowPlan(
         sources, root, uniqueKey, partitionKeys, timeZone, isAppendOnly, version, inputWindows);
   }
 
+  /** Returns whether every row of the table stops affecting the view's own scans at some time. */
+  public boolean hasWindowOn(long tableId) {
+    List<InputWindow> windows =
+        inputWindows.stream().filter(window -> window.tableId() == tableId).toList();
+    return !windows.isEmpty() && windows.stream().noneMatch(window -> window.expiries().isEmpty());
+  }
+
   public DataflowPlan withInputWindows(List<InputWindow> windows) {
     return new DataflowPlan(
         sources, root, uniqueKey, partitionKeys, timeZone, isAppendOnly, plannerVersion, windows);

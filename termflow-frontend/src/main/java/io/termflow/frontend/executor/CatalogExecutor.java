@@ -346,7 +346,13 @@ final class CatalogExecutor {
       createViewCheck()
           .warnOfRemovedRows(
               create.name(),
-              ranges.stream().filter(range -> !replaced.hasSource(range.relationId())).toList());
+              ranges.stream()
+                  .filter(
+                      range ->
+                          !replaced.hasSource(range.relationId())
+                              || (replaced.plan().hasWindowOn(range.relationId())
+                                  && !view.plan().hasWindowOn(range.relationId())))
+                  .toList());
     }
   }
 

@@ -42,7 +42,7 @@ final class RemovedRows {
     }
     List<InputWindow> windows =
         plan.inputWindows().stream().filter(window -> window.tableId() == table.id()).toList();
-    if (windows.isEmpty() || windows.stream().anyMatch(window -> window.expiries().isEmpty())) {
+    if (!plan.hasWindowOn(table.id())) {
       return NEVER;
     }
     long expiryMicros = Long.MIN_VALUE;
