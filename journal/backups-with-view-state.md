@@ -12,7 +12,7 @@ an ordinary view in a reset, so rescaling, rebuilding and views on views needed 
 | Offsets of append-only tables | Shift them to 0; keep them | Kept, with one log command that sets an empty partition's first offset. Shifted, a view's start would be negative or 0, and the loss of its checkpoint would rebuild it from fewer rows without an error |
 | Offsets of keyed tables | Copy blocks; translate | Translated at a marker per saved epoch, because the backup omits replaced rows and must fit a smaller log server. Offsets below the saved base map below the first offset, so they stay ordered and unreadable |
 | Chunk names | Upload before the view exists, with a predicted id; create it first | Created first, suspended in term 1, where workers collect none of its chunks. A failed restore would otherwise leave chunks under the id of a later view |
-| Starting the views | One change each; one for all | One, because a running input releases the epoch that its dependent has yet to pin |
+| Starting the views | One change each; one per connected group | Per group, because a running input releases the epoch that its dependent has yet to pin |
 | The lease | Replicated; in the leader's memory | In memory, renewed every 500 ms. Chunks have a grace of 31 s and rows one round of retention. A lease that is lost anyway fails the backup |
 | What is new | Names by cluster and offset; hashes of the content | Hashes. A cluster that was started from older directories has the same id and other rows at the same offsets, and names would mix both. The cost is that each backup reads everything |
 | Object boundaries | Fixed offsets; chosen by each frame's checksum | By checksum, which serves rows, changes and chunks alike. The frontend aligns batches at multiples of 8,192 offsets, because the log's blocks differ between replicas |

@@ -145,15 +145,19 @@ def test_repeated_interrupted_and_concurrent_backups(cluster, connection, target
 
 
 @pytest.mark.cpu_load(4)
-def test_slow_backup_keeps_the_chunks_of_a_dropped_view(cluster, connection, tmp_path, exit_stack):
+def test_slow_backup_keeps_the_rows_and_chunks_that_its_views_need(start_cluster, tmp_path, exit_stack):
+    cluster = start_cluster(arguments=["--fault-injection"])
+    connection = exit_stack.enter_context(cluster.connect())
     connection.execute("CREATE TABLE events (id int, note text) WITH (partitions = 1)")
+    insert_events(connection, 0, 1000)
     connection.execute("CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM events")
-    insert_events(connection, 0, 700_000)
-    connection.execute("FLUSH")
+    connection.execute("CALL termflow.hold_channels('total', 1)")
+    insert_events(connection, 1000, 699_000)
     process, is_resumed = start_paused_backup(cluster, (tmp_path, None), exit_stack)
 
     # Workers delete the chunks of a dropped view after 31 s. The clock's row expires well after that.
     connection.execute("DROP MATERIALIZED VIEW total")
+    connection.execute("ALTER TABLE events SET (retention = '1 millisecond')")
     connection.execute("CREATE TABLE clock (id int) WITH (retention = '40 seconds'); INSERT INTO clock VALUES (1)")
     assert wait_until(lambda: connection.execute("TABLE clock").fetchall() == [], TIMEOUT_SECONDS)
     is_resumed.set()

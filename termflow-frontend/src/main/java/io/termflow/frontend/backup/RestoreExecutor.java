@@ -1,5 +1,7 @@
 package io.termflow.frontend.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import io.termflow.connector.kafka.KafkaError;
 import io.termflow.connector.kafka.KafkaService;
 import io.termflow.core.SqlState;
@@ -14,11 +16,13 @@ import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.cluster.ClusterGateway;
 import io.termflow.frontend.cluster.ViewWaiter;
 import io.termflow.frontend.memory.MemoryPool;
+import io.termflow.frontend.replacement.InputRanges;
 import io.termflow.frontend.replacement.ViewRepair;
 import io.termflow.frontend.session.Execution;
 import io.termflow.frontend.session.Session;
 import io.termflow.frontend.statement.SessionCatalog;
 import io.termflow.frontend.write.WriteIdScope;
+import io.termflow.protocol.catalog.RelationCatalog;
 import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.message.CatalogMessage.CreateRelation;
 import io.termflow.protocol.message.CatalogMessage.DropRelations;
@@ -55,6 +59,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -354,14 +359,31 @@ final class RestoreExecutor {
     }
   }
 
-  /** All start in one change, because a running view releases the epochs that no dependent pins. */
+  /**
+   * Views that read each other start in one change, because a running view releases the epochs that
+   * no dependent pins. Others start separately, because a change has a limited size.
+   */
   private void startViews() {
     chunks.flushChunks();
     snapshots.removeIf(view -> getNewId(view.viewId()) == 0);
-    if (!snapshots.isEmpty()) {
+    // By view id, the newest view of its group. Each view follows its inputs.
+    Map<Long, Long> groupIds = new HashMap<>();
+    for (ViewSnapshot view : snapshots) {
+      for (long inputId : RelationCatalog.listInputIds(getPlannedView(view.viewId()))) {
+        if (groupIds.get(inputId) instanceof Long inputGroupId) {
+          groupIds.replaceAll(
+              (_, groupId) -> groupId.equals(inputGroupId) ? Long.valueOf(view.viewId()) : groupId);
+        }
+      }
+      groupIds.put(view.viewId(), view.viewId());
+    }
+    for (List<ViewSnapshot> group :
+        snapshots.stream()
+            .collect(Collectors.groupingBy(view -> requireNonNull(groupIds.get(view.viewId()))))
+            .values()) {
       cluster.changeCatalog(
           new CatalogMessage.StartRestoredViews(
-              snapshots.stream()
+              group.stream()
                   .map(view -> view.mapEpochs(this::getNewId, this::translateEpoch))
                   .toList()));
     }
@@ -483,8 +505,13 @@ final class RestoreExecutor {
             .filter(id -> catalog.getRelation(id) instanceof Relation.View)
             .toList();
     ViewWaiter.awaitViews(cluster, catalog, viewIds, execution.cancellation);
-    for (ViewEpoch view : cluster.getEpochs(viewIds, execution.cancellation).views()) {
-      if (view.state() == ViewState.SUSPENDED) {
+    var ranges = new InputRanges(session.services, execution.cancellation);
+    for (ViewEpoch status : cluster.getEpochs(viewIds, execution.cancellation).views()) {
+      ViewEpoch view = ranges.resolveConflict(status, /* isAllowed= */ false);
+      if (view.errorState() == SqlState.INPUT_RANGES_DIFFER) {
+        sendWarning(
+            "view " + viewNames.get(view.viewId()) + " cannot be read: " + view.lastError());
+      } else if (view.state() == ViewState.SUSPENDED) {
         sendWarning(
             "view "
                 + viewNames.get(view.viewId())
