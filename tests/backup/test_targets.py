@@ -145,9 +145,7 @@ def test_repeated_interrupted_and_concurrent_backups(cluster, connection, target
 
 
 @pytest.mark.cpu_load(4)
-def test_slow_backup_keeps_the_rows_and_chunks_that_its_views_need(start_cluster, tmp_path, exit_stack):
-    cluster = start_cluster(arguments=["--fault-injection"])
-    connection = exit_stack.enter_context(cluster.connect())
+def test_slow_backup_keeps_the_rows_and_chunks_that_its_views_need(cluster, connection, tmp_path, exit_stack):
     connection.execute("CREATE TABLE events (id int, note text) WITH (partitions = 1)")
     insert_events(connection, 0, 1000)
     connection.execute("CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM events")

@@ -207,6 +207,22 @@ def test_joins_that_are_exact_from_different_starts_need_the_option(connection):
         connection.execute("CREATE MATERIALIZED VIEW joined AS SELECT a.top - b.top FROM from_start a, from_later b")
 
 
+def test_nothing_is_known_about_the_rows_of_an_earlier_release(start_cluster, third_release):
+    cluster = start_cluster(workers=1, release=third_release)
+    with cluster.connect() as connection:
+        create_tables(connection)
+        connection.execute(f"CREATE MATERIALIZED VIEW recent AS SELECT count(*) FROM pings WHERE {HOUR}")
+        insert_ping(connection, 1, "-1 year")
+    cluster.restart()
+    with cluster.connect() as connection:
+        remove_rows(connection, "pings")
+        replacement = f"CREATE OR REPLACE MATERIALIZED VIEW recent AS SELECT count({{}}) FROM pings WHERE {HOUR}"
+        connection.execute(replacement.format("*"))
+        with pytest.raises(REFUSED, match="retention has removed rows"):
+            connection.execute(replacement.format("truck"))
+        assert connection.execute("TABLE recent").fetchall() == [(1,)]
+
+
 def test_default_of_an_added_column_counts_for_removed_rows(connection):
     create_inputs(connection, "2 hours")
     connection.execute("ALTER TABLE pings ADD seen_at timestamptz DEFAULT now(), ADD left_at timestamptz")

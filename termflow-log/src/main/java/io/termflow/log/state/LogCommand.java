@@ -19,6 +19,9 @@ public sealed interface LogCommand {
   /** One entry of the journal or of the Raft log. */
   record LogEntry(long timeMicros, List<LogCommand> commands) {}
 
+  /** See {@link RowTimes#maxMicros}. */
+  record StatementTimes(List<Long> maxMicros) {}
+
   /** The owner of a sequence of write ids: a generated producer, or a named one in one table. */
   record ProducerKey(long tableId, String name) {
     /** The {@code tableId} of generated producers. */
@@ -41,7 +44,7 @@ public sealed interface LogCommand {
    * pieces and {@code lastPiece}.
    *
    * @param tagRowCount the number for the command tag
-   * @param maxMicros as in {@link RowTimes}; null for a table with a primary key
+   * @param times null for a table with a primary key, and in the entries of earlier releases
    * @param outcomes what each statement of a named producer's transaction block reported
    * @param baseRowCount how many of the last rows are a {@link PartitionBounds.Base}; -1 without
    *     one
@@ -60,7 +63,7 @@ public sealed interface LogCommand {
       @Added @Nullable LegacyPosition legacyPosition,
       @Added @Nullable WriteDigest digest,
       @Added @Nullable ConnectorPosition position,
-      @Added @Nullable List<Long> maxMicros)
+      @Added @Nullable StatementTimes times)
       implements LogCommand {
     public CommitStatement {
       position = ConnectorPosition.migrateLegacy(legacyPosition, position);
@@ -109,7 +112,7 @@ public sealed interface LogCommand {
           null,
           digest,
           position,
-          values);
+          values == null ? null : new StatementTimes(values));
     }
 
     public long countBlockRows() {

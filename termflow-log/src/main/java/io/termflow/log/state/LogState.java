@@ -334,7 +334,11 @@ public final class LogState {
               commit.partition(), id -> createPartition(PartitionBounds.createEmpty(id)));
       long endOffset =
           partition.appendStatement(
-              rows, commit.blocks(), commit.baseRowCount(), commit.maxMicros(), timeMicros);
+              rows,
+              commit.blocks(),
+              commit.baseRowCount(),
+              commit.times() == null ? null : commit.times().maxMicros(),
+              timeMicros);
       commit
           .blocks()
           .forEach(block -> rowFiles.recordUse(block.fileId(), commit.partition(), endOffset));
