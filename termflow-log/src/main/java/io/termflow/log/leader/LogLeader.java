@@ -10,7 +10,6 @@ import io.termflow.log.state.LogState;
 import io.termflow.log.state.PartitionBounds;
 import io.termflow.log.state.RowFileTable;
 import io.termflow.log.storage.PartitionId;
-import io.termflow.log.table.PageCache;
 import io.termflow.protocol.message.LogMessage;
 import io.termflow.protocol.message.LogMessage.FenceWrites;
 import io.termflow.protocol.message.LogMessage.GetLogOffsets;
