@@ -75,9 +75,13 @@ def test_suspended_view_keeps_its_last_result_and_resumes(cluster, connection, t
     connection.execute("INSERT INTO loads VALUES (2, 20); FLUSH")
     wait_for_removal(connection, 2, "loads")
 
-    assert "view scaled is suspended" in restore_in_place(cluster, tmp_path)
+    assert "view scaled is suspended" in restore_in_place(cluster, tmp_path / "first")
     assert connection.execute("SELECT * FROM total, scaled, doubled").fetchall() == [(120, 50, 100)]
     assert connection.execute("SELECT count(*), sum(divisor) FROM scales").fetchall() == [(20000, 8 * 19999)]
+    lookup_and_scan = "SELECT (SELECT divisor FROM scales WHERE id = 2), count(*) FROM scales"
+    assert connection.execute(lookup_and_scan).fetchall() == [(8, 20000)]
+    restore_in_place(cluster, tmp_path / "second")
+    assert connection.execute("TABLE doubled").fetchall() == [(100,)]
     connection.execute("UPDATE scales SET divisor = 4 WHERE id = 1")
     assert wait_until(lambda: connection.execute("TABLE doubled").fetchall() == [(60,)], TIMEOUT_SECONDS)
 

@@ -188,8 +188,17 @@ final class StatementWriter {
       submitted =
           appender
               .submitCommand(
-                  new LogCommand.SetFirstOffset(statement.getPartition(), offset, rowTimes))
-              .thenCompose(_ -> submitRows(statement, new KeyedTable.Outcome(List.of(), 0)));
+                  new LogCommand.SetFirstOffset(
+                      statement.getPartition(),
+                      offset,
+                      rowTimes,
+                      !statement.getTable().primaryKey().isEmpty()))
+              .thenCompose(
+                  _ ->
+                      submitRows(
+                          statement,
+                          new KeyedTable.Outcome(List.of(), 0),
+                          (stored, commit) -> stored.thenApply(_ -> commit.get())));
     } else if (statement.getTable().primaryKey().isEmpty()) {
       long rowCount =
           statement.request().mutation() instanceof RecordWriteId id

@@ -142,9 +142,13 @@ public sealed interface LogCommand {
   record TrimPartition(PartitionId partition, long floorOffset, long startOffset)
       implements LogCommand {}
 
-  /** Has no effect on a partition whose end is not 0. */
+  /**
+   * Has no effect on a partition whose end is not 0. A table with a primary key starts with an
+   * empty base.
+   */
   @StoredName("SetFirstOffset")
-  record SetFirstOffset(PartitionId partition, long offset, List<RowTimes> rowTimes)
+  record SetFirstOffset(
+      PartitionId partition, long offset, List<RowTimes> rowTimes, boolean hasPrimaryKey)
       implements LogCommand {}
 
   @StoredName("DropTable")

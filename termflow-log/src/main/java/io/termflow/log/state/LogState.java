@@ -16,7 +16,6 @@ import io.termflow.protocol.message.LogMessage.EncodedBatch;
 import io.termflow.protocol.message.LogMessage.PartitionFloor;
 import io.termflow.protocol.message.LogMessage.WriteResult;
 import io.termflow.protocol.message.Message;
-import io.termflow.protocol.model.RowTimes;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -197,8 +196,7 @@ public final class LogState {
         }
       }
       case TrimPartition trim -> trimPartition(trim);
-      case LogCommand.SetFirstOffset(PartitionId id, long offset, List<RowTimes> rowTimes) ->
-          setFirstOffset(id, offset, rowTimes);
+      case LogCommand.SetFirstOffset start -> setFirstOffset(start);
       case DropTable drop -> dropTable(drop.tableId());
       case LogCommand.FenceTable fence ->
           writeFences.merge(fence.tableId(), fence.renameCount(), Math::max);
@@ -363,12 +361,22 @@ public final class LogState {
     lastRemoval = lastRemoval.thenCompose(_ -> stores.submitChange(changeFactory.get()));
   }
 
-  private void setFirstOffset(PartitionId id, long offset, List<RowTimes> rowTimes) {
+  private void setFirstOffset(LogCommand.SetFirstOffset start) {
+    PartitionId id = start.partition();
+    long offset = start.offset();
     if (!seals.isSealed(id) && !isDropped(id.tableId()) && getBounds(id).endOffset() == 0) {
       Partition partition =
           createPartition(
               new PartitionBounds(
-                  id, offset, offset, offset, List.of(), getBounds(id).generation(), rowTimes));
+                  id,
+                  offset,
+                  offset,
+                  offset,
+                  start.hasPrimaryKey()
+                      ? List.of(new PartitionBounds.Base(offset, offset))
+                      : List.of(),
+                  getBounds(id).generation(),
+                  start.rowTimes()));
       partitions.put(id, partition);
       var _ = stores.submitChange(() -> partition.getStore().raiseFloor(offset));
     }
