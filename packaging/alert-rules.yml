@@ -50,6 +50,11 @@ groups:
         expr: sum by (table) (increase(termflow_kafka_errors_total[10m])) > 0
         labels: {severity: warning}
         annotations: {summary: "Table {{ $labels.table }} met malformed or deleted records; see termflow.kafka_errors."}
+      - alert: TermflowSourceNotReplicating
+        expr: max by (source) (termflow_source_state{state=~"failing|stopped"}) == 1 or max by (source) (termflow_source_stopped_tables) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "Source {{ $labels.source }} or one of its tables is failing or stopped; see termflow.sources."}
       - alert: TermflowSinkNotDelivering
         expr: max by (sink) (termflow_sink_state{state=~"failing|stopped"}) == 1
         for: 1m

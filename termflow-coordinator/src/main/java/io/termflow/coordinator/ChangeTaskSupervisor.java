@@ -8,7 +8,6 @@ import io.termflow.coordinator.state.ChangeTask;
 import io.termflow.coordinator.state.ChangeTaskTable;
 import io.termflow.coordinator.state.ClusterState;
 import io.termflow.coordinator.state.Member;
-import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.Proposer;
 import io.termflow.protocol.message.CatalogMessage.TableRetention;
 import io.termflow.protocol.message.SinkMessage.ChangeAssignment;
@@ -19,12 +18,10 @@ import io.termflow.protocol.message.SinkMessage.SinkStatus;
 import io.termflow.protocol.message.SinkMessage.SinkStatuses;
 import io.termflow.protocol.message.SinkMessage.SyncChangeTasks;
 import io.termflow.protocol.model.ChangeLog;
-import io.termflow.protocol.model.Role;
 import io.termflow.protocol.model.Sink;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -84,18 +81,12 @@ final class ChangeTaskSupervisor {
   }
 
   private void assignTask(ChangeTask task) {
-    state.getNodes().getNodes().stream()
-        .filter(node -> node.isAlive() && node.info().role() == Role.FRONTEND)
-        .filter(node -> membership.hasSession(node.getNodeId()))
-        .map(NodeRecord::toMember)
-        .min(Comparator.comparingLong(this::countTasks).thenComparing(Member::nodeId))
-        .ifPresent(
-            owner -> {
-              proposedOwners.put(task.logId(), owner);
-              proposer.proposeChange(
-                  new Change.AssignChangeTask(task.logId(), task.term(), owner),
-                  _ -> proposedOwners.remove(task.logId()));
-            });
+    if (membership.selectFrontend(this::countTasks) instanceof Member owner) {
+      proposedOwners.put(task.logId(), owner);
+      proposer.proposeChange(
+          new Change.AssignChangeTask(task.logId(), task.term(), owner),
+          _ -> proposedOwners.remove(task.logId()));
+    }
   }
 
   private long countTasks(Member frontend) {

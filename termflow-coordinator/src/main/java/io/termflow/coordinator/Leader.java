@@ -56,6 +56,7 @@ import io.termflow.protocol.message.ReconfigurationMessage.ChangeMembership;
 import io.termflow.protocol.message.ReconfigurationMessage.FinalizeUpgrade;
 import io.termflow.protocol.message.Request;
 import io.termflow.protocol.message.SinkMessage;
+import io.termflow.protocol.message.SourceMessage;
 import io.termflow.protocol.message.StatusMessage.GetClusterProgress;
 import io.termflow.protocol.message.TaskMessage;
 import io.termflow.protocol.model.Role;
@@ -99,6 +100,7 @@ final class Leader {
   private final ChangeRequests changes;
   private final ChangeTaskSupervisor changeTasks;
   private final SourceEpochRequests sourceEpochs;
+  private final SourceSupervisor sources;
   private final ChunkRequests chunks;
   private final BackupLeases backups;
   private final DrainRequests drains;
@@ -144,6 +146,7 @@ final class Leader {
     changes = new ChangeRequests(loop, state, proposer, timeCheck);
     changeTasks = new ChangeTaskSupervisor(loop, state, proposer, membership);
     sourceEpochs = new SourceEpochRequests(loop, state, changes);
+    sources = new SourceSupervisor(state, proposer, membership);
     drains = new DrainRequests(loop, state, proposer, membership);
     storageCheck = new StorageCheck(environment, state, proposer, membership, term);
     witnesses = new CatalogWitnesses(loop, config, state, group, membership, term);
@@ -238,6 +241,7 @@ final class Leader {
       reachability.checkLateNodes();
       retention.checkNodes();
       changeTasks.superviseTasks();
+      sources.superviseTasks();
       witnesses.checkLogReturn();
     }
   }
@@ -313,6 +317,12 @@ final class Leader {
           readState(() -> queries.getClusterProgress(config.nodeId(), loop.getWallMicros()));
       case GetKafkaTables _ -> readState(queries::getKafkaTables);
       case SinkMessage.SyncChangeTasks sync -> readState(() -> changeTasks.syncTasks(sync));
+      case SourceMessage.SyncSourceTasks sync -> readState(() -> sources.syncTasks(sync));
+      case SourceMessage.GetSources _ -> readState(sources::listSources);
+      case SourceMessage.UpdateSource(SourceMessage.SourceUpdate update) ->
+          proposer.commitChange(new Change.RecordSourceUpdate(update)).thenApply(_ -> Message.DONE);
+      case SourceMessage.ReleaseSource(long sourceId) ->
+          proposer.commitChange(new Change.RemoveSource(sourceId)).thenApply(_ -> Message.DONE);
       case SinkMessage.GetSinks _ -> readState(changeTasks::listSinks);
       case SinkMessage.ConfirmChangeTask confirmation ->
           readState(() -> sourceEpochs.confirmTask(confirmation));

@@ -1,18 +1,22 @@
 package io.termflow.coordinator;
 
 import io.termflow.coordinator.state.ClusterState;
+import io.termflow.coordinator.state.SourceTaskTable;
 import io.termflow.coordinator.state.ViewInputs;
 import io.termflow.coordinator.state.ViewRecord;
 import io.termflow.protocol.message.CatalogMessage.AwaitOffsets;
 import io.termflow.protocol.message.CatalogMessage.PendingViews;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.PartitionRange;
+import io.termflow.protocol.model.SourceCommit;
+import io.termflow.protocol.model.SourceProgress;
 import io.termflow.protocol.model.ViewState;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -80,6 +84,36 @@ final class OffsetWaiters {
       return true;
     }
     return committed != null
-        && offsets.stream().noneMatch(required -> required.isAheadOf(committed.offsets()));
+        && limitToSourceCommits(viewId, offsets).stream()
+            .noneMatch(required -> required.isAheadOf(committed.offsets()));
+  }
+
+  /**
+   * While a table is stopped or has no snapshot, its views stay behind its source's other tables.
+   */
+  private List<PartitionRange> limitToSourceCommits(long viewId, List<PartitionRange> offsets) {
+    if (state.getSources().getTasks().isEmpty()) {
+      return offsets;
+    }
+    List<PartitionRange> limited = new ArrayList<>(offsets);
+    for (Map.Entry<Long, List<Long>> source :
+        SourceTaskTable.groupBySource(ViewInputs.listBaseTables(state, viewId)).entrySet()) {
+      long sourceId = source.getKey();
+      List<Long> tableIds = source.getValue();
+      SourceProgress progress = state.getSources().getTask(sourceId).progress();
+      if (progress.isCurrent(tableIds)) {
+        continue;
+      }
+      if (!state.listInputViews(viewId).isEmpty()) {
+        // It cannot take a newer epoch of an input view either.
+        return List.of();
+      }
+      limited.removeIf(
+          range -> range.relationId() == sourceId || tableIds.contains(range.relationId()));
+      if (progress.findCommit(tableIds) instanceof SourceCommit last) {
+        limited.addAll(last.selectRanges(tableIds));
+      }
+    }
+    return limited;
   }
 }

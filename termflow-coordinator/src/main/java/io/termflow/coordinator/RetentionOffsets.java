@@ -9,6 +9,7 @@ import io.termflow.coordinator.state.ViewRecord;
 import io.termflow.coordinator.view.ViewRegistry;
 import io.termflow.protocol.message.CatalogMessage.Retention;
 import io.termflow.protocol.message.CatalogMessage.TableRetention;
+import io.termflow.protocol.model.ExternalTable;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.ViewState;
@@ -52,7 +53,17 @@ final class RetentionOffsets {
     Map<Long, TableRetention> tables = new LinkedHashMap<>();
     for (Relation.Table table : state.getCatalog().listTables()) {
       long[] offsets = new long[table.partitionCount()];
-      Arrays.fill(offsets, Long.MAX_VALUE);
+      // Queries and new views read a source's table at its commit, which can precede a base.
+      Arrays.fill(
+          offsets,
+          table.source() instanceof ExternalTable external
+              ? state
+                  .getSources()
+                  .getTask(external.sourceId())
+                  .progress()
+                  .getRange(table.id())
+                  .endOffset()
+              : Long.MAX_VALUE);
       tables.put(table.id(), new TableRetention(table, offsets, offsets.clone()));
     }
     for (ViewRecord view : state.getViews()) {

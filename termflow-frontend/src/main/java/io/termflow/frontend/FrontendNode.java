@@ -13,6 +13,7 @@ import io.termflow.frontend.replacement.ViewTimeRepair;
 import io.termflow.frontend.security.ClientSecurity;
 import io.termflow.frontend.service.Services;
 import io.termflow.frontend.sink.ChangeTaskService;
+import io.termflow.frontend.source.SourceTaskService;
 import io.termflow.frontend.wire.SqlServer;
 import io.termflow.logclient.RemoteLogClient;
 import io.termflow.protocol.model.Address;
@@ -77,6 +78,7 @@ public final class FrontendNode {
               isServing.set(true);
               kafka.start();
               ChangeTaskService.startThread(services);
+              SourceTaskService.startThread(new GatewayContext(services.cluster()));
               ViewRepair.startThread(services);
               ViewTimeRepair.startThread(services);
               LOGGER.info("accepting SQL clients on {}", sqlAddress);

@@ -62,6 +62,12 @@ record Cut(long timeMicros, long freshMicros, Map<Cut.Partition, PartitionRange>
         cuts.stream().mapToLong(Cut::timeMicros).min().orElseThrow(), EpochPlan.UNCHANGED, ranges);
   }
 
+  Cut addRanges(List<PartitionRange> added) {
+    return added.isEmpty()
+        ? this
+        : create(timeMicros, freshMicros, Stream.concat(ranges.values().stream(), added.stream()));
+  }
+
   List<PartitionRange> listOffsets() {
     return List.copyOf(ranges.values());
   }

@@ -43,6 +43,7 @@ final class CutGroup {
       LeaderContext context,
       LogClient log,
       CutPlanner.Views views,
+      SourceCommitPlanner sourceCommits,
       Map<Long, Set<Long>> upstreamIds) {
     state = context.state();
     this.views = views;
@@ -56,7 +57,13 @@ final class CutGroup {
                 .flatMap(id -> state.getCatalog().listInputTables(id).stream())
                 .distinct()
                 .toList();
-    series = new CutSeries(context.loop(), log, tables, this::chooseTime, this::handleCut);
+    series =
+        new CutSeries(
+            context.loop(),
+            log,
+            () -> tables.get().stream().filter(table -> table.source() == null).toList(),
+            this::chooseTime,
+            cut -> handleCut(cut.addRanges(sourceCommits.listLatestNumbers(tables.get()))));
     timer = context.createEpochTimer();
   }
 

@@ -65,6 +65,7 @@ public final class CutPlanner {
   private final ClusterState state;
   private final LogClient log;
   private final Views views;
+  private final SourceCommitPlanner sourceCommits;
   private final Map<Long, DependentPlanner> dependents = new HashMap<>();
 
   /** By input view. */
@@ -84,6 +85,7 @@ public final class CutPlanner {
     state = context.state();
     this.log = log;
     this.views = views;
+    sourceCommits = new SourceCommitPlanner(state);
   }
 
   /** Follows the creation or drop of views, before any of them starts a term. */
@@ -112,7 +114,8 @@ public final class CutPlanner {
   }
 
   private void addDependent(long viewId, List<ViewRecord> inputs) {
-    DependentPlanner dependent = new DependentPlanner(state, viewId, views.getFreshMicros(viewId));
+    DependentPlanner dependent =
+        new DependentPlanner(state, sourceCommits, viewId, views.getFreshMicros(viewId));
     dependents.put(viewId, dependent);
     // While an input is suspended, only the epochs that other dependents have pinned can match.
     boolean hasSuspendedInput = ViewInputs.findSuspendedInput(state, viewId) != null;
@@ -161,7 +164,7 @@ public final class CutPlanner {
         return group;
       }
     }
-    CutGroup group = new CutGroup(context, log, views, upstreamIds);
+    CutGroup group = new CutGroup(context, log, views, sourceCommits, upstreamIds);
     context.loop().execute(group::requestCut);
     return group;
   }
@@ -269,7 +272,7 @@ public final class CutPlanner {
   }
 
   /**
-   * Returns null while a dependent view waits for its first input epochs, and throws {@link
+   * Returns null while a view waits for its first input epochs or snapshots, and throws {@link
    * TermflowException} if a suspended input rules them out.
    */
   public @Nullable EpochPlan planEpoch(Request request) {
@@ -290,6 +293,7 @@ public final class CutPlanner {
           new EpochPlan(
               views.getEpochTimeMicros(), context.loop().getWallMicros(), EpochInput.UNBOUNDED);
     }
+    plan = plan == null ? null : sourceCommits.requireCommits(request, plan, cut);
     if (group != null
         && cut != null
         && plan != null

@@ -29,13 +29,16 @@ final class DependentPlanner {
   private record Position(List<PinnedEpoch> inputs, Cut cut) {}
 
   private final ClusterState state;
+  private final SourceCommitPlanner sourceCommits;
   private final long viewId;
   private final InputCandidates candidates;
   private List<Candidate> chosenEpochs = List.of();
   private long freshMicros;
 
-  DependentPlanner(ClusterState state, long viewId, long freshMicros) {
+  DependentPlanner(
+      ClusterState state, SourceCommitPlanner sourceCommits, long viewId, long freshMicros) {
     this.state = state;
+    this.sourceCommits = sourceCommits;
     this.viewId = viewId;
     this.freshMicros = freshMicros;
     candidates =
@@ -76,6 +79,7 @@ final class DependentPlanner {
       next.inputs().forEach(candidates::discardEpochsBefore);
     } else if (previous == null) {
       checkInputsNotSuspended();
+      sourceCommits.checkTablesNotStopped(viewId);
       return null;
     } else if (isEmpty
         && !previous.inputs().stream().allMatch(pin -> Candidate.isReadable(state, pin))) {
@@ -108,7 +112,8 @@ final class DependentPlanner {
     return candidates.findMatchingEpochs(
         candidate ->
             (targetCut == null || !candidate.cut().exceedsCut(targetCut))
-                && Candidate.isReadable(state, candidate.pin()),
+                && Candidate.isReadable(state, candidate.pin())
+                && sourceCommits.canFollowCut(viewId, candidate.cut()),
         oldestEpochs);
   }
 

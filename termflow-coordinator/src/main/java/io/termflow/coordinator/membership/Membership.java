@@ -28,6 +28,7 @@ import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -38,6 +39,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
@@ -577,5 +579,15 @@ public final class Membership {
       logStatuses.removeNode(nodeId);
     }
     return session;
+  }
+
+  /** Returns the connected frontend with the lowest {@code taskCount}, or null if there is none. */
+  public @Nullable Member selectFrontend(ToLongFunction<Member> taskCount) {
+    return state.getNodes().getNodes().stream()
+        .filter(node -> node.isAlive() && node.info().role() == Role.FRONTEND)
+        .filter(node -> hasSession(node.getNodeId()))
+        .map(NodeRecord::toMember)
+        .min(Comparator.comparingLong(taskCount).thenComparing(Member::nodeId))
+        .orElse(null);
   }
 }

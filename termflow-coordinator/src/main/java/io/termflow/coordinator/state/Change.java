@@ -6,6 +6,7 @@ import io.termflow.core.schema.StoredName;
 import io.termflow.dataflow.failure.FailedRow;
 import io.termflow.protocol.message.CatalogMessage.CatalogChange;
 import io.termflow.protocol.message.MembershipMessage.NodeInfo;
+import io.termflow.protocol.message.SourceMessage;
 import io.termflow.protocol.message.TaskMessage.TaskId;
 import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.ChangeProgress;
@@ -195,6 +196,17 @@ public sealed interface Change {
   record RecordChangeProgress(List<TaskProgress> reports) implements Change {
     public record TaskProgress(long logId, long term, ChangeProgress progress) {}
   }
+
+  /** Starts the next term of a source's task. Requires {@code currentTerm}. */
+  @StoredName("AssignSourceTask")
+  record AssignSourceTask(long sourceId, long currentTerm, Member owner) implements Change {}
+
+  @StoredName("RecordSourceUpdate")
+  record RecordSourceUpdate(SourceMessage.SourceUpdate update) implements Change {}
+
+  /** Removes a dropped source. */
+  @StoredName("RemoveSource")
+  record RemoveSource(long sourceId) implements Change {}
 
   /** A change of the {@link LogLayout}. */
   sealed interface LogChange extends Change {}

@@ -74,7 +74,8 @@ public final class ClusterState {
       @Added FormerViewNames.@Nullable Image formerNames,
       @Added @Nullable ClusterVersion version,
       @Added ChangeTaskTable.@Nullable Image changeTasks,
-      @Added Map<Long, Long> acceptedRangesMicros) {}
+      @Added Map<Long, Long> acceptedRangesMicros,
+      @Added SourceTaskTable.@Nullable Image sources) {}
 
   private final RelationCatalog catalog = new RelationCatalog();
   private final NodeTable nodes = new NodeTable();
@@ -84,6 +85,7 @@ public final class ClusterState {
   private final ChangeTaskTable changeTasks =
       new ChangeTaskTable(
           catalog, retainedEpochs, id -> retainedEpochs.getServedEpoch(getView(id)));
+  private final SourceTaskTable sources = new SourceTaskTable(catalog);
   private final LeaderHistory leaders = new LeaderHistory();
   private final FormerViewNames formerNames = new FormerViewNames();
 
@@ -179,6 +181,10 @@ public final class ClusterState {
     return retainedEpochs;
   }
 
+  public SourceTaskTable getSources() {
+    return sources;
+  }
+
   public ChangeTaskTable getChangeTasks() {
     return changeTasks;
   }
@@ -259,6 +265,9 @@ public final class ClusterState {
                 retainedEpochs.renewEpochs(viewId, epochs, wallMicros);
             case Change.AssignChangeTask assignment -> changeTasks.assignTask(assignment);
             case Change.RecordChangeProgress progress -> changeTasks.recordProgress(progress);
+            case Change.AssignSourceTask assignment -> sources.assignTask(assignment);
+            case Change.RecordSourceUpdate record -> sources.recordUpdate(record.update());
+            case Change.RemoveSource(long sourceId) -> sources.removeSource(sourceId);
             case Change.LogChange logChange -> nodes.getLogLayout().applyChange(logChange);
             case Change.DeclareDead death -> declareDead(death, wallMicros);
             case Change.AlterCatalog request -> alterCatalog(request, wallMicros);
@@ -462,6 +471,7 @@ public final class ClusterState {
       return false;
     }
     catalog.checkSchemas(request.expectedSchemas());
+    sources.checkReferences(request.change());
     Map<Long, Relation.View> oldViews = catalog.getViewsById();
     Set<Long> subscribedIds =
         oldViews.keySet().stream().filter(retainedEpochs::hasHistory).collect(Collectors.toSet());
@@ -538,6 +548,8 @@ public final class ClusterState {
           resetView(getView(viewId), "requested by ALTER MATERIALIZED VIEW", wallMicros);
       case SetDraining(String target, boolean isDraining) -> nodes.setDraining(target, isDraining);
       case Rebalance _ -> isRebalancing = true;
+      case CatalogMessage.SourceDefinitionChange sourceChange ->
+          removeViews(sources.applyChange(sourceChange), wallMicros);
       case CatalogMessage.ResumeSink(long logId) -> {
         catalog.applyChange(change);
         changeTasks.resumeSink(logId);
@@ -796,7 +808,8 @@ public final class ClusterState {
             formerNames.createImage(),
             versions.getVersion(),
             changeTasks.createImage(),
-            acceptedRangesMicros),
+            acceptedRangesMicros,
+            sources.createImage()),
         1024);
   }
 
@@ -821,6 +834,9 @@ public final class ClusterState {
     }
     if (image.changeTasks() != null) {
       state.changeTasks.loadImage(image.changeTasks());
+    }
+    if (image.sources() != null) {
+      state.sources.loadImage(image.sources());
     }
     if (image.version() != null) {
       state.versions.loadImage(image.version());

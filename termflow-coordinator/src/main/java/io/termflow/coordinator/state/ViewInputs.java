@@ -88,7 +88,8 @@ public final class ViewInputs {
   /** Returns whether the view could not start while an input was suspended, and now can. */
   public static boolean haveInputsResumed(ClusterState state, ViewRecord view) {
     return view.errorState() == SqlState.INPUT_SUSPENDED
-        && findSuspendedInput(state, view.viewId()) == null;
+        && findSuspendedInput(state, view.viewId()) == null
+        && state.getSources().findStopError(listBaseTables(state, view.viewId())) == null;
   }
 
   /** See {@link InputRangeCheck}. */
@@ -136,15 +137,16 @@ public final class ViewInputs {
 
   /** Returns why the connector of one of the view's base tables has stopped, or null. */
   public static @Nullable String findStoppedInputError(ClusterState state, long viewId) {
-    if (!state.getCatalog().hasStoppedTable()) {
+    if (!state.getCatalog().hasStoppedTable() && !state.getSources().hasStops()) {
       return null;
     }
-    for (Relation.Table table : listBaseTables(state, viewId)) {
+    List<Relation.Table> tables = listBaseTables(state, viewId);
+    for (Relation.Table table : tables) {
       if (table.findInputError() instanceof String error) {
         return error;
       }
     }
-    return null;
+    return state.getSources().findStopError(tables);
   }
 
   public static String describeInputError(ClusterState state, ViewRecord input) {

@@ -138,7 +138,7 @@ final class IdleViews {
       return;
     }
     List<PartitionRange> ends =
-        getCommittedEpoch(supervisor).offsets().stream()
+        getCommittedEpoch(supervisor).listRelationOffsets().stream()
             .map(
                 range ->
                     new PartitionRange(range.relationId(), range.partition(), 0, range.endOffset()))

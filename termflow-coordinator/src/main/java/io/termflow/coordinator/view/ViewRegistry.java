@@ -223,7 +223,10 @@ public final class ViewRegistry implements Membership.Listener {
           supervisor.synchronizeWithRecord(true);
         }
       }
-      case DropRelations _, CatalogMessage.AlterSchema _, CatalogMessage.PublishTables _ ->
+      case DropRelations _,
+          CatalogMessage.AlterSchema _,
+          CatalogMessage.PublishTables _,
+          CatalogMessage.SourceDefinitionChange _ ->
           removeDroppedViews();
 
       case CatalogMessage.ReplaceViews replacement -> {
@@ -371,7 +374,7 @@ public final class ViewRegistry implements Membership.Listener {
     Map<Long, Long> offsets = new TreeMap<>();
     if (view.committed() != null) {
       view.committed()
-          .offsets()
+          .listRelationOffsets()
           .forEach(range -> offsets.merge(range.relationId(), range.endOffset(), Long::sum));
     }
     TermDriver driver = requireNonNull(supervisors.get(view.viewId())).findActiveDriver();

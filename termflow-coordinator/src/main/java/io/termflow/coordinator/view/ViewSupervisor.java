@@ -420,7 +420,7 @@ final class ViewSupervisor {
   }
 
   void handleCommit() {
-    List<PartitionRange> offsets = requireNonNull(getView().committed()).offsets();
+    List<PartitionRange> offsets = requireNonNull(getView().committed()).listRelationOffsets();
     if (!offsets.equals(committedOffsets)) {
       committedOffsets = offsets;
       lastActivityMillis = context.clock().getMillis();

@@ -19,6 +19,7 @@ import io.termflow.protocol.message.CatalogMessage.Epochs;
 import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
 import io.termflow.protocol.message.LogMessage.LogPositions;
 import io.termflow.protocol.message.LogMessage.ProducerPosition;
+import io.termflow.protocol.message.SourceMessage;
 import io.termflow.protocol.model.AccessCatalog;
 import io.termflow.protocol.model.ChangeLog;
 import io.termflow.protocol.model.CommittedEpoch;
@@ -38,6 +39,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /**
  * Streams as COPY data the catalog, the rows of all tables at one instant, and the checkpoint of an
@@ -56,7 +58,8 @@ final class BackupExecutor {
       List<PartitionRange> ranges,
       List<ProducerPosition> producers,
       List<ViewEpoch> views,
-      List<ViewSnapshot> viewSnapshots) {}
+      List<ViewSnapshot> viewSnapshots,
+      List<BackupRecord.SavedSource> sources) {}
 
   private final Execution execution;
   private final ClusterGateway cluster;
@@ -132,6 +135,7 @@ final class BackupExecutor {
     removedRows.checkAffectedViews();
 
     client.beginCopyOut(true, 0);
+    snapshot.sources().forEach(this::sendRecord);
     for (Relation.Table table : tables) {
       sendRecord(new BackupRecord.SavedTable(isSkipped(table) ? addTopicId(table) : table));
     }
@@ -164,6 +168,7 @@ final class BackupExecutor {
                 !position.producer().equals(KafkaError.RESTORE_PRODUCER)
                     || getTable(position.tableId()).kafka() == null)
         .filter(position -> !isSkipped(getTable(position.tableId())))
+        .filter(position -> getTable(position.tableId()).source() == null)
         .gather(Gatherers.windowFixed(PRODUCERS_PER_RECORD))
         .forEach(producers -> sendRecord(new BackupRecord.SavedProducers(producers)));
     long stateBytes = sendCheckpoints(viewSnapshots);
@@ -327,6 +332,7 @@ final class BackupExecutor {
                               : KafkaError.createLogTable(table, cluster.getLogGroupCount(table)))
                   .toList(),
               execution.cancellation);
+      SourceMessage.SourceStatuses sources = cluster.getSources(execution.cancellation);
       Epochs epochs =
           cluster.getEpochs(
               listRelations(catalog, Relation.View.class).stream().map(Relation.View::id).toList(),
@@ -335,12 +341,24 @@ final class BackupExecutor {
 
         return new Snapshot(
             catalog,
-            positions.ranges(),
+            // The log can have a part of a source's next transaction.
+            Stream.concat(
+                    positions.ranges().stream()
+                        .filter(
+                            range ->
+                                ((Relation.Table) catalog.getRelation(range.relationId())).source()
+                                    == null),
+                    sources.listRanges(listTables(catalog)).stream())
+                .toList(),
             positions.producers(),
             listRelations(catalog, Relation.View.class).stream()
                 .map(view -> requireNonNull(EpochClient.findView(epochs, view.id())))
                 .toList(),
-            views.views());
+            views.views(),
+            sources.sources().stream()
+                .filter(status -> !status.task().isDropped())
+                .map(BackupRecord.SavedSource::fromStatus)
+                .toList());
       }
     }
     throw new TermflowException(

@@ -5,6 +5,7 @@ import io.termflow.core.schema.Added;
 import io.termflow.core.schema.StoredName;
 import io.termflow.dataflow.state.StateDelta;
 import io.termflow.protocol.message.LogMessage.ProducerPosition;
+import io.termflow.protocol.message.SourceMessage;
 import io.termflow.protocol.message.TaskMessage;
 import io.termflow.protocol.model.AccessEntry;
 import io.termflow.protocol.model.InputBinding;
@@ -12,9 +13,14 @@ import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.RelationAccess;
 import io.termflow.protocol.model.RowTimes;
 import io.termflow.protocol.model.Sink;
+import io.termflow.protocol.model.Source;
+import io.termflow.protocol.model.SourceCommit;
 import io.termflow.protocol.model.SqlRole;
 import io.termflow.protocol.model.ViewSnapshot;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +30,29 @@ import org.jspecify.annotations.Nullable;
  * offsets, and the rows precede the roles.
  */
 public sealed interface BackupRecord {
+  /**
+   * Precedes the tables.
+   *
+   * @param commits oldest first, the ids of the tables whose saved rows are of one commit
+   */
+  @StoredName("SavedSource")
+  record SavedSource(Source source, long lastCommitNumber, List<List<Long>> commits)
+      implements BackupRecord {
+    static SavedSource fromStatus(SourceMessage.SourceStatus status) {
+      Map<Long, List<Long>> tableIdsByNumber = new TreeMap<>();
+      for (Relation.Table table : status.tables()) {
+        if (status.task().progress().findCommit(List.of(table.id()))
+            instanceof SourceCommit commit) {
+          tableIdsByNumber.computeIfAbsent(commit.number(), _ -> new ArrayList<>()).add(table.id());
+        }
+      }
+      return new SavedSource(
+          status.task().source(),
+          status.task().progress().getLastNumber(),
+          List.copyOf(tableIdsByNumber.values()));
+    }
+  }
+
   @StoredName("SavedTable")
   record SavedTable(Relation.Table table) implements BackupRecord {}
 

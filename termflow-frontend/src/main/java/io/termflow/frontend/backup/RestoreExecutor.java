@@ -93,6 +93,7 @@ final class RestoreExecutor {
   private final Map<Long, Long> newViewIds = new HashMap<>();
 
   private final RestoredAccess access = new RestoredAccess();
+  private final RestoredSources sources;
   private final long statementBytes;
   private final RestoredLog log;
   private long rowCount;
@@ -105,6 +106,7 @@ final class RestoreExecutor {
     this.execution = execution;
     session = execution.session;
     cluster = execution.cluster;
+    sources = new RestoredSources(cluster, execution.cancellation);
     statementBytes = Math.min(WRITE_BYTES, execution.memory.getLimitBytes() / 16);
     log = new RestoredLog(execution, offsets, statementBytes);
     chunks = new ChunkImport(execution);
@@ -129,6 +131,7 @@ final class RestoreExecutor {
     dropHiddenRelations(existing);
     try {
       applyRecords(new CopyStream(session.client.beginCopyIn(true, 0)));
+      sources.storeCommits(tables);
       startViews();
       changeLogs.forEach(this::createChangeLog);
       awaitViews();
@@ -159,7 +162,14 @@ final class RestoreExecutor {
       }
 
       switch (record) {
-        case BackupRecord.SavedTable(Relation.Table table) -> createTable(table);
+        case BackupRecord.SavedSource saved -> {
+          sources.createSource(saved);
+          sendWarning(
+              "source %1$s is stopped; ALTER SOURCE %1$s RESUME takes new snapshots of its tables"
+                  .formatted(saved.source().name()));
+        }
+        case BackupRecord.SavedTable(Relation.Table table) ->
+            createTable(sources.attachSource(table));
         case BackupRecord.SavedRows(long tableId, Batch batch) -> addRows(tableId, batch, false);
         case BackupRecord.SavedDeletions(long tableId, Batch batch) ->
             addRows(tableId, batch, true);
@@ -494,7 +504,7 @@ final class RestoreExecutor {
   /** Returns 0, which no relation has, for a view that was not restored. */
   private long getNewId(long savedId) {
     Relation.Table table = tables.get(savedId);
-    return table == null ? newViewIds.getOrDefault(savedId, 0L) : table.id();
+    return table == null ? newViewIds.getOrDefault(savedId, sources.getNewId(savedId)) : table.id();
   }
 
   /** A suspended view is kept, as in the source cluster, so that it cannot prevent the restore. */
@@ -538,6 +548,7 @@ final class RestoreExecutor {
               .filter(Objects::nonNull)
               .filter(Relation::isReplacement)
               .toList());
+      sources.dropSources();
     } catch (TermflowException failure) {
       cause.addSuppressed(failure);
     }

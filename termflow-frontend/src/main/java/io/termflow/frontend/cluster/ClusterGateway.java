@@ -33,6 +33,7 @@ import io.termflow.protocol.message.ReadMessage.GetRefusals;
 import io.termflow.protocol.message.ReadMessage.RefusalCount;
 import io.termflow.protocol.message.ReadMessage.Refusals;
 import io.termflow.protocol.message.Request;
+import io.termflow.protocol.message.SourceMessage;
 import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.EpochStep;
 import io.termflow.protocol.model.InputBinding;
@@ -62,6 +63,7 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -345,8 +347,19 @@ public final class ClusterGateway {
         cancellation);
   }
 
+  /** The table of a source ends at its latest {@link SourceCommit}, whatever the log has. */
   public List<PartitionRange> getOffsets(List<Relation.Table> tables, Cancellation cancellation) {
-    return tables.isEmpty() ? List.of() : callLog(log -> log.getOffsets(tables), cancellation);
+    List<Relation.Table> written = tables.stream().filter(table -> table.source() == null).toList();
+    List<PartitionRange> ranges =
+        written.isEmpty() ? List.of() : callLog(log -> log.getOffsets(written), cancellation);
+    return written.size() == tables.size()
+        ? ranges
+        : Stream.concat(ranges.stream(), getSources(cancellation).listRanges(tables).stream())
+            .toList();
+  }
+
+  public SourceMessage.SourceStatuses getSources(Cancellation cancellation) {
+    return callCoordinator(new SourceMessage.GetSources(), cancellation);
   }
 
   public IndexResults readIndex(Relation.Table table, IndexRead read, Cancellation cancellation) {

@@ -5,6 +5,8 @@ import io.termflow.frontend.cluster.GatewayContext;
 import io.termflow.frontend.session.Execution;
 import io.termflow.frontend.session.Session;
 import io.termflow.frontend.statement.Result;
+import io.termflow.protocol.message.CatalogMessage;
+import io.termflow.protocol.model.ExternalTable;
 import io.termflow.sql.binder.BoundStatement;
 
 /** Runs the statements that control a table's connector. */
@@ -17,6 +19,11 @@ final class ConnectorExecutor {
     Session session = execution.session;
     session.checkWritable(command);
     session.checkOutsideTransaction(command);
+    if (resume.table().source() instanceof ExternalTable external) {
+      execution.cluster.changeCatalog(
+          new CatalogMessage.ResumeSource(external.sourceId(), resume.table().id()));
+      return Result.fromTag("ALTER TABLE");
+    }
     TableResumption.resumeTable(
         new GatewayContext(session.services.cluster(), execution.cancellation),
         resume.table(),

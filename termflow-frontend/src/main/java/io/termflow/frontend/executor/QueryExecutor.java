@@ -28,6 +28,7 @@ import io.termflow.frontend.session.Execution;
 import io.termflow.frontend.session.PinnedViews;
 import io.termflow.frontend.session.Session;
 import io.termflow.frontend.session.TransactionBlock;
+import io.termflow.frontend.source.SourceReads;
 import io.termflow.frontend.statement.Result;
 import io.termflow.frontend.statement.ResultColumn;
 import io.termflow.frontend.statement.StatementPlan;
@@ -38,8 +39,10 @@ import io.termflow.frontend.write.PendingWrites;
 import io.termflow.frontend.write.TransactionLimitException;
 import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
 import io.termflow.protocol.model.CommittedEpoch;
+import io.termflow.protocol.model.ExternalTable;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.SourceCommit;
 import io.termflow.protocol.model.ViewState;
 import io.termflow.sql.binder.CopyOptions;
 import io.termflow.sql.planner.PreparedQuery;
@@ -436,6 +439,9 @@ final class QueryExecutor {
       ScanSpec scan,
       Map<Long, List<PartitionRange>> tableRanges) {
     Relation.Table table = definitions.getStoredTable(visibleTable);
+    if (table.source() instanceof ExternalTable external && !tableRanges.containsKey(table.id())) {
+      addSourceRanges(external.sourceId(), table, tableRanges);
+    }
     if (writes == null
         && definitions.isEmpty()
         && new IndexScan(cluster, execution.cancellation, runner, table, scan).openRows(tableRanges)
@@ -475,6 +481,40 @@ final class QueryExecutor {
                   .selectColumns(scan.columns().stream().map(columns::indexOf).toList());
         };
     return visible.concatenate(BatchSource.fromBatches(writes.getAppendedRows()).applyScan(scan));
+  }
+
+  /** A query reads all of its tables of one source at the same commit. */
+  private void addSourceRanges(
+      long sourceId, Relation.Table table, Map<Long, List<PartitionRange>> tableRanges) {
+    List<Relation> relations = new ArrayList<>(execution.getRelations());
+    execution.getRelations().stream()
+        .filter(
+            relation -> relation instanceof Relation.View && ProvisionalIds.isProvisional(relation))
+        .forEach(
+            view -> relations.addAll(execution.plan.catalog().listUpstream((Relation.View) view)));
+    List<Relation.Table> tables =
+        Stream.concat(
+                Stream.of(table),
+                relations.stream()
+                    .filter(Relation.Table.class::isInstance)
+                    .map(Relation.Table.class::cast)
+                    .filter(
+                        other -> other.source() != null && other.source().sourceId() == sourceId)
+                    .map(definitions::getStoredTable))
+            .toList();
+    if (tables.stream().anyMatch(ProvisionalIds::isProvisional)) {
+      throw new TermflowException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "the table of a source has no snapshot before its transaction commits; commit first");
+    }
+    SourceCommit commit =
+        SourceReads.awaitCommit(
+            cluster,
+            execution.cancellation,
+            sourceId,
+            tables,
+            error -> session.client.sendWarning(SqlState.WARNING, error));
+    tables.forEach(other -> tableRanges.put(other.id(), commit.selectRanges(List.of(other.id()))));
   }
 
   /** The log reports a dropped table like one that was never written, so the catalog decides. */

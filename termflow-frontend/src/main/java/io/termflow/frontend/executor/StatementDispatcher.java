@@ -53,6 +53,11 @@ public final class StatementDispatcher implements StatementExecutor {
                   new CatalogMessage.SetInputSettings(
                       alter.table().id(), alter.settings(), alter.removedNames()));
       case BoundStatement.CreateSink create -> new SinkExecutor(execution).createSink(create);
+      case BoundStatement.CreateSource create -> new SourceExecutor(execution).createSource(create);
+      case BoundStatement.CreateSourceTable create ->
+          new SourceExecutor(execution).createTable(create);
+      case BoundStatement.ResumeSource resume -> new SourceExecutor(execution).resumeSource(resume);
+      case BoundStatement.DropSource drop -> new SourceExecutor(execution).dropSource(drop);
       case BoundStatement.ResumeSink resume -> new SinkExecutor(execution).resumeSink(resume);
       case BoundStatement.DropSinks drop -> new SinkExecutor(execution).dropSinks(drop);
       case BoundStatement.RetainChanges alter -> new SinkExecutor(execution).retainChanges(alter);

@@ -15,6 +15,7 @@ import io.termflow.protocol.message.ReadMessage.RefusalReason;
 import io.termflow.protocol.message.ReadMessage.Refusals;
 import io.termflow.protocol.message.Request;
 import io.termflow.protocol.message.SinkMessage;
+import io.termflow.protocol.message.SourceMessage;
 import io.termflow.protocol.message.StatusMessage.ClusterProgress;
 import io.termflow.protocol.message.StatusMessage.DiskUsage;
 import io.termflow.protocol.message.StatusMessage.GetDiskUsage;
@@ -91,8 +92,42 @@ final class ClusterMetrics {
     if (findValue(probe::getSinks) instanceof List<SinkMessage.SinkStatus> sinks) {
       sinks.forEach(sink -> addSinkMetrics(metrics, sink));
     }
+    if (findValue(probe::getSources) instanceof List<SourceMessage.SourceStatus> sources) {
+      sources.stream()
+          .filter(source -> !source.task().isDropped())
+          .forEach(source -> addSourceMetrics(metrics, source));
+    }
     addResetMetrics(metrics, current);
     addNodeMetrics(metrics, current.status());
+  }
+
+  private static void addSourceMetrics(MetricSet metrics, SourceMessage.SourceStatus source) {
+    String name = source.task().source().name();
+    metrics.addGauge(
+        "source_state",
+        "1, with the source's state as a label",
+        1,
+        "source",
+        name,
+        "state",
+        formatLabel(source.getState()));
+    metrics.addGauge(
+        "source_stopped_tables",
+        "Tables of the source that need a new snapshot",
+        (double)
+            source.tables().stream()
+                .filter(table -> source.task().findTableError(table) != null)
+                .count(),
+        "source",
+        name);
+    if (source.findLagBytes() instanceof Long lagBytes) {
+      metrics.addGauge(
+          "source_lag_bytes",
+          "The database's log that the source has not confirmed",
+          lagBytes.doubleValue(),
+          "source",
+          name);
+    }
   }
 
   private static void addSinkMetrics(MetricSet metrics, SinkMessage.SinkStatus sink) {

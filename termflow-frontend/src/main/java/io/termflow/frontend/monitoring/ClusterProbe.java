@@ -3,6 +3,7 @@ package io.termflow.frontend.monitoring;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Request;
 import io.termflow.protocol.message.SinkMessage;
+import io.termflow.protocol.message.SourceMessage;
 import io.termflow.protocol.message.StatusMessage.ClusterProgress;
 import io.termflow.protocol.model.Address;
 import java.util.List;
@@ -26,6 +27,8 @@ interface ClusterProbe {
   ClusterProgress getProgress();
 
   List<SinkMessage.SinkStatus> getSinks();
+
+  List<SourceMessage.SourceStatus> getSources();
 
   ViewDefinition getViewDefinition(long catalogVersion, long viewId);
 

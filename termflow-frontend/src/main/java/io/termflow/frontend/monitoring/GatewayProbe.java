@@ -10,6 +10,7 @@ import io.termflow.protocol.message.MembershipMessage.ViewStatus;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Request;
 import io.termflow.protocol.message.SinkMessage;
+import io.termflow.protocol.message.SourceMessage;
 import io.termflow.protocol.message.StatusMessage.ClusterProgress;
 import io.termflow.protocol.message.StatusMessage.GetClusterProgress;
 import io.termflow.protocol.model.Address;
@@ -65,6 +66,11 @@ record GatewayProbe(
   @Override
   public List<SinkMessage.SinkStatus> getSinks() {
     return cluster.callCoordinator(new SinkMessage.GetSinks(), createTimeout()).sinks();
+  }
+
+  @Override
+  public List<SourceMessage.SourceStatus> getSources() {
+    return cluster.getSources(createTimeout()).sources();
   }
 
   @Override

@@ -102,7 +102,11 @@ public final class MonitoringServer implements AutoCloseable {
             STATUS_LIFETIME,
             () ->
                 encodeJson(
-                    Overview.create(progress.getValue(), probe.getSinks(), probe.getSqlAddress())));
+                    Overview.create(
+                        progress.getValue(),
+                        probe.getSinks(),
+                        probe.getSources(),
+                        probe.getSqlAddress())));
     ClusterMetrics clusterMetrics = new ClusterMetrics(probe, progress);
     metrics =
         new CachedValue<>(
@@ -232,6 +236,7 @@ public final class MonitoringServer implements AutoCloseable {
           "/requests.js",
           "/resets.js",
           "/sinks.js",
+          "/sources.js",
           "/views.js" ->
           readAsset(path.substring(1), "text/javascript");
       case "/metrics" -> metrics.getValue();

@@ -5,6 +5,7 @@ import io.termflow.protocol.message.MembershipMessage.NodeState;
 import io.termflow.protocol.message.MembershipMessage.NodeStatus;
 import io.termflow.protocol.message.MembershipMessage.ViewStatus;
 import io.termflow.protocol.message.SinkMessage;
+import io.termflow.protocol.message.SourceMessage;
 import io.termflow.protocol.message.StatusMessage.ClusterProgress;
 import io.termflow.protocol.message.StatusMessage.OpenBarrier;
 import io.termflow.protocol.message.StatusMessage.ViewProgress;
@@ -25,6 +26,7 @@ record Overview(
     List<View> views,
     List<Node> nodes,
     List<SinkMessage.SinkStatus> sinks,
+    List<SourceRow> sources,
     List<ResetTimeline.Group> resets,
     ResetTimeline.@Nullable Incident incident,
     @Nullable String logOutage,
@@ -57,8 +59,27 @@ record Overview(
       boolean isLeader,
       List<String> resetViewNames) {}
 
+  record SourceRow(
+      String name,
+      SourceMessage.SourceState state,
+      int tableCount,
+      @Nullable Long lagBytes,
+      @Nullable String lastError) {
+    static SourceRow fromStatus(SourceMessage.SourceStatus status) {
+      return new SourceRow(
+          status.task().source().name(),
+          status.getState(),
+          status.tables().size(),
+          status.findLagBytes(),
+          status.findError());
+    }
+  }
+
   static Overview create(
-      ClusterProgress progress, List<SinkMessage.SinkStatus> sinks, Address sqlAddress) {
+      ClusterProgress progress,
+      List<SinkMessage.SinkStatus> sinks,
+      List<SourceMessage.SourceStatus> sources,
+      Address sqlAddress) {
     ClusterStatus status = progress.status();
     String logOutage = describeLogOutage(status.nodes());
     Map<String, String> resetCauses = new HashMap<>();
@@ -104,6 +125,7 @@ record Overview(
                             : List.of()))
             .toList(),
         sinks,
+        sources.stream().map(SourceRow::fromStatus).toList(),
         timeline.listGroups(),
         timeline.findLatestIncident(),
         logOutage,

@@ -127,7 +127,10 @@ final class CommitPoints {
   static boolean hasImmediateEffect(BoundStatement statement) {
     return statement instanceof BoundStatement.CallProcedure
         || statement instanceof BoundStatement.ResumeTable
-        || statement instanceof BoundStatement.ResumeSink;
+        || statement instanceof BoundStatement.ResumeSink
+        || statement instanceof BoundStatement.CreateSource
+        || statement instanceof BoundStatement.ResumeSource
+        || statement instanceof BoundStatement.DropSource;
   }
 
   /**

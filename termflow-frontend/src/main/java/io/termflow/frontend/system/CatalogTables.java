@@ -361,7 +361,11 @@ final class CatalogTables {
   }
 
   private static List<Integer> getPrimaryKey(Relation relation) {
-    return relation instanceof Relation.Table table ? table.primaryKey() : List.of();
+    // The table of a source can have a key that no statement sees.
+    return relation instanceof Relation.Table table
+            && table.listVisiblePositions().containsAll(table.primaryKey())
+        ? table.primaryKey()
+        : List.of();
   }
 
   private static long getOid(Relation relation) {

@@ -63,7 +63,7 @@ public final class EpochTable {
     boolean isPrefix = (FIRST_RELATION_ID - relationId) % FUNCTION_NAMES.size() == 1;
     List<PartitionRange> ranges =
         Stream.concat(
-                epoch.offsets().stream(),
+                epoch.listRelationOffsets().stream(),
                 isPrefix ? status.furtherRanges().stream() : Stream.empty())
             .filter(
                 range ->

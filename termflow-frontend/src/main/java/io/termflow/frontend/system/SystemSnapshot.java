@@ -16,6 +16,7 @@ import io.termflow.protocol.message.MembershipMessage.NodeStatus;
 import io.termflow.protocol.message.MembershipMessage.ViewStatus;
 import io.termflow.protocol.message.ReadMessage.RefusalCount;
 import io.termflow.protocol.message.SinkMessage;
+import io.termflow.protocol.message.SourceMessage;
 import io.termflow.protocol.message.StatusMessage.ClusterProgress;
 import io.termflow.protocol.message.StatusMessage.GetClusterProgress;
 import io.termflow.protocol.message.StatusMessage.GetProcessUsage;
@@ -163,6 +164,11 @@ public final class SystemSnapshot {
     return authority.readsAllData()
         ? cluster.callCoordinator(new SinkMessage.GetSinks(), cancellation).sinks()
         : List.of();
+  }
+
+  /** A source's error can quote its tables' values and name its server. */
+  List<SourceMessage.SourceStatus> getSources() {
+    return authority.readsAllData() ? cluster.getSources(cancellation).sources() : List.of();
   }
 
   BatchSource openKafkaErrors(Relation.Table table) {

@@ -16,7 +16,8 @@ public final class SystemTables {
               KafkaSystemTables.TABLES,
               CatalogTables.TABLES,
               AccessTables.TABLES,
-              SinkSystemTables.TABLES)
+              SinkSystemTables.TABLES,
+              SourceSystemTables.TABLES)
           .flatMap(List::stream)
           .toList();
   private static final List<Relation> RELATIONS =

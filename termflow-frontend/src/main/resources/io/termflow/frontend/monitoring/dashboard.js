@@ -8,6 +8,7 @@ import {formatLink, formatSelectionLink, getParameter} from './navigation.js';
 import {describeSilence, fetchJson} from './requests.js';
 import {renderIncident, renderTimeline} from './resets.js';
 import {renderSinks} from './sinks.js';
+import {renderSources} from './sources.js';
 import {getViewTone, renderViews} from './views.js';
 
 const POLL_INTERVAL_MILLIS = 1000;
@@ -24,6 +25,8 @@ function renderSummary() {
     ['stale', countViews('stale'), 'stale'],
     ['recovering', countViews('recovering'), 'resetting or starting'],
     ['failed', countViews('failed'), 'suspended'],
+    ...overview.sources.length ? [['failed', overview.sources.filter((source) => source.lastError).length,
+      `with an error of ${formatCount(overview.sources.length, 'source')}`]] : [],
     ...overview.sinks.length ? [['failed', overview.sinks.filter((sink) => sink.lastError).length,
       `failing or stopped of ${formatCount(overview.sinks.length, 'sink')}`]] : [],
     ['failed', overview.nodes.filter((node) => node.state === 'DEAD').length,
@@ -66,7 +69,8 @@ function renderPage() {
   if (!overview) return;
   // Elements are reused by index, so the focused one may show another item afterwards.
   const focusedId = document.activeElement.id;
-  [renderSummary, renderLogOutage, renderIncident, renderViews, renderSinks, renderTimeline, renderHosts, renderDetail]
+  [renderSummary, renderLogOutage, renderIncident, renderViews, renderSources, renderSinks, renderTimeline, renderHosts,
+    renderDetail]
       .forEach((render) => render(overview));
   if (focusedId && document.activeElement.id !== focusedId) {
     (getElement(focusedId) ?? getElement('views')).focus({preventScroll: true});

@@ -62,7 +62,20 @@ final class BackupFormatTest {
         List.of(
             new BackupRecord.SavedTable(
                 new Relation.Table(
-                    1, "events", columns, List.of(0), 1, -1, kafka, null, 0, 0, 0, false, null)),
+                    1,
+                    "events",
+                    columns,
+                    List.of(0),
+                    1,
+                    -1,
+                    kafka,
+                    null,
+                    0,
+                    0,
+                    0,
+                    false,
+                    null,
+                    null)),
             new BackupRecord.SavedRows(
                 1,
                 Batch.fromRows(

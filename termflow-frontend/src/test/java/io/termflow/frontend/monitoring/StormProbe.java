@@ -15,6 +15,7 @@ import io.termflow.protocol.message.ReadMessage.RefusalReason;
 import io.termflow.protocol.message.ReadMessage.Refusals;
 import io.termflow.protocol.message.Request;
 import io.termflow.protocol.message.SinkMessage;
+import io.termflow.protocol.message.SourceMessage;
 import io.termflow.protocol.message.StatusMessage.AwaitedExchange;
 import io.termflow.protocol.message.StatusMessage.ClusterHistory;
 import io.termflow.protocol.message.StatusMessage.ClusterProgress;
@@ -30,6 +31,9 @@ import io.termflow.protocol.message.StatusMessage.ViewProgress;
 import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.ClusterVersion;
 import io.termflow.protocol.model.Role;
+import io.termflow.protocol.model.Source;
+import io.termflow.protocol.model.SourceProgress;
+import io.termflow.protocol.model.SourceTask;
 import io.termflow.protocol.model.ViewState;
 import io.termflow.sql.binder.ViewDefinition;
 import java.util.ArrayList;
@@ -58,6 +62,17 @@ final class StormProbe implements ClusterProbe {
   volatile String inputError;
   volatile int firstViewId = 1;
   volatile CompletableFuture<Void> responseGate = CompletableFuture.completedFuture(null);
+
+  @Override
+  public List<SourceMessage.SourceStatus> getSources() {
+    var source = new Source(1, "<b>erp</b>", "postgres", Map.of());
+    return List.of(
+        new SourceMessage.SourceStatus(
+            new SourceTask(source, 1, 0, Map.of(), false, SourceProgress.INITIAL),
+            List.of(),
+            "frontend-0",
+            new SourceMessage.SourceReport(1, 1, true, "no server answers", 4096)));
+  }
 
   @Override
   public List<SinkMessage.SinkStatus> getSinks() {

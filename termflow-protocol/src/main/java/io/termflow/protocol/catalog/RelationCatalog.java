@@ -277,7 +277,9 @@ public final class RelationCatalog {
       case CatalogMessage.SetParallelism(long viewId, _) -> getView(viewId);
       case CatalogMessage.ResetView(long viewId) -> getView(viewId);
       case CatalogMessage.AcceptInputRanges(long viewId, _) -> getView(viewId);
-      case CatalogMessage.SetDraining _, CatalogMessage.Rebalance _ -> {}
+      case CatalogMessage.SetDraining _,
+          CatalogMessage.Rebalance _,
+          CatalogMessage.SourceDefinitionChange _ -> {}
     }
     return Set.of();
   }

@@ -19,6 +19,7 @@ import io.termflow.protocol.model.Password;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.RelationAccess;
 import io.termflow.protocol.model.Sink;
+import io.termflow.protocol.model.Source;
 import io.termflow.protocol.model.ViewSnapshot;
 import io.termflow.protocol.model.ViewState;
 import io.termflow.protocol.model.WorkerEndpoint;
@@ -162,6 +163,29 @@ public sealed interface CatalogMessage extends Message {
   /** Continues the delivery of a stopped sink. */
   @StoredName("ResumeSink")
   record ResumeSink(long logId) implements ChangeLogChange {}
+
+  /** The coordinator stores the sources beside the catalog, so these cannot be staged. */
+  sealed interface SourceDefinitionChange extends CatalogChange {}
+
+  /**
+   * With {@code restoredNumber}, the source is stopped from the start, and its commits follow that
+   * number, as restored epochs require.
+   */
+  @StoredName("CreateSource")
+  record CreateSource(Source source, @Nullable Long restoredNumber)
+      implements SourceDefinitionChange {}
+
+  /** Lets the tables of a restored source be read; each of {@code commits} lists their ranges. */
+  @StoredName("RestoreSourceCommits")
+  record RestoreSourceCommits(long sourceId, List<List<PartitionRange>> commits)
+      implements SourceDefinitionChange {}
+
+  /** Takes new snapshots of what has stopped: of {@code tableId}, or with 0 of any table. */
+  @StoredName("ResumeSource")
+  record ResumeSource(long sourceId, long tableId) implements SourceDefinitionChange {}
+
+  @StoredName("DropSource")
+  record DropSource(long sourceId, boolean isCascade) implements SourceDefinitionChange {}
 
   /** Only the logs of earlier releases contain these; {@link AlterAccess} has replaced them. */
   sealed interface RoleChange extends CatalogChange {}

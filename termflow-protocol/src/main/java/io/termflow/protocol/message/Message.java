@@ -18,6 +18,7 @@ public sealed interface Message
         BackupMessage,
         KafkaMessage,
         SinkMessage,
+        SourceMessage,
         StatusMessage,
         CheckpointMessage {
   Done DONE = new Done();

@@ -109,4 +109,11 @@ public record CommittedEpoch(
     return new CommittedEpoch(
         term, epoch, timeMicros, newOffsets, checkpoints, owners, idleEpochCount);
   }
+
+  /** Returns {@code offsets} without the numbers of {@link SourceCommit}s. */
+  public List<PartitionRange> listRelationOffsets() {
+    return offsets.isEmpty() || !Source.isSourceId(offsets.getLast().relationId())
+        ? offsets
+        : offsets.stream().filter(range -> !Source.isSourceId(range.relationId())).toList();
+  }
 }

@@ -8,8 +8,9 @@ import java.util.Map;
  * to its current end.
  *
  * @param maxOffsets a task reads no further than these, and may end before them over a backlog
- * @param requiredOffsets the epoch ends exactly at these, because its input views do. They take
- *     precedence over {@code maxOffsets}, and include tables that only those views read
+ * @param requiredOffsets the epoch ends exactly at these, because its input views or a {@link
+ *     SourceCommit} do. They take precedence over {@code maxOffsets}, and include tables that only
+ *     those views read
  * @param views the changes of each input view
  * @param workers those of the input epochs' owners and holders that were alive
  * @param partitionCounts by table id, for the tables that may have grown since the deployment

@@ -276,6 +276,7 @@ public sealed interface Relation {
    * @param hasFixedProducers false once the partitions have changed, and in a table of an earlier
    *     release, which also moved producers away from a slow log group
    * @param renameCount the log refuses a write with a lower count than one that a client has used
+   * @param source what the table replicates, or null; see {@link SourceCommit}
    */
   @StoredName("Table")
   record Table(
@@ -291,7 +292,8 @@ public sealed interface Relation {
       @Added int closedPartitionCount,
       @Added long renameCount,
       @Added boolean hasFixedProducers,
-      @Added @Nullable RelationAccess access)
+      @Added @Nullable RelationAccess access,
+      @Added @Nullable ExternalTable source)
       implements Relation {
     /** A table without a comment. */
     public Table(
@@ -315,6 +317,7 @@ public sealed interface Relation {
           0,
           0,
           true,
+          null,
           null);
     }
 
@@ -362,7 +365,8 @@ public sealed interface Relation {
           closedPartitionCount,
           newRenameCount,
           hasFixedProducers,
-          access);
+          access,
+          source);
     }
 
     @Override
@@ -380,7 +384,8 @@ public sealed interface Relation {
           closedPartitionCount,
           renameCount,
           hasFixedProducers,
-          access);
+          access,
+          this.source);
     }
 
     @Override
@@ -398,7 +403,8 @@ public sealed interface Relation {
           closedPartitionCount,
           renameCount,
           hasFixedProducers,
-          newAccess);
+          newAccess,
+          source);
     }
 
     public Table withId(long newId) {
@@ -415,7 +421,8 @@ public sealed interface Relation {
           closedPartitionCount,
           renameCount,
           hasFixedProducers,
-          access);
+          access,
+          source);
     }
 
     public Table withRetention(long millis) {
@@ -432,7 +439,8 @@ public sealed interface Relation {
           closedPartitionCount,
           renameCount,
           hasFixedProducers,
-          access);
+          access,
+          source);
     }
 
     public int getInitialPartitionCount() {
@@ -464,7 +472,8 @@ public sealed interface Relation {
           totalCount - count,
           renameCount,
           hasFixedProducers && count == partitionCount,
-          access);
+          access,
+          source);
     }
 
     /** Returns why the table's connector has stopped, or null. */
@@ -477,7 +486,27 @@ public sealed interface Relation {
           + (otherCount == 0 ? "" : " (termflow.kafka_partitions has " + otherCount + " more)");
     }
 
-    public Table withKafka(@Nullable KafkaSource source) {
+    /** Returns this table as the replica of {@code newSource}. */
+    public Table withSource(
+        ExternalTable newSource, List<ColumnDefinition> newColumns, List<Integer> newKey) {
+      return new Table(
+          id,
+          name,
+          newColumns,
+          newKey,
+          1,
+          -1,
+          null,
+          comment,
+          0,
+          0,
+          renameCount,
+          true,
+          access,
+          newSource);
+    }
+
+    public Table withKafka(@Nullable KafkaSource newKafka) {
       return new Table(
           id,
           name,
@@ -485,13 +514,14 @@ public sealed interface Relation {
           primaryKey,
           partitionCount,
           retentionMillis,
-          source,
+          newKafka,
           comment,
           addedPartitionCount,
           closedPartitionCount,
           renameCount,
           hasFixedProducers,
-          access);
+          access,
+          source);
     }
   }
 

@@ -32,6 +32,8 @@ statement
       whereClause? returning?                                                  # delete
     | 'CREATE' 'TABLE' ifNotExists? qualifiedName
       '(' (tableElement (',' tableElement)*)? ')' ('WITH' optionList)? tableSuffix? # createTable
+    | 'CREATE' 'TABLE' ifNotExists? qualifiedName ('(' tableElement (',' tableElement)* ')')?
+      'FROM' identifier 'TABLE' STRING                                         # createSourceTable
     | 'CREATE' 'TABLE' ifNotExists? qualifiedName 'AS' {refuse("CREATE TABLE AS");} # createTableAs
     | 'CREATE' (replace='OR' 'REPLACE')? 'MATERIALIZED' 'VIEW' ifNotExists? qualifiedName identifierList?
       ('WITH' optionList)? 'AS' query ('WITH' noData='NO'? 'DATA')?            # createView
@@ -48,6 +50,9 @@ statement
       ('SET' optionList | isReset='RESET' optionList?)                           # alterRelation
     | 'ALTER' 'TABLE' ifExists? qualifiedName
       'RESUME' ('PARTITION' partitionNumber=INTEGER 'AT' 'OFFSET' nextOffset=INTEGER)? # resumeTable
+    | 'CREATE' 'SOURCE' ifNotExists? identifier 'WITH' optionList              # createSource
+    | 'ALTER' 'SOURCE' ifExists? identifier 'RESUME'                           # resumeSource
+    | 'DROP' 'SOURCE' ifExists? identifier (cascade='CASCADE' | 'RESTRICT')?   # dropSource
     | 'CREATE' 'SINK' ifNotExists? identifier 'FROM' qualifiedName 'WITH' optionList # createSink
     | 'ALTER' 'SINK' ifExists? identifier 'RESUME'                             # resumeSink
     | 'DROP' 'SINK' ifExists? identifier (',' identifier)* ('CASCADE' | 'RESTRICT')? # dropSinks
@@ -377,7 +382,7 @@ label : identifier | reserved ;
 nonReserved
     : 'ADMIN' | 'CONNECTION' | 'DATABASE' | 'GRANTED' | 'OPTION' | 'OWNED' | 'OWNER' | 'PRIVILEGES' | 'REASSIGN' | 'REVOKE'
     | 'EXTENSION'
-    | 'ADD' | 'CLOSE' | 'COMMENT' | 'CONCURRENTLY' | 'INDEX' | 'RELEASE' | 'RENAME' | 'RESUME' | 'SAVEPOINT' | 'SINK' | 'UNLISTEN'
+    | 'ADD' | 'CLOSE' | 'COMMENT' | 'CONCURRENTLY' | 'INDEX' | 'RELEASE' | 'RENAME' | 'RESUME' | 'SAVEPOINT' | 'SINK' | 'SOURCE' | 'UNLISTEN'
     | 'ABORT' | 'ALTER' | 'AT' | 'BEGIN' | 'BETWEEN' | 'BY' | 'CALL' | 'CASCADE' | 'CHAIN' | 'CHAR'
     | 'CHARACTER' | 'CHARACTERISTICS' | 'COMMIT' | 'COMMITTED' | 'CONFLICT' | 'COPY' | 'CSV' | 'CUBE'
     | 'CURRENT' | 'DATA' | 'DAY' | 'DEALLOCATE' | 'DELETE' | 'DELIMITER' | 'DISCARD' | 'DOUBLE' | 'DROP'

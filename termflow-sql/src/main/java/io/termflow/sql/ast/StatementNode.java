@@ -18,6 +18,10 @@ public sealed interface StatementNode
         StatementNode.CreateSink,
         StatementNode.ResumeSink,
         StatementNode.DropSinks,
+        StatementNode.CreateSource,
+        StatementNode.ResumeSource,
+        StatementNode.DropSource,
+        StatementNode.CreateSourceTable,
         StatementNode.AlterSchema,
         StatementNode.DropIndex,
         StatementNode.Comment,
@@ -37,6 +41,17 @@ public sealed interface StatementNode
 
   record CreateSink(
       String name, boolean isIfNotExists, QualifiedName viewName, List<Option> options)
+      implements StatementNode {}
+
+  record CreateSource(String name, boolean isIfNotExists, List<Option> options)
+      implements StatementNode {}
+
+  record ResumeSource(String name, boolean isIfExists) implements StatementNode {}
+
+  record DropSource(String name, boolean isIfExists, boolean isCascade) implements StatementNode {}
+
+  /** {@code table} has no options, and no columns if they are to be inferred. */
+  record CreateSourceTable(CreateTable table, String sourceName, String externalName)
       implements StatementNode {}
 
   record ResumeSink(String name, boolean isIfExists) implements StatementNode {}

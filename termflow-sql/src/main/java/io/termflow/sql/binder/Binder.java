@@ -103,6 +103,12 @@ public final class Binder {
           new DefinitionBinder(context).bindCreatePlainView(create);
       case StatementNode.AlterRelation alter -> new DefinitionBinder(context).bindAlter(alter);
       case StatementNode.CreateSink create -> SinkBinder.bindCreateSink(context, create);
+      case StatementNode.CreateSource create -> SourceBinder.bindCreateSource(create);
+      case StatementNode.CreateSourceTable create -> SourceBinder.bindCreateTable(context, create);
+      case StatementNode.ResumeSource resume ->
+          new BoundStatement.ResumeSource(resume.name(), resume.isIfExists());
+      case StatementNode.DropSource drop ->
+          new BoundStatement.DropSource(drop.name(), drop.isIfExists(), drop.isCascade());
       case StatementNode.ResumeSink resume ->
           new BoundStatement.ResumeSink(resume.name(), resume.isIfExists());
       case StatementNode.DropSinks drop ->

@@ -144,6 +144,18 @@ public sealed interface BoundStatement {
       implements BoundStatement {}
 
   /** The caller resolves the name. */
+  record CreateSource(
+      String name, boolean isIfNotExists, String connector, Map<String, String> options)
+      implements BoundStatement {}
+
+  record ResumeSource(String name, boolean isIfExists) implements BoundStatement {}
+
+  record DropSource(String name, boolean isIfExists, boolean isCascade) implements BoundStatement {}
+
+  /** The source's connector completes the columns and the key of {@code create}. */
+  record CreateSourceTable(CreateTable create, String sourceName, String externalName)
+      implements BoundStatement {}
+
   record ResumeSink(String name, boolean isIfExists) implements BoundStatement {}
 
   /** The caller resolves the names. */

@@ -48,7 +48,16 @@ final class DefinitionBinder {
     this.context = context;
   }
 
-  BoundStatement bindCreateTable(StatementNode.CreateTable create) {
+  /** For a table whose columns its source determines. */
+  BoundStatement.CreateTable bindTableName(StatementNode.CreateTable create) {
+    RelationAccess access = bindAccess(create.name());
+    String name = bindNewName(access, create.name().getName());
+    return new BoundStatement.CreateTable(
+        new Relation.Table(0, name, List.of(), List.of(), 1, -1).withAccess(access),
+        create.isIfNotExists());
+  }
+
+  BoundStatement.CreateTable bindCreateTable(StatementNode.CreateTable create) {
     RelationAccess access = bindAccess(create.name());
     String name = bindNewName(access, create.name().getName());
     List<String> names = create.columns().stream().map(StatementNode.ColumnNode::name).toList();

@@ -88,7 +88,10 @@ final class KafkaOptions {
         (Relation.Table)
             DefinitionBinder.checkKind(
                 context.getRelation(resume.name()), resume.name(), RelationKind.TABLE);
-    if (table.kafka() == null) {
+    if (table.source() != null && resume.partition() != null) {
+      throw TermflowException.createUnsupported("RESUME PARTITION for the table of a source");
+    }
+    if (table.kafka() == null && table.source() == null) {
       throw new TermflowException(
           SqlState.WRONG_OBJECT_TYPE,
           "table " + Errors.quoteName(resume.name()) + " has no connector to resume");

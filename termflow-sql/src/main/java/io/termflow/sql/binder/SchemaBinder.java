@@ -160,6 +160,13 @@ final class SchemaBinder {
     if (ColumnDefinition.RANDOM_UUID.equals(column.defaultValue())) {
       throw TermflowException.createUnsupported("adding a column with a volatile DEFAULT");
     }
+    if (table.source() != null) {
+      throw new TermflowException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "cannot add a column to table "
+              + quoteName(table.name())
+              + ", whose snapshot lacks its values; create another table from the source");
+    }
     if (table.kafka() != null && column.defaultValue() != null) {
       throw TermflowException.createUnsupported("a column DEFAULT on a Kafka table");
     }
@@ -212,6 +219,10 @@ final class SchemaBinder {
       throw createError(
           SqlState.DUPLICATE_COLUMN,
           describeColumn(relation, rename.newName()) + " already exists");
+    }
+    if (relation instanceof Relation.Table table && table.source() != null) {
+      throw TermflowException.createUnsupported(
+          "renaming " + describeColumn(table, rename.name()) + ", which its source fills by name,");
     }
     if (relation instanceof Relation.Table table
         && table.kafka() != null

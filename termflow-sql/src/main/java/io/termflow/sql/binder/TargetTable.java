@@ -42,6 +42,15 @@ record TargetTable(Relation.Table table, BindContext context) {
               + quoteName(name)
               + ", which reads from Kafka; write to its topic");
     }
+    if (table.source() != null) {
+      throw createError(
+          SqlState.WRONG_OBJECT_TYPE,
+          "cannot change table "
+              + quoteName(name)
+              + ", which replicates "
+              + table.source().name()
+              + " of its source; write to that table");
+    }
     return new TargetTable(table, context);
   }
 

@@ -109,7 +109,31 @@ final class StatementBuilder {
               buildTarget(delete.withClause(), delete.targetTable()),
               expressions.buildWhere(delete.whereClause()),
               buildReturning(delete.returning()));
-      case CreateTableContext create -> buildCreateTable(create);
+      case CreateTableContext create ->
+          buildCreateTable(
+              create.qualifiedName(),
+              create.ifNotExists() != null,
+              create.tableElement(),
+              OptionBuilder.buildOptions(create.optionList()));
+      case PostgresParser.CreateSourceTableContext create ->
+          new StatementNode.CreateSourceTable(
+              buildCreateTable(
+                  create.qualifiedName(),
+                  create.ifNotExists() != null,
+                  create.tableElement(),
+                  List.of()),
+              buildName(create.identifier()),
+              create.STRING().getText());
+      case PostgresParser.CreateSourceContext create ->
+          new StatementNode.CreateSource(
+              buildName(create.identifier()),
+              create.ifNotExists() != null,
+              OptionBuilder.buildOptions(create.optionList()));
+      case PostgresParser.ResumeSourceContext resume ->
+          new StatementNode.ResumeSource(buildName(resume.identifier()), resume.ifExists() != null);
+      case PostgresParser.DropSourceContext drop ->
+          new StatementNode.DropSource(
+              buildName(drop.identifier()), drop.ifExists() != null, drop.cascade != null);
       case CreateViewContext create -> {
         if (create.noData != null) {
           throw TermflowException.createUnsupported("WITH NO DATA");
@@ -332,11 +356,15 @@ final class StatementBuilder {
     return assignments;
   }
 
-  private CreateTable buildCreateTable(CreateTableContext context) {
-    QualifiedName name = buildQualifiedName(context.qualifiedName());
+  private CreateTable buildCreateTable(
+      PostgresParser.QualifiedNameContext nameContext,
+      boolean isIfNotExists,
+      List<TableElementContext> elements,
+      List<StatementNode.Option> options) {
+    QualifiedName name = buildQualifiedName(nameContext);
     List<ColumnNode> columns = new ArrayList<>();
     List<List<String>> keys = new ArrayList<>();
-    for (TableElementContext element : context.tableElement()) {
+    for (TableElementContext element : elements) {
       if (element.typeName() == null) {
         keys.add(buildNames(element.identifierList()));
       } else {
@@ -349,11 +377,7 @@ final class StatementBuilder {
           "multiple primary keys for table \"" + name.getName() + "\" are not allowed");
     }
     return new CreateTable(
-        name,
-        context.ifNotExists() != null,
-        columns,
-        keys.isEmpty() ? List.of() : keys.getFirst(),
-        OptionBuilder.buildOptions(context.optionList()));
+        name, isIfNotExists, columns, keys.isEmpty() ? List.of() : keys.getFirst(), options);
   }
 
   /** Adds a PRIMARY KEY constraint of the column to {@code keys}. */

@@ -1,0 +1,143 @@
+package io.termflow.connector.postgres.source;
+
+import io.termflow.core.TermflowException;
+import java.nio.ByteBuffer;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
+import org.postgresql.replication.LogSequenceNumber;
+import org.postgresql.replication.PGReplicationStream;
+
+/**
+ * Reads a slot on a thread of its own, and decodes the next batch while the session writes the
+ * previous one. It ends when its connection is aborted.
+ */
+final class ChangeStream {
+  /** Each batch costs entries in the log and in the coordinator. */
+  private static final long MIN_BATCH_INTERVAL_NANOS = 25_000_000;
+
+  private static final long IDLE_BATCH_INTERVAL_NANOS = 500_000_000;
+  private static final long IDLE_POLL_NANOS = 10_000_000;
+  private static final int STATUS_INTERVAL_MILLIS = 1000;
+
+  /** With {@code isWhole}, the changes so far are exactly the transactions before {@code lsn}. */
+  record ChangeBatch(List<PgoutputDecoder.TableBatch> tables, long lsn, boolean isWhole) {}
+
+  private final PGReplicationStream stream;
+  private final PgoutputDecoder decoder;
+  private final long maxBatchBytes;
+  private final SynchronousQueue<ChangeBatch> batches = new SynchronousQueue<>();
+  private volatile long confirmedLsn;
+  private volatile @Nullable TermflowException failure;
+  private long lastBatchNanos = System.nanoTime() - IDLE_BATCH_INTERVAL_NANOS;
+
+  /** Whether the latest batch ended within a transaction. */
+  private boolean hasSplitTransaction;
+
+  ChangeStream(
+      Connection replication,
+      String slotName,
+      String publication,
+      PgoutputDecoder decoder,
+      long maxBatchBytes)
+      throws SQLException {
+    this.decoder = decoder;
+    this.maxBatchBytes = maxBatchBytes;
+    confirmedLsn = decoder.getStreamLsn();
+    stream =
+        replication
+            .unwrap(PGConnection.class)
+            .getReplicationAPI()
+            .replicationStream()
+            .logical()
+            .withSlotName(slotName)
+            .withStartPosition(LogSequenceNumber.valueOf(confirmedLsn))
+            .withSlotOption("proto_version", 1)
+            // The driver puts the value between apostrophes, and does not escape it.
+            .withSlotOption(
+                "publication_names", SourceDatabase.quoteIdentifier(publication).replace("'", "''"))
+            .withStatusInterval(STATUS_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)
+            .withAutomaticFlush(false)
+            .start();
+    Thread.ofPlatform().daemon().name("source-stream").start(this::readMessages);
+  }
+
+  /** Returns null if no batch is ready within the interval of the status messages. */
+  @Nullable ChangeBatch takeBatch() throws InterruptedException {
+    if (failure instanceof TermflowException cause) {
+      throw cause;
+    }
+    return batches.poll(STATUS_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  /** Lets PostgreSQL remove its log before {@code lsn}. */
+  void confirmPosition(long lsn) {
+    confirmedLsn = lsn;
+  }
+
+  private void readMessages() {
+    try {
+      while (true) {
+        if (stream.getLastFlushedLSN().asLong() != confirmedLsn) {
+          sendStatus();
+        }
+        ByteBuffer message = stream.readPending();
+        if (message != null) {
+          decoder.decodeMessage(message);
+        } else {
+          // This is the position of the latest commit or keepalive message.
+          decoder.advanceStream(stream.getLastReceiveLSN().asLong());
+        }
+        passBatch();
+        if (message == null && !decoder.isInTransaction() && decoder.getBufferedBytes() == 0) {
+          LockSupport.parkNanos(IDLE_POLL_NANOS);
+        }
+      }
+    } catch (SQLException cause) {
+      failure = SourceDatabase.convertFailure(cause);
+    } catch (InterruptedException | RuntimeException | OutOfMemoryError cause) {
+      failure = TermflowException.from(cause);
+    }
+  }
+
+  private void passBatch() throws SQLException, InterruptedException {
+    boolean isWhole = !decoder.isInTransaction();
+    // Without the first term, a series of large transactions might never end a batch at a commit.
+    if ((isWhole && hasSplitTransaction)
+        || decoder.getBufferedBytes() >= (isWhole ? maxBatchBytes / 2 : maxBatchBytes)) {
+      while (!tryPassBatch(STATUS_INTERVAL_MILLIS)) {
+        sendStatus();
+      }
+    } else if (isWhole
+        && System.nanoTime() - lastBatchNanos
+            >= (decoder.getBufferedBytes() == 0
+                ? IDLE_BATCH_INTERVAL_NANOS
+                : MIN_BATCH_INTERVAL_NANOS)) {
+      tryPassBatch(0);
+    }
+  }
+
+  private boolean tryPassBatch(long timeoutMillis) throws InterruptedException {
+    var batch =
+        new ChangeBatch(decoder.listChanges(), decoder.getStreamLsn(), !decoder.isInTransaction());
+    if (!batches.offer(batch, timeoutMillis, TimeUnit.MILLISECONDS)) {
+      return false;
+    }
+    decoder.clearChanges();
+    hasSplitTransaction = !batch.isWhole();
+    lastBatchNanos = System.nanoTime();
+    return true;
+  }
+
+  private void sendStatus() throws SQLException {
+    LogSequenceNumber lsn = LogSequenceNumber.valueOf(confirmedLsn);
+    stream.setFlushedLSN(lsn);
+    stream.setAppliedLSN(lsn);
+    stream.forceUpdateStatus();
+  }
+}

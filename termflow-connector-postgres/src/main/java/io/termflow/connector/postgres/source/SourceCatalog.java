@@ -1,0 +1,214 @@
+package io.termflow.connector.postgres.source;
+
+import static io.termflow.connector.postgres.source.SourceDatabase.queryRows;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.core.type.DataType;
+import io.termflow.core.type.TypeKind;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** Reads PostgreSQL's catalog. */
+final class SourceCatalog {
+  private static final String SCHEMA_QUERY =
+      """
+      SELECT c.oid::bigint, c.oid::regclass::text, c.relfilenode::bigint, m.membership, k.names,
+        a.attname, a.attnum, a.atttypid::bigint, a.atttypmod, a.xmin::text, a.attgenerated <> '',
+        CASE WHEN a.atttypid < 16384 THEN '{}' ELSE ARRAY(
+          WITH RECURSIVE used(oid) AS (
+            SELECT a.atttypid
+            UNION SELECT greatest(t.typbasetype, t.typelem) FROM pg_type t JOIN used USING (oid))
+          SELECT e.oid || ' ' || e.enumlabel FROM used JOIN pg_enum e ON e.enumtypid = used.oid ORDER BY e.oid) END
+      FROM pg_class c
+      CROSS JOIN LATERAL (
+        SELECT concat_ws(' ', c.relpersistence, (
+          SELECT concat_ws(' ', p.oid, p.xmin, (
+            SELECT string_agg(concat_ws(':', r.oid, n.oid, CASE WHEN n.oid IS NOT NULL THEN d.xmin END,
+                CASE WHEN member.oid <> c.oid THEN i.xmin END), ' ' ORDER BY member.oid)
+            FROM pg_class member
+            LEFT JOIN pg_publication_rel r ON r.prpubid = p.oid AND r.prrelid = member.oid
+            LEFT JOIN pg_publication_namespace n ON n.pnpubid = p.oid AND n.pnnspid = member.relnamespace
+            LEFT JOIN pg_depend d ON d.classid = 'pg_class'::regclass AND d.objid = member.oid
+              AND d.refclassid = 'pg_namespace'::regclass
+            LEFT JOIN pg_inherits i ON i.inhrelid = c.oid AND i.inhseqno = 1
+            WHERE member.oid = ANY (c.oid || ARRAY(SELECT relid::oid FROM pg_partition_ancestors(c.oid)))
+              AND (r.oid IS NOT NULL OR n.oid IS NOT NULL OR p.pubviaroot)))
+          FROM pg_publication p WHERE p.pubname = ?)) OFFSET 0) m(membership)
+      CROSS JOIN LATERAL (
+        SELECT ARRAY(
+          SELECT part.attname::text
+          FROM pg_index x, unnest(x.indkey::int2[]) WITH ORDINALITY u(number, position), pg_attribute part
+          WHERE x.indrelid = c.oid AND x.indimmediate AND x.indisvalid AND u.position <= x.indnkeyatts
+            AND CASE c.relreplident WHEN 'i' THEN x.indisreplident WHEN 'n' THEN false ELSE x.indisprimary END
+            AND part.attrelid = c.oid AND part.attnum = u.number
+          ORDER BY u.position) OFFSET 0) k(names)
+      JOIN pg_attribute a ON a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped
+      WHERE c.oid = ANY (?::bigint[]::oid[]) ORDER BY c.oid, a.attnum""";
+
+  private final Connection connection;
+  private final String publication;
+
+  SourceCatalog(Connection connection, String publication) {
+    this.connection = connection;
+    this.publication = publication;
+  }
+
+  /** Throws unless the publication exists, and has every kind of change. */
+  void checkPublication() throws SQLException {
+    List<Boolean> rows =
+        queryRows(
+            connection,
+            "SELECT pubinsert AND pubupdate AND pubdelete AND pubtruncate FROM pg_publication WHERE pubname = ?",
+            row -> row.getBoolean(1),
+            publication);
+    if (rows.isEmpty()) {
+      throw new SourceStoppedException("publication \"" + publication + "\" does not exist");
+    } else if (!rows.getFirst()) {
+      throw new SourceStoppedException(
+          "publication \"" + publication + "\" must publish insert, update, delete and truncate");
+    }
+  }
+
+  /** Returns the schemas by oid. A dropped table has none. */
+  Map<Long, ExternalSchema> readSchemas(Collection<Long> oids) throws SQLException {
+    Map<Long, ExternalSchema> schemas = new HashMap<>();
+    queryRows(
+        connection,
+        SCHEMA_QUERY,
+        row -> {
+          ExternalSchema schema = schemas.get(row.getLong(1));
+          if (schema == null) {
+            schema =
+                new ExternalSchema(
+                    row.getLong(1),
+                    row.getString(2),
+                    row.getLong(3),
+                    row.getString(4),
+                    new ArrayList<>(),
+                    readTexts(row, 5));
+            schemas.put(schema.oid(), schema);
+          }
+          return schema
+              .columns()
+              .add(
+                  new ExternalSchema.Column(
+                      row.getString(6),
+                      row.getInt(7),
+                      row.getLong(8),
+                      row.getInt(9),
+                      row.getString(10),
+                      row.getBoolean(11),
+                      readTexts(row, 12)));
+        },
+        publication,
+        oids.stream().map(String::valueOf).collect(Collectors.joining(",", "{", "}")));
+    return schemas;
+  }
+
+  private static List<String> readTexts(ResultSet row, int column) throws SQLException {
+    return List.of((String[]) row.getArray(column).getArray());
+  }
+
+  /**
+   * Returns the schema of a table whose rows and changes the publication has all, with only the
+   * published columns. A name without a schema is in {@code public}.
+   */
+  ExternalSchema readPublishedTable(String name) throws SQLException {
+    record Found(
+        long oid,
+        String kind,
+        boolean hasFullIdentity,
+        boolean isPublished,
+        boolean hasFilter,
+        List<String> columnNames) {}
+    List<Found> rows =
+        queryRows(
+            connection,
+            """
+        SELECT c.oid::bigint, c.relkind, c.relreplident = 'f', t.tablename IS NOT NULL, t.rowfilter IS NOT NULL,
+              coalesce(t.attnames::text[], '{}')
+        FROM parse_ident(?) given(parts), pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+        LEFT JOIN pg_publication_tables t ON t.pubname = ? AND t.schemaname = n.nspname AND t.tablename = c.relname
+        WHERE parts IN (ARRAY[n.nspname, c.relname]::text[], CASE WHEN n.nspname = 'public' THEN ARRAY[c.relname::text] END)""",
+            row ->
+                new Found(
+                    row.getLong(1),
+                    row.getString(2),
+                    row.getBoolean(3),
+                    row.getBoolean(4),
+                    row.getBoolean(5),
+                    readTexts(row, 6)),
+            name,
+            publication);
+    ExternalSchema schema =
+        rows.isEmpty()
+            ? null
+            : readSchemas(List.of(rows.getFirst().oid())).get(rows.getFirst().oid());
+    if (schema == null) {
+      throw new TermflowException(
+          SqlState.UNDEFINED_TABLE, "table " + name + " does not exist in PostgreSQL");
+    }
+    Found found = rows.getFirst();
+    if (found.kind().equals("p")) {
+      throw new TermflowException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "%s is partitioned, and PostgreSQL publishes no rows when a partition is attached, detached or dropped; replicate its partitions, and combine them with UNION ALL"
+              .formatted(schema.name()));
+    } else if (!found.isPublished()) {
+      throw new TableStoppedException(
+          schema.name() + " is not in publication \"" + publication + "\"");
+    } else if (found.hasFilter()) {
+      throw new TermflowException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "the publication has a row filter for "
+              + schema.name()
+              + "; filter the rows in a view instead");
+    } else if (schema.keyNames().isEmpty() && found.hasFullIdentity()) {
+      throw new TermflowException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          schema.name()
+              + " has REPLICA IDENTITY FULL, so it needs a primary key that is not deferrable; add one, or set REPLICA IDENTITY USING INDEX");
+    }
+    return new ExternalSchema(
+        schema.oid(),
+        schema.name(),
+        schema.fileNode(),
+        schema.membership(),
+        schema.columns().stream()
+            .filter(column -> !column.isGenerated() && found.columnNames().contains(column.name()))
+            .toList(),
+        schema.keyNames());
+  }
+
+  /** Returns the type that stores the column's values. A type that is unknown here becomes text. */
+  DataType inferType(ExternalSchema.Column column) throws SQLException {
+    return inferType(column.typeOid(), column.typeModifier());
+  }
+
+  private DataType inferType(long typeOid, int modifier) throws SQLException {
+    for (TypeKind kind : TypeKind.values()) {
+      if (kind.getOid() == typeOid) {
+        DataType type = DataType.fromModifier(kind, modifier);
+        return ColumnMapping.hasSupportedModifier(type) ? type : DataType.of(kind);
+      }
+    }
+    record BaseType(long oid, int modifier) {}
+    List<BaseType> domain =
+        queryRows(
+            connection,
+            "SELECT typbasetype::bigint, typtypmod FROM pg_type WHERE oid = ?::bigint::oid AND typtype = 'd'",
+            row -> new BaseType(row.getLong(1), row.getInt(2)),
+            typeOid);
+    return domain.isEmpty()
+        ? DataType.TEXT
+        : inferType(domain.getFirst().oid(), domain.getFirst().modifier());
+  }
+}
