@@ -2,6 +2,9 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
+import psycopg
+import pytest
+
 from harness import wait_until
 from sources.database import TIMEOUT_SECONDS, Replication
 
@@ -74,6 +77,10 @@ def test_omitted_values_and_key_changes(replication: Replication) -> None:
         CREATE UNIQUE INDEX by_n ON by_index (n) INCLUDE (id); ALTER TABLE by_index REPLICA IDENTITY USING INDEX by_n;
         ALTER TABLE by_row REPLICA IDENTITY FULL""")
     replication.create_source(*names)
+    replication.run_sql("""
+        DROP TABLE by_key;
+        CREATE TABLE by_key (id int, part numeric, n int, body text NOT NULL, tags text[]) FROM pg TABLE 'by_key'""")
+    replication.wait_until_equal("SELECT count(*) FROM by_key")
     for statements in (
         "UPDATE {0} SET n = n + 10",
         "UPDATE {0} SET id = id + 100 WHERE id < 3",
@@ -215,3 +222,20 @@ def test_tables_go_on_while_a_snapshot_fails(replication: Replication) -> None:
     server.run_sql("SELECT pg_drop_replication_slot('filler_2')")
     replication.wait_for_source("state = 'RUNNING'")
     assert replication.run_sql("TABLE b") == [(1,)]
+
+
+def test_block_reads_one_commit(replication: Replication, connection: psycopg.Connection) -> None:
+    server = replication.server
+    server.run_sql("""
+        CREATE TABLE a (id int PRIMARY KEY, n int); CREATE TABLE b (LIKE a INCLUDING ALL);
+        INSERT INTO a VALUES (1, 100); INSERT INTO b VALUES (1, 0)""")
+    replication.create_source("a", "b")
+    connection.execute("BEGIN")
+    assert connection.execute("SELECT n FROM a").fetchall() == [(100,)]
+    server.run_sql("UPDATE a SET n = 90; UPDATE b SET n = 10")
+    replication.run_sql("CREATE TABLE c FROM pg TABLE 'b'")
+    replication.wait_for_rows("SELECT n FROM c", [(10,)])
+    assert connection.execute("SELECT n FROM b WHERE id = 1").fetchall() == [(0,)]
+    assert connection.execute("SELECT a.n, b.n FROM a, b").fetchall() == [(100, 0)]
+    with pytest.raises(psycopg.errors.SerializationFailure):
+        connection.execute("TABLE c")

@@ -30,7 +30,8 @@ def wait_for_page(url: str, expected_text: str) -> str:
 def test_refused_definitions(replication: Replication, connection: psycopg.Connection) -> None:
     server = replication.server
     server.run_sql("""
-        CREATE TABLE t (id int PRIMARY KEY, price numeric(8,3), seen timestamptz); CREATE TABLE keyless (id int);
+        CREATE TABLE t (id int PRIMARY KEY, price numeric(8,3), seen timestamptz, note text);
+        CREATE TABLE keyless (id int);
         CREATE TABLE deferred (id int PRIMARY KEY DEFERRABLE); CREATE TABLE filtered (id int PRIMARY KEY);
         CREATE TABLE unpublished (id int PRIMARY KEY); CREATE ROLE plain LOGIN;
         ALTER TABLE keyless REPLICA IDENTITY FULL; ALTER TABLE deferred REPLICA IDENTITY FULL;
@@ -55,6 +56,7 @@ def test_refused_definitions(replication: Replication, connection: psycopg.Conne
         ("CREATE TABLE u (id int, other int) FROM pg TABLE 't'", "42703", "other"),
         ("CREATE TABLE u (id int, price numeric(8,2)) FROM pg TABLE 't'", "42804", "price"),
         ("CREATE TABLE u (id int, seen timestamp) FROM pg TABLE 't'", "42804", "seen"),
+        ("CREATE TABLE u (id int, note varchar(3)) FROM pg TABLE 't'", "42804", "note"),
         ("CREATE TABLE u (price numeric) FROM pg TABLE 't'", "42P16", "(id)"),
         ("CREATE TABLE u (id int, price numeric PRIMARY KEY) FROM pg TABLE 't'", "42P16", "(id)"),
         ("CREATE TABLE t FROM pg TABLE 't'", "42P07", "already exists"),

@@ -9,12 +9,13 @@ from harness import wait_until
 from sources.database import TIMEOUT_SECONDS, Replication
 
 VIEWS = ("of_a", "joined", "layered")
+SWAP_NAMES = "ALTER TABLE a RENAME n TO k; ALTER TABLE a RENAME o TO n; ALTER TABLE a RENAME k TO o"
 
 
 def create_views(replication: Replication) -> None:
     replication.server.run_sql("""
         CREATE TYPE mood AS ENUM ('calm');
-        CREATE TABLE a (id int PRIMARY KEY, n int, m mood DEFAULT 'calm', x numeric);
+        CREATE TABLE a (id int PRIMARY KEY, n int, m mood DEFAULT 'calm', x numeric, o int DEFAULT 0);
         CREATE TABLE b (id int PRIMARY KEY, n int); INSERT INTO a VALUES (1, 1); INSERT INTO b VALUES (1, 1)""")
     replication.create_source("a", "b")
     replication.run_sql("""
@@ -45,6 +46,7 @@ def check_views_follow(replication: Replication) -> None:
         ("ALTER TABLE a ALTER n TYPE bigint", "type", ""),
         ("ALTER TABLE a DROP n; ALTER TABLE a ADD n int DEFAULT 5", "dropped", ""),
         ("ALTER TABLE a RENAME n TO k; UPDATE a SET k = 7", "renamed", "ALTER TABLE a RENAME k TO n"),
+        (f"{SWAP_NAMES}; UPDATE a SET n = 7; {SWAP_NAMES}", "renamed", ""),
         ("ALTER TYPE mood RENAME VALUE 'calm' TO 'glad'", "enum", ""),
         ("ALTER TABLE a DROP CONSTRAINT a_pkey", "primary key", "ALTER TABLE a ADD PRIMARY KEY (id)"),
         ("ALTER PUBLICATION p DROP TABLE a; UPDATE a SET n = 9; ALTER PUBLICATION p ADD TABLE a", "publication", ""),
@@ -55,7 +57,7 @@ def check_views_follow(replication: Replication) -> None:
             "ALTER TABLE c RENAME TO a; ALTER PUBLICATION p ADD TABLE a",
         ),
     ],
-    ids=["rewrite", "type", "column", "name", "enum", "key", "publication", "value", "table"],
+    ids=["rewrite", "type", "column", "name", "swap", "enum", "key", "publication", "value", "table"],
 )
 def test_table_stops_alone(replication: Replication, change: str, cause: str, repair: str) -> None:
     create_views(replication)

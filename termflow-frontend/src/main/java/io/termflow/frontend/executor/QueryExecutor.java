@@ -483,9 +483,19 @@ final class QueryExecutor {
     return visible.concatenate(BatchSource.fromBatches(writes.getAppendedRows()).applyScan(scan));
   }
 
-  /** A query reads all of its tables of one source at the same commit. */
+  /**
+   * A query or block reads all tables of one source at the same commit. {@code tableRanges} has the
+   * source's id once that is chosen.
+   */
   private void addSourceRanges(
       long sourceId, Relation.Table table, Map<Long, List<PartitionRange>> tableRanges) {
+    if (tableRanges.containsKey(sourceId)) {
+      throw new TermflowException(
+          SqlState.SERIALIZATION_FAILURE,
+          "table \""
+              + table.name()
+              + "\" was stopped or had no snapshot at the commit of its source that this transaction block reads");
+    }
     List<Relation> relations = new ArrayList<>(execution.getRelations());
     execution.getRelations().stream()
         .filter(
@@ -514,7 +524,8 @@ final class QueryExecutor {
             sourceId,
             tables,
             error -> session.client.sendWarning(SqlState.WARNING, error));
-    tables.forEach(other -> tableRanges.put(other.id(), commit.selectRanges(List.of(other.id()))));
+    tableRanges.put(sourceId, List.of());
+    commit.ranges().forEach(range -> tableRanges.put(range.relationId(), List.of(range)));
   }
 
   /** The log reports a dropped table like one that was never written, so the catalog decides. */

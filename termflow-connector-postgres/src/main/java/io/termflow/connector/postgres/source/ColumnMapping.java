@@ -117,7 +117,12 @@ final class ColumnMapping {
     if (from.equals(to)) {
       return true;
     } else if (to.kind() == TypeKind.TEXT || to.kind() == TypeKind.VARCHAR) {
-      return from.kind() != TypeKind.CHAR;
+      // A length limit removes trailing spaces without an error.
+      return from.kind() != TypeKind.CHAR
+          && (to.precision() < 0
+              || (from.kind() == TypeKind.VARCHAR
+                  && from.precision() >= 0
+                  && from.precision() <= to.precision()));
     } else if (INTEGER_KINDS.contains(from.kind())) {
       return INTEGER_KINDS.contains(to.kind()) || to.kind() == TypeKind.NUMERIC;
     } else if (from.kind() != to.kind()) {

@@ -43,6 +43,7 @@ record RelationMessage(long oid, List<Column> columns) {
 
   /** Returns the position in {@code table} of each column, or -1. */
   int[] mapColumns(Relation.Table table, ExternalSchema schema) {
+    int previousIndex = -1;
     for (ExternalSchema.Column expected : schema.columns()) {
       String subject = "column \"" + expected.name() + "\" of " + schema.name();
       Column sent =
@@ -50,6 +51,11 @@ record RelationMessage(long oid, List<Column> columns) {
               .filter(column -> column.name().equals(expected.name()))
               .findFirst()
               .orElseThrow(() -> new TableStoppedException(subject + " was dropped or renamed"));
+      // Columns never change their order, unless they have exchanged their names.
+      if (columns.indexOf(sent) < previousIndex) {
+        throw new TableStoppedException(subject + " was dropped or renamed");
+      }
+      previousIndex = columns.indexOf(sent);
       if (sent.typeOid() != expected.typeOid() || sent.typeModifier() != expected.typeModifier()) {
         throw new TableStoppedException(subject + " has changed its type");
       } else if (!sent.isIdentity() && schema.keyNames().contains(sent.name())) {

@@ -235,8 +235,11 @@ final class TableChanges {
         byte[] text = row[position];
         if (text == null && column.isNotNull() && !isIgnored) {
           throw CopyDecoder.createNotNullViolation(table.name(), column.name());
-        } else if (isIgnored || text == null || text == UNCHANGED) {
+        } else if (isIgnored || text == null) {
           values.appendNull();
+        } else if (text == UNCHANGED) {
+          // The log keeps the stored value, but checks NOT NULL on this one.
+          values.appendValue(column.type().isLong() ? Value.of(0) : Value.of(UNCHANGED));
         } else {
           format.parseText(text, 0, text.length, values);
         }
