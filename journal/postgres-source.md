@@ -28,9 +28,17 @@ identical relation message, or none. Each commit therefore compares the catalog 
 with the table's file node, and the ids of the publication's rows. The check cannot tell where in the stream the change was, so the table stays at the
 previous commit.
 
+## Rate
+
+At 100,000 updates/s on a million rows, the log's earlier index of keyed tables was the limit: 1.37 cores, 89,000 changes/s and a growing backlog. With the
+paged index and the same source code, the log took 0.28 cores, and the p99 age of a view was 424 ms. Each figure is one run.
+
 ## Wrong guesses
 
 - `FLUSH` hung on a view that joins a stopped table with a running view. Limiting the tables' offsets was not enough, because it also waited for the running view's epoch.
 - A test expected a numeric of 51 digits to stop its table. Termflow stores it exactly; NaN is what it cannot store.
 - Reading the slot through a raw `CopyDual` would show keepalive messages. But only pgJDBC's replication API removes the driver's one-second pause between
   checks of a socket without available bytes, so the stream uses that API, and a second connection finds a dead server.
+- A view that only waited for the first epochs of its inputs was suspended whenever its source was stopped, which failed one restore in three.
+- A transaction block pinned each table at its first use, so it could mix commits. It now pins the whole commit.
+- The placeholder for an omitted TOAST value was NULL, but the log checks NOT NULL on the excluded row of an upsert too.
