@@ -123,6 +123,19 @@ def test_widened_column_keeps_later_values(cluster: LocalCluster, postgres: psyc
     assert read_target(sink, postgres) == [(1, 1), (2, 0.125)]
 
 
+@pytest.mark.parametrize("statement", ["DELETE FROM t", "UPDATE t SET amount = 2"])
+def test_missing_row_stops_the_sink(cluster: LocalCluster, postgres: psycopg.Connection, statement: str) -> None:
+    create_view(cluster, "SELECT id / 10.0 AS id, amount FROM t")
+    postgres.execute("CREATE TABLE target (id numeric(5) PRIMARY KEY, amount int)")
+    run_epochs(cluster, "INSERT INTO t VALUES (12, 1)")
+    sink = create_sink(cluster, postgres)
+    sink.wait_for_delivery()
+    postgres.execute("ALTER TABLE target ALTER id TYPE numeric")
+    run_epochs(cluster, statement)
+    assert "has 0 of the 1 rows" in sink.wait_for_stop()
+    assert postgres.execute("TABLE target").fetchall() == [(1, 1)]
+
+
 def test_sink_waits_for_a_suitable_table(cluster: LocalCluster, postgres: psycopg.Connection) -> None:
     create_view(cluster)
     run_epochs(cluster, "INSERT INTO t VALUES (1, 1)")

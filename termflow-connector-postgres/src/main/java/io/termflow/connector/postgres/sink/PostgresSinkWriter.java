@@ -65,14 +65,21 @@ final class PostgresSinkWriter implements SinkWriter {
     for (RowGroup group : groups) {
       switch (group.operation) {
         case DELETE ->
-            session.executeStatement(
-                "DELETE FROM %s t USING %s s WHERE s.group_id = %s AND %s"
-                    .formatted(target.name(), StagingTable.NAME, group.id, formatMatch(group)));
+            checkFoundRows(
+                group,
+                session.executeStatement(
+                    "DELETE FROM %s t USING %s s WHERE s.group_id = %s AND %s"
+                        .formatted(
+                            target.name(), StagingTable.NAME, group.id, formatMatch(group))));
         case UPSERT -> {
           long rowCount = updateRows(group);
-          rowCount += rowCount < group.rowCount ? insertRows(group, true) : 0;
           if (origin.isSnapshot()) {
-            checkRowCount(group, rowCount);
+            checkRowCount(
+                group, rowCount + (rowCount < group.rowCount ? insertRows(group, true) : 0));
+          } else if (!sink.hasSnapshot() && rowCount < group.rowCount) {
+            insertRows(group, true);
+          } else {
+            checkFoundRows(group, rowCount);
           }
         }
         // A unique index does not compare keys that have a NULL.
@@ -148,6 +155,15 @@ final class PostgresSinkWriter implements SinkWriter {
                     + target.columnNames().get(index)
                     + (group.nullColumns.get(index) ? " IS NULL" : " = s.c" + index))
         .collect(joining(" AND "));
+  }
+
+  /** After a snapshot, the table has every row that the view updates or deletes. */
+  private void checkFoundRows(RowGroup group, long rowCount) {
+    if (sink.hasSnapshot() && rowCount != group.rowCount) {
+      throw new SinkStoppedException(
+          "the target table %s has %s of the %s rows that the view changes, as after another program's DELETE, a trigger that skips rows, or a change of a type that had rounded keys; drop the sink and create it again"
+              .formatted(target.name(), rowCount, group.rowCount));
+    }
   }
 
   private void checkRowCount(RowGroup group, long rowCount) {
