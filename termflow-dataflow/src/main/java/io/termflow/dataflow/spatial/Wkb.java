@@ -9,10 +9,7 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 
-/**
- * PostGIS's extended well-known binary. Values are stored in its little-endian form. JTS's reader
- * repairs open rings and recurses without a limit, so it cannot check input.
- */
+/** PostGIS's extended well-known binary. Values are stored in its little-endian form. */
 public final class Wkb {
   private static final int SRID_FLAG = 0x2000_0000;
   private static final int DIMENSION_FLAGS = 0xC000_0000;
