@@ -99,6 +99,7 @@ attempts. Its figures are those of the code at that time. [docs/](../docs) descr
 ## The frontend
 
 - [Frontend threads and reads](frontend-threads-and-reads.md)
+- [Ordered indexes on views](indexes-on-views.md)
 - [Epoch leases and the result cache](epoch-leases-and-result-cache.md)
 - [COPY by column, and pipelined INSERTs](copy-and-pipelined-inserts.md)
 - [Writes inside transaction blocks](writes-inside-transaction-blocks.md)
