@@ -72,7 +72,7 @@ frontends; PostgreSQL 15 had no replica, and 8 GB of shared buffers. One run eac
 | First write after SIGKILL of the leader | 0.59 s | | 1.5 s |
 | First write after a restart of all nodes, 12 million upserts after the checkpoint | 24 s | | |
 
-The index took 2.3 GB, and each log server 6.4 GB. The leader executed statements 80% of the time, at 2.9 µs per row: 37% in the batched search, and 26% in applying the changes.
+The 43 s of upserts had no checkpoint and no compaction, so a longer run would be slower. The index took 2.3 GB, and each log server 6.4 GB. The leader executed statements 80% of the time, at 2.9 µs per row: 37% in the batched search, and 26% in applying the changes.
 The guess that one thread would reach 2 µs was wrong. ZGC's heap had no huge pages on this kernel, so most cache misses probably miss the TLB too.
 
 Each change by itself, as ns per upsert in `KeyedTable.executeStatement`, on 8 million rows and four cores of a busy machine:

@@ -1,5 +1,6 @@
 package io.termflow.log.index;
 
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -21,7 +22,9 @@ import java.util.NavigableSet;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -84,6 +87,31 @@ class RowTreeTest {
     file.finishCheckpoint(file.beginCheckpoint());
     tree.getNodes().discardNodes();
     assertEquals(0, budget.getUsedBytes());
+  }
+
+  @Test
+  void parallelSearchLocatesEveryRowOfALargeTree() {
+    var key = new Relation.ColumnDefinition("id", DataType.BIGINT, true, null);
+    var table = new Relation.Table(1, "t", List.of(key), List.of(0), 1, -1);
+    var codec = new RowCodec(table);
+    var cache = new PageCache(budget, LogLimits.createDefault(1 << 30));
+    var file = new PageFile(disk, "pages/1", new BitSet(), 1, _ -> {});
+    var order = new KeyOrder(KeyColumn.listColumns(table));
+    var tree = new RowTree(order, new NodeStore(cache, file, new ReentrantLock(), null), 0);
+    LongFunction<RowChange> createProbe =
+        id -> order.createProbe(codec.packRow(new Value[] {Value.of(id)}));
+    for (long id = 0; id < 1_100_000; id++) {
+      RowChange probe = createProbe.apply(id);
+      tree.putRow(probe, probe.getKey());
+    }
+    List<RowChange> probes = random.longs(5_000, 0, 1_100_000).mapToObj(createProbe).toList();
+    List<RowChange> visited = new ArrayList<>();
+    tree.visitRows(probes, visited::add);
+    assertEquals(probes, visited);
+    for (RowChange probe : probes) {
+      assertArrayEquals(
+          probe.getKey(), Page.copyRowOrKey(requireNonNull(probe.leaf).page, probe.entryIndex));
+    }
   }
 
   private static void changeRow(
