@@ -3,8 +3,10 @@ package io.termflow.log;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Value;
 import io.termflow.logclient.EncodedBatches;
@@ -58,26 +60,24 @@ class IndexRecoveryTest {
   @Test
   void restartNeedsNoRowBeforeTheCheckpoint() {
     log = new SimulatedLog(1, 1);
-    storeTable(1);
-    log.insertRows(SimulatedLog.createTable(2, 1, false, -1), 0, 200_000);
-    log.cluster.runFor(5_000);
+    List<String> rowFiles = storeUncachedTable();
     log.servers.getFirst().losePower();
-    overwriteRows(log.servers.getFirst().getDisk());
+    damageFiles(log.servers.getFirst().getDisk(), rowFiles);
     log.restartAfterPowerLoss();
     assertIndex(1);
     log.await(storeRows(0, 10, 2));
+    assertLogIsUnreadable();
   }
 
   @Test
   void newLeaderNeedsNoRowThatItHasFollowed() {
     log = new SimulatedLog(1, 3);
-    storeTable(1);
-    log.insertRows(SimulatedLog.createTable(2, 1, false, -1), 0, 200_000);
-    log.cluster.runFor(1_000);
-    log.servers.forEach(server -> overwriteRows(server.getDisk()));
+    List<String> rowFiles = storeUncachedTable();
+    log.servers.forEach(server -> damageFiles(server.getDisk(), rowFiles));
     log.findLeader().killProcess();
     log.await(storeRows(0, 1, 1));
     assertIndex(1);
+    assertLogIsUnreadable();
   }
 
   @ParameterizedTest
@@ -201,12 +201,31 @@ class IndexRecoveryTest {
     }
   }
 
-  /** Damages the first block of the table, without which no index can be built. */
-  private static void overwriteRows(SimulatedDisk disk) {
-    try (Disk.File file = disk.openFile("rows/" + disk.listFiles("rows").getFirst())) {
-      file.write(100, new byte[] {1, 2, 3, 4, 5, 6, 7, 8}, 0, 8);
-      file.sync();
+  /** Returns the row files of the table, whose blocks another table has evicted from the cache. */
+  private List<String> storeUncachedTable() {
+    storeTable(1);
+    List<String> rowFiles = log.findLeader().getDisk().listFiles("rows");
+    log.cluster.runFor(1_000);
+    // Small statements also cause snapshots, so that no restart replays the table's entries.
+    for (int count = 0; count < 500; count++) {
+      log.insertRows(SimulatedLog.createTable(2, 1, false, -1), 0, 700);
     }
+    log.cluster.runFor(5_000);
+    return rowFiles;
+  }
+
+  /** Damages the first block of each file, without which no index can be built. */
+  private static void damageFiles(SimulatedDisk disk, List<String> rowFiles) {
+    for (String name : rowFiles) {
+      try (Disk.File file = disk.openFile("rows/" + name)) {
+        file.write(100, new byte[] {(byte) ~file.read(100, 1)[0]}, 0, 1);
+        file.sync();
+      }
+    }
+  }
+
+  private void assertLogIsUnreadable() {
+    assertThrows(TermflowException.class, () -> log.fetchPartition(TABLE, 0));
   }
 
   private void storeTable(long amount) {

@@ -3,8 +3,11 @@ package io.termflow.log.index;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Value;
 import io.termflow.core.budget.Budget;
 import io.termflow.core.type.DataType;
@@ -112,6 +115,21 @@ class RowTreeTest {
       assertArrayEquals(
           probe.getKey(), Page.copyRowOrKey(requireNonNull(probe.leaf).page, probe.entryIndex));
     }
+  }
+
+  @Test
+  void refusesAnotherIntactPageAtTheSameAddress() {
+    var file = new PageFile(disk, "pages/1", new BitSet(), 1, _ -> {});
+    PageAddress older = file.allocatePage(100);
+    file.writePage(older, new byte[100]);
+    file.releasePage(older);
+    file.finishCheckpoint(file.beginCheckpoint());
+    PageAddress newer = file.allocatePage(100);
+    assertEquals(older.firstBlock(), newer.firstBlock());
+    file.writePage(newer, new byte[100]);
+    assertEquals(100, file.readPage(newer).length);
+    var failure = assertThrows(TermflowException.class, () -> file.readPage(older));
+    assertEquals(SqlState.DATA_CORRUPTED, failure.getSqlState());
   }
 
   private static void changeRow(
