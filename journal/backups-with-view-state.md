@@ -18,6 +18,10 @@ an ordinary view in a reset, so rescaling, rebuilding and views on views needed 
 | Object boundaries | Fixed offsets; chosen by each frame's checksum | By checksum, which serves rows, changes and chunks alike. The frontend aligns batches at multiples of 8,192 offsets, because the log's blocks differ between replicas |
 | Concurrent backups | A lock object; a conditional write of the manifest, with a generation in each object's name | The latter, because a lock that a killed command leaves needs a timeout |
 
+**Measured.** One run each on 4 shared cores, with 405 MB: the first backup ran at 67 MB/s and the restore at 63 MB/s, about a fifth of the disk's 350 MB/s.
+The backup's CPU time was 4.1 s in the frontend, 4.0 s in the command and 1.9 s in the log server. After a restart of the cluster, a repeated backup wrote 688 bytes.
+Left to try: reading partitions in parallel, and sending the log's blocks without decoding them. The staleness of views during a backup at the full load was not measured.
+
 Sinks are still restored as stopped: their target can have epochs from after the backup, and nothing in the backup shows that.
 
 **What failed.** `weed server` creates sockets in `/tmp` that are named by port, which concurrent tests would share, and `weed filer -s3` never
