@@ -245,3 +245,21 @@ def test_two_suspended_inputs_are_replaced_in_one_block(connection):
         for name, function in (("total", "sum"), ("top", "max")):
             connection.execute("CREATE OR REPLACE MATERIALIZED " + query.format(name, function, "nullif(hours, 0)"))
     assert connection.execute("TABLE speeds").fetchall() == [(60, 50)]
+
+
+def test_unchanged_definition_accepts_the_ranges_of_an_upgraded_view(start_cluster, second_release):
+    cluster = start_cluster(workers=1, release=second_release)
+    with cluster.connect() as connection:
+        create_tables(connection)
+        connection.execute("CREATE MATERIALIZED VIEW older AS SELECT count(*) AS total FROM pings")
+        connection.execute("INSERT INTO pings (step) VALUES (1)")
+        remove_rows(connection, "pings")
+        connection.execute("CREATE MATERIALIZED VIEW newer AS SELECT count(*) FROM pings")
+        connection.execute("CREATE MATERIALIZED VIEW joined AS SELECT * FROM older, newer")
+    cluster.restart()
+    statement = "CREATE OR REPLACE MATERIALIZED VIEW joined {} AS SELECT * FROM older, newer"
+    for refused in ("TABLE joined", statement.format("")):
+        with pytest.raises(REFUSED, match="no common prefix"):
+            cluster.run_sql(refused)
+    cluster.run_sql(statement.format("WITH (allow_removed_rows = true)"))
+    assert cluster.run_sql("TABLE joined") == [(1, 0)]
