@@ -31,9 +31,8 @@ statement
     | withClause? 'DELETE' 'FROM' targetTable ('USING' {refuse("DELETE ... USING");})?
       whereClause? returning?                                                  # delete
     | 'CREATE' 'TABLE' ifNotExists? qualifiedName
-      '(' (tableElement (',' tableElement)*)? ')' ('WITH' optionList)? tableSuffix? # createTable
-    | 'CREATE' 'TABLE' ifNotExists? qualifiedName ('(' tableElement (',' tableElement)* ')')?
-      'FROM' identifier 'TABLE' STRING                                         # createSourceTable
+      ('(' (tableElement (',' tableElement)*)? ')' (externalTable | ('WITH' optionList)? tableSuffix?)
+      | externalTable)                                                         # createTable
     | 'CREATE' 'TABLE' ifNotExists? qualifiedName 'AS' {refuse("CREATE TABLE AS");} # createTableAs
     | 'CREATE' (replace='OR' 'REPLACE')? 'MATERIALIZED' 'VIEW' ifNotExists? qualifiedName identifierList?
       ('WITH' optionList)? 'AS' query ('WITH' noData='NO'? 'DATA')?            # createView
@@ -160,6 +159,8 @@ onConflict
       (identifierList ('WHERE' {refuse("an index predicate in ON CONFLICT");})? | 'ON' 'CONSTRAINT' identifier)?
       'DO' ('NOTHING' | 'UPDATE' 'SET' assignments whereClause?)
     ;
+
+externalTable : 'FROM' identifier 'TABLE' STRING ;
 
 tableElement
     : identifier typeName columnConstraint*

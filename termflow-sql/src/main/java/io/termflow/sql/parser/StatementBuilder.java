@@ -110,20 +110,12 @@ final class StatementBuilder {
               expressions.buildWhere(delete.whereClause()),
               buildReturning(delete.returning()));
       case CreateTableContext create ->
-          buildCreateTable(
-              create.qualifiedName(),
-              create.ifNotExists() != null,
-              create.tableElement(),
-              OptionBuilder.buildOptions(create.optionList()));
-      case PostgresParser.CreateSourceTableContext create ->
-          new StatementNode.CreateSourceTable(
-              buildCreateTable(
-                  create.qualifiedName(),
-                  create.ifNotExists() != null,
-                  create.tableElement(),
-                  List.of()),
-              buildName(create.identifier()),
-              create.STRING().getText());
+          create.externalTable() == null
+              ? buildCreateTable(create)
+              : new StatementNode.CreateSourceTable(
+                  buildCreateTable(create),
+                  buildName(create.externalTable().identifier()),
+                  create.externalTable().STRING().getText());
       case PostgresParser.CreateSourceContext create ->
           new StatementNode.CreateSource(
               buildName(create.identifier()),
@@ -356,15 +348,11 @@ final class StatementBuilder {
     return assignments;
   }
 
-  private CreateTable buildCreateTable(
-      PostgresParser.QualifiedNameContext nameContext,
-      boolean isIfNotExists,
-      List<TableElementContext> elements,
-      List<StatementNode.Option> options) {
-    QualifiedName name = buildQualifiedName(nameContext);
+  private CreateTable buildCreateTable(CreateTableContext context) {
+    QualifiedName name = buildQualifiedName(context.qualifiedName());
     List<ColumnNode> columns = new ArrayList<>();
     List<List<String>> keys = new ArrayList<>();
-    for (TableElementContext element : elements) {
+    for (TableElementContext element : context.tableElement()) {
       if (element.typeName() == null) {
         keys.add(buildNames(element.identifierList()));
       } else {
@@ -377,7 +365,11 @@ final class StatementBuilder {
           "multiple primary keys for table \"" + name.getName() + "\" are not allowed");
     }
     return new CreateTable(
-        name, isIfNotExists, columns, keys.isEmpty() ? List.of() : keys.getFirst(), options);
+        name,
+        context.ifNotExists() != null,
+        columns,
+        keys.isEmpty() ? List.of() : keys.getFirst(),
+        OptionBuilder.buildOptions(context.optionList()));
   }
 
   /** Adds a PRIMARY KEY constraint of the column to {@code keys}. */
