@@ -42,15 +42,25 @@ Keys without a common prefix and a fixed number of final digits, such as UUIDs, 
 `bin/termflow-bench` with 24 workers at 2 million events/s on a 32-vCPU machine, for 100 s, without kills. Cores are those of seconds 68 to 96, from `/proc`.
 These are single runs, and the earlier figures are from other runs and days.
 
-| Workload | Workers | Frontends | Log | Coordinators | Views over 1 s stale at the end |
-|---|---|---|---|---|---|
-| `untuned`, before | 11.8 | 4.4 | 3.2 | 1.3 | |
-| `untuned` | 8.0 | 3.5 | 1.7 | 1.2 | 0 |
-| `operations` | 16.9 | 3.0 | 4.0 | 1.2 | 84 |
+| Workload | vCPUs waited, s | Workers | Frontends | Log | Coordinators | Moves and raises | Views over 1 s stale at the end |
+|---|---|---|---|---|---|---|---|
+| `untuned`, before | | 11.8 | 4.4 | 3.2 | 1.3 | | |
+| `untuned`, without the prefetches and the rule below | 38 | 8.0 | 3.5 | 1.7 | 1.2 | 0 | 0 |
+| `operations`, the same | 113 | 16.9 | 3.0 | 4.0 | 1.2 | 0 | 84 |
+| `untuned`, `1327784d` | 12 | 8.5 | 3.8 | 1.9 | 1.3 | 0 | 0 |
+| `operations`, `1327784d` | 4 | 18.7 | 3.0 | 4.0 | 1.2 | 8 | 61 |
+| `operations` at 1.3 million events/s, `1327784d` | 246 | 17.6 | 2.3 | 2.7 | 1.2 | 0 | 99 |
+| `holdout`, `1327784d` | 13 | 15.6 | 3.9 | 4.9 | 1.2 | 10 | 52 |
 
-In that run of `operations`, no view was ever moved or divided. The three costliest had one task each and a tenth to a third of a worker, although each needs a whole one.
+The last run of `untuned` had a p99 staleness of 0.40 s, and its 8 checked answers were right. The other runs were stopped before their checks.
+`staleness_ms` counts from a view's last epoch without a backlog. It was 95 s for the stalest view of `operations`, and 71 s in `holdout`.
+
+In the first run of `operations`, no view was moved or divided. The three costliest had one task each and a tenth to a third of a worker, although each needs a whole one.
 The average worker was 66% busy. A view that lags makes its worker's other views slow, and a majority of slow views counted as a general overload, which blocks all relief.
 That cause is inferred from the code, and reproduced in `CapacityTest`. The views of busy workers no longer count while the average worker has room.
+
+That was not enough. Seven raises had happened by second 96, with the average worker at 60%, and the four tasks of `truck_activity` together got a third of a worker.
+On the host that withheld its vCPUs, nothing was raised even at two thirds of the rate. When the raises began, and what delayed the others, was not recorded.
 
 ## What failed
 
@@ -63,5 +73,7 @@ That cause is inferred from the code, and reproduced in `CapacityTest`. The view
 
 ## What remains
 
+- A new view has one task, whatever its input, and may be raised only 10 s after the last general overload or recovery, four views at a time.
+- Views that lag read their input from the disk, which takes the log from under 2 cores to 4 or 5.
 - A sliding aggregate with 200,000 groups takes 700 to 1,000 ns per row, and as-of joins and `lag` 2,000 to 3,000. Most of that is dependent cache misses.
 - The frontends' client threads, which parse `COPY` and answer reads, take 2.8 cores.
