@@ -17,6 +17,7 @@ final class StreamPlansTest {
       """
       CREATE TABLE events (k integer, n integer, amount numeric(9,2), at timestamptz);
       CREATE TABLE items (k integer PRIMARY KEY, a integer, b integer);
+      CREATE MATERIALIZED VIEW item_values AS SELECT a, b FROM items;
       """;
 
   @ParameterizedTest
@@ -34,6 +35,7 @@ final class StreamPlansTest {
           SELECT k, count(*) FROM events WHERE RECENT GROUP BY k ORDER BY 2 DESC LIMIT 5 | TopN ToOneTask TableCandidates SlidingAggregate
           SELECT k, stddev(n) FROM events WHERE RECENT GROUP BY k HAVING count(*) > 5 | KeyedTable SlidingAggregate
           SELECT k, max(n) FROM events WHERE RECENT GROUP BY k HAVING count(*) > 5 | SlidingAggregate
+          SELECT * FROM item_values ORDER BY a, b LIMIT 5 | TopN ToOneTask TopN
           SELECT max(a) FROM items | Aggregate ToOneTask Aggregate
           SELECT k, n FROM events WHERE RECENT ORDER BY n DESC LIMIT 5 | TopN ToOneTask RankFilter
           SELECT k, sum(CASE WHEN n > 0 THEN amount ELSE 0 END) FROM events WHERE RECENT GROUP BY k | SlidingAggregate
