@@ -102,6 +102,7 @@ public enum SqlState {
   OBJECT_IN_USE("55006"),
   CANT_CHANGE_RUNTIME_PARAM("55P02"),
   QUERY_CANCELED("57014"),
+  ADMIN_SHUTDOWN("57P01"),
   /** The node cannot serve now, for example because it is not the leader. Nothing was changed. */
   CANNOT_CONNECT_NOW("57P03"),
   /** No log server has confirmed a catalog change, which therefore was not made. */

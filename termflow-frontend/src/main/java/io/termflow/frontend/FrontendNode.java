@@ -16,13 +16,18 @@ import io.termflow.frontend.sink.ChangeTaskService;
 import io.termflow.frontend.source.SourceTaskService;
 import io.termflow.frontend.wire.SqlServer;
 import io.termflow.logclient.RemoteLogClient;
+import io.termflow.protocol.message.Message;
+import io.termflow.protocol.message.Request;
+import io.termflow.protocol.message.SessionMessage;
 import io.termflow.protocol.model.Address;
+import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeEnvironment;
 import io.termflow.transport.Credentials;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,10 +66,23 @@ public final class FrontendNode {
           metrics -> {
             KafkaMetrics.collectMetrics(kafka.listStatuses(), metrics);
             services.resultCache().collectMetrics(metrics);
+            services.sessions().collectMetrics(metrics);
+            services.epochCache().collectMetrics(metrics);
           });
     }
     EventLoop loop = environment.createEventLoop("session");
-    Address address = environment.listen(List.of(new NodeEnvironment.Acceptor(loop, kafka)));
+    Connection.Handler handler =
+        new Connection.Handler() {
+          @Override
+          public CompletableFuture<? extends Message> handleRequest(
+              Connection connection, Request<?> request) {
+            return request instanceof SessionMessage sessionRequest
+                ? CompletableFuture.completedFuture(
+                    services.sessions().handleRequest(sessionRequest))
+                : kafka.handleRequest(connection, request);
+          }
+        };
+    Address address = environment.listen(List.of(new NodeEnvironment.Acceptor(loop, handler)));
     NodeSession.start(
         environment,
         loop,

@@ -239,6 +239,10 @@ public final class NodeJvm {
               "-XX:CICompilerCount=3"));
       if (role == Role.COORDINATOR) {
         options.addAll(REDUCED_INLINING_OPTIONS);
+      } else {
+        // A few statements that compute without a cancellation point must not hold all carrier
+        // threads.
+        options.add("-Djdk.virtualThreadScheduler.parallelism=" + Math.max(processorCount, 16));
       }
     }
     youngMib = Math.min(youngMib, maximumMib / (role == Role.WORKER ? 8 : 5));

@@ -8,8 +8,8 @@ public final class Reservation implements AutoCloseable {
   private final Budget budget;
   private final String consumer;
 
-  // Guarded by the monitor of budget.
-  private long reservedBytes;
+  // Changed only under the monitor of budget.
+  private volatile long reservedBytes;
   private boolean isClosed;
 
   Reservation(Budget budget, String consumer) {
@@ -65,9 +65,7 @@ public final class Reservation implements AutoCloseable {
   }
 
   public long getReservedBytes() {
-    synchronized (budget) {
-      return reservedBytes;
-    }
+    return reservedBytes;
   }
 
   @Override

@@ -8,6 +8,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -19,12 +20,19 @@ import org.jspecify.annotations.Nullable;
 public final class Cancellation {
   private static final long POLL_MILLIS = 200;
 
+  /** Thousands of subscribers wait at all times, and their writes also detect a closed socket. */
+  private static final long STREAM_POLL_MILLIS = 1000;
+
+  private static final long TIME_SLICE_NANOS = 10_000_000;
+
   private final BooleanSupplier disconnectCheck;
   private volatile boolean isRequested;
+  private volatile @Nullable String terminationReason;
   private volatile @Nullable CompletableFuture<?> awaitedFuture;
   private long timeoutMillis;
   private long startNanos;
   private long lastCheckNanos = System.nanoTime();
+  private long lastYieldNanos = lastCheckNanos;
   private boolean isClientDisconnected;
 
   /** For work that has no client, or that must outlast its client. */
@@ -46,6 +54,7 @@ public final class Cancellation {
     this.timeoutMillis = timeoutMillis;
     startNanos = System.nanoTime();
     lastCheckNanos = startNanos;
+    lastYieldNanos = startNanos;
     isRequested = false;
   }
 
@@ -63,9 +72,21 @@ public final class Cancellation {
     }
   }
 
+  /** Cancels this statement and every later one. May be called from any thread. */
+  public void requestTermination(String reason) {
+    terminationReason = reason;
+    requestCancel();
+  }
+
+  /** Returns the error with which the session has to end, or null. */
+  public @Nullable TermflowException findTermination() {
+    String reason = terminationReason;
+    return reason == null ? null : new TermflowException(SqlState.ADMIN_SHUTDOWN, reason);
+  }
+
   /** Reports a request that {@link #beginStatement} would discard. Ignores the timeout. */
   public void throwIfRequested() {
-    if (isRequested) {
+    if (isRequested || terminationReason != null) {
       throw createCanceled("user request");
     }
   }
@@ -78,6 +99,19 @@ public final class Cancellation {
     if (timeoutMillis > 0 && getRemainingMillis() <= 0) {
       throw createCanceled("statement timeout");
     }
+    yieldIfDue();
+  }
+
+  /**
+   * A virtual thread is not preempted. Parking lets all others run, whereas Thread.yield can prefer
+   * those of the same carrier thread.
+   */
+  private void yieldIfDue() {
+    if (Thread.currentThread().isVirtual()
+        && System.nanoTime() - lastYieldNanos > TIME_SLICE_NANOS) {
+      LockSupport.parkNanos(1);
+      lastYieldNanos = System.nanoTime();
+    }
   }
 
   /** Runs {@code computation}, in which the planner and the functions notice the cancellation. */
@@ -87,13 +121,27 @@ public final class Cancellation {
 
   /** Blocks until {@code future} completes or the statement is canceled. */
   public <T> T await(CompletableFuture<T> future) {
+    return await(future, POLL_MILLIS);
+  }
+
+  /** Like {@link #await}, after a write to the client. {@code future} is left running. */
+  public <T> T awaitInStream(CompletableFuture<T> future) {
+    lastCheckNanos = System.nanoTime();
+    return await(future.copy(), STREAM_POLL_MILLIS);
+  }
+
+  private <T> T await(CompletableFuture<T> future, long pollMillis) {
     awaitedFuture = future;
     try {
       while (true) {
+        if (!future.isDone()) {
+          // The thread is about to park.
+          lastYieldNanos = System.nanoTime();
+        }
         checkWaitingStatement();
         try {
           return future.get(
-              timeoutMillis > 0 ? Math.min(POLL_MILLIS, getRemainingMillis()) : POLL_MILLIS,
+              timeoutMillis > 0 ? Math.min(pollMillis, getRemainingMillis()) : pollMillis,
               TimeUnit.MILLISECONDS);
         } catch (TimeoutException _) {
           // The next iteration reports an expired statement timeout.
@@ -103,6 +151,7 @@ public final class Cancellation {
       throw TermflowException.from(failure);
     } finally {
       awaitedFuture = null;
+      lastYieldNanos = System.nanoTime();
     }
   }
 

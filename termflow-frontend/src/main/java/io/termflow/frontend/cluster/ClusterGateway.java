@@ -61,6 +61,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -135,9 +136,14 @@ public final class ClusterGateway {
         readLoop, () -> coordinator.call(request, COORDINATOR_TIMEOUT_MILLIS), cancellation);
   }
 
+  /** Does not block. The result completes on an event loop. */
+  public <R extends Message> CompletableFuture<R> startCoordinatorCall(Request<R> request) {
+    return startCall(readLoop, () -> coordinator.call(request, COORDINATOR_TIMEOUT_MILLIS));
+  }
+
   /** Like {@link #callCoordinator}, but neither waits for the outcome nor reports it. */
   public <R extends Message> void notifyCoordinator(Request<R> request) {
-    var _ = startCall(readLoop, () -> coordinator.call(request, COORDINATOR_TIMEOUT_MILLIS));
+    var _ = startCoordinatorCall(request);
   }
 
   /** Applies a change that was not bound to any relation's name or columns. */
@@ -211,8 +217,18 @@ public final class ClusterGateway {
   /** {@code workers} are the live owners and holders of the step's epochs. */
   public ChangeReader createChangeReader(
       EpochStep step, List<WorkerEndpoint> workers, ScanSpec scan, PartMemory memory) {
+    return createChangeReader(step, workers, scan, _ -> true, memory);
+  }
+
+  /** The reader omits the tasks whose index does not satisfy {@code isSelected}. */
+  public ChangeReader createChangeReader(
+      EpochStep step,
+      List<WorkerEndpoint> workers,
+      ScanSpec scan,
+      IntPredicate isSelected,
+      PartMemory memory) {
     addWorkers(workers);
-    return new ChangeReader(viewReader, step, scan, _ -> true, memory);
+    return new ChangeReader(viewReader, step, scan, isSelected, memory);
   }
 
   public List<Batch> readChanges(ChangeReader reader, Cancellation cancellation) {

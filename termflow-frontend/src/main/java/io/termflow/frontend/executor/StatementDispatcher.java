@@ -1,9 +1,13 @@
 package io.termflow.frontend.executor;
 
+import io.termflow.core.TermflowException;
 import io.termflow.frontend.session.Execution;
 import io.termflow.frontend.session.Session;
 import io.termflow.frontend.session.StatementExecutor;
 import io.termflow.frontend.statement.Result;
+import io.termflow.frontend.statement.SignalCalls;
+import io.termflow.frontend.subscription.CopyChangeStream;
+import io.termflow.frontend.subscription.Subscription;
 import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.message.CatalogMessage.ResetView;
 import io.termflow.protocol.message.CatalogMessage.SetPartitionCount;
@@ -19,13 +23,31 @@ public final class StatementDispatcher implements StatementExecutor {
     return new UtilityExecutor(session).executeStatement(statement);
   }
 
+  private static TermflowException streamChanges(
+      Execution execution, BoundStatement.Subscribe subscribe) {
+    Session session = execution.session;
+    return new Subscription(
+            session.services,
+            new Subscription.Client(
+                session.getSettings(), session.activity, execution.cancellation, execution.memory),
+            execution.plan.catalog(),
+            subscribe.withSelection(
+                subscribe.selection().rewriteExpressions(execution::substituteValues)),
+            new CopyChangeStream(session, subscribe.selection(), subscribe.options()))
+        .streamChanges();
+  }
+
   @Override
   public Result executeStatement(Execution execution) {
     return switch (execution.plan.binding().statement()) {
-      case BoundStatement.Query _ -> new QueryExecutor(execution).executeSelect();
+      case BoundStatement.Query _ -> {
+        List<SignalCalls.SignalCall> calls = SignalCalls.findCalls(execution.statement);
+        yield calls.isEmpty()
+            ? new QueryExecutor(execution).executeSelect()
+            : new SignalExecutor(execution).executeSelect(calls);
+      }
       case BoundStatement.CopyTo copy -> new QueryExecutor(execution).executeCopyTo(copy.options());
-      case BoundStatement.Subscribe subscribe ->
-          new SubscribeExecutor(execution, subscribe).streamChanges();
+      case BoundStatement.Subscribe subscribe -> throw streamChanges(execution, subscribe);
       case BoundStatement.Insert insert -> new WriteExecutor(execution).executeInsert(insert);
       case BoundStatement.Update update -> new WriteExecutor(execution).executeUpdate(update);
       case BoundStatement.Delete delete -> new WriteExecutor(execution).executeDelete(delete);

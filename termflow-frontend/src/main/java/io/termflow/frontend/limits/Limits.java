@@ -4,7 +4,9 @@ import io.termflow.formats.InputLimits;
 
 /** The limits on what one client can send or hold. docs/clients.md lists them. */
 public final class Limits {
-  public static final int MAX_CONNECTIONS = 1000;
+  /** Sockets that are not sessions yet. Further clients wait in the listener's backlog. */
+  public static final int MAX_PENDING_CONNECTIONS = 1500;
+
   public static final int MAX_STARTUP_BYTES = 10_000;
   public static final int STARTUP_TIMEOUT_MILLIS = 10_000;
 
@@ -15,6 +17,9 @@ public final class Limits {
 
   /** For how long a client may accept no output while a result is being sent. */
   public static final int SEND_TIMEOUT_MILLIS = 60_000;
+
+  /** Replaces {@link #SEND_TIMEOUT_MILLIS} once a session is terminated. */
+  public static final int TERMINATION_TIMEOUT_MILLIS = 500;
 
   public static final int MAX_PREPARED_STATEMENTS = 10_000;
   public static final int MAX_PORTALS = 100;

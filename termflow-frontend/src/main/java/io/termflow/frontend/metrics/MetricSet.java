@@ -1,8 +1,10 @@
 package io.termflow.frontend.metrics;
 
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
@@ -20,6 +22,8 @@ public final class MetricSet {
 
   private final Map<String, GaugeSnapshot.Builder> gauges = new HashMap<>();
   private final Map<String, CounterSnapshot.Builder> counters = new HashMap<>();
+
+  private final Map<String, HistogramSnapshot.Builder> histograms = new HashMap<>();
 
   public void addGauge(String name, String help, double value, String... labels) {
     gauges
@@ -42,10 +46,24 @@ public final class MetricSet {
                 .build());
   }
 
+  /** {@code counts} has the number of values in each bucket alone; the last bound is infinite. */
+  public void addHistogram(
+      String name, String help, double[] upperBounds, long[] counts, double sum, String... labels) {
+    histograms
+        .computeIfAbsent(name, _ -> HistogramSnapshot.builder().name("termflow_" + name).help(help))
+        .dataPoint(
+            HistogramSnapshot.HistogramDataPointSnapshot.builder()
+                .classicHistogramBuckets(ClassicHistogramBuckets.of(upperBounds, counts))
+                .sum(sum)
+                .labels(Labels.of(labels))
+                .build());
+  }
+
   public byte[] encodeText() {
     MetricSnapshots.Builder snapshots = MetricSnapshots.builder();
     gauges.values().forEach(gauge -> snapshots.metricSnapshot(gauge.build()));
     counters.values().forEach(counter -> snapshots.metricSnapshot(counter.build()));
+    histograms.values().forEach(histogram -> snapshots.metricSnapshot(histogram.build()));
     var output = new ByteArrayOutputStream();
     try {
       PrometheusTextFormatWriter.create().write(output, snapshots.build());

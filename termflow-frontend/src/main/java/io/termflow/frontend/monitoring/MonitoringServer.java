@@ -10,6 +10,10 @@ import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.frontend.events.OriginPolicy;
+import io.termflow.frontend.events.RequestExecutor;
+import io.termflow.frontend.events.SubscribeHandler;
+import io.termflow.frontend.events.WriteTimeouts;
 import io.termflow.frontend.metrics.MetricSet;
 import io.termflow.frontend.privilege.Authority;
 import io.termflow.frontend.security.ClientSecurity;
@@ -27,7 +31,6 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.Executors;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -39,15 +42,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Serves the dashboard, the metrics and the health checks over HTTP. No request changes anything.
+ * Serves the dashboard, the metrics, the health checks and subscriptions over HTTP. No request
+ * changes anything.
  */
 public final class MonitoringServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(MonitoringServer.class);
   private static final Duration STATUS_LIFETIME = Duration.ofMillis(500);
   private static final int MIN_COMPRESSED_BYTES = 8192;
   private static final Pattern VIEW_PATH = Pattern.compile("/api/views/(\\d{1,18})");
-  private static final Pattern LOOPBACK_HOST =
-      Pattern.compile("(localhost|127(\\.\\d{1,3}){3}|\\[::1])(:\\d+)?", Pattern.CASE_INSENSITIVE);
 
   /** With Trusted Types, the browser refuses to parse any string as markup. */
   private static final String CONTENT_SECURITY_POLICY =
@@ -71,6 +73,7 @@ public final class MonitoringServer implements AutoCloseable {
   }
 
   private final HttpServer server;
+  private final WriteTimeouts writeTimeouts;
   private final ClusterProbe probe;
   private final @Nullable PasswordCheck passwordCheck;
   private final BiPredicate<String, String> pathCheck;
@@ -86,12 +89,15 @@ public final class MonitoringServer implements AutoCloseable {
    */
   MonitoringServer(
       HttpServer server,
+      RequestExecutor executor,
+      WriteTimeouts writeTimeouts,
       ClusterProbe probe,
       @Nullable PasswordCheck passwordCheck,
       BiPredicate<String, String> pathCheck,
       BooleanSupplier isServingSql,
       Consumer<MetricSet> localMetrics) {
     this.server = server;
+    this.writeTimeouts = writeTimeouts;
     this.probe = probe;
     this.isServingSql = isServingSql;
     this.passwordCheck = passwordCheck;
@@ -124,7 +130,7 @@ public final class MonitoringServer implements AutoCloseable {
               probe.checkCoordinator();
               return Response.ofText(200, "ready");
             });
-    server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+    server.setExecutor(executor);
     server.createContext("/", this::handleExchange);
     server.start();
   }
@@ -139,14 +145,14 @@ public final class MonitoringServer implements AutoCloseable {
       Services services,
       BooleanSupplier isServingSql,
       Consumer<MetricSet> localMetrics) {
+    int connectionLimit =
+        services.sessions().getConnectionLimit() + RequestExecutor.MAX_REQUEST_COUNT;
     // The JDK's server has no limits by default, and reads them only from system properties.
     Map.of(
             "jdk.httpserver.maxConnections",
-            "512",
+            String.valueOf(connectionLimit),
             "sun.net.httpserver.maxReqTime",
             "20",
-            "sun.net.httpserver.maxRspTime",
-            "60",
             "sun.net.httpserver.nodelay",
             "true")
         .forEach(System.getProperties()::putIfAbsent);
@@ -155,11 +161,11 @@ public final class MonitoringServer implements AutoCloseable {
     HttpServer server;
     try {
       if (security != null && security.isTlsRequired()) {
-        HttpsServer secured = HttpsServer.create(socketAddress, 0);
+        HttpsServer secured = HttpsServer.create(socketAddress, connectionLimit);
         secured.setHttpsConfigurator(new HttpsConfigurator(security.tlsContext()));
         server = secured;
       } else {
-        server = HttpServer.create(socketAddress, 0);
+        server = HttpServer.create(socketAddress, connectionLimit);
       }
     } catch (IOException failure) {
       throw new TermflowException(
@@ -167,8 +173,15 @@ public final class MonitoringServer implements AutoCloseable {
           "cannot listen for HTTP on " + address + ": " + failure.getMessage());
     }
     LOGGER.info("serving the dashboard on {}", address);
+    RequestExecutor executor = new RequestExecutor();
+    WriteTimeouts writeTimeouts = new WriteTimeouts();
+    server.createContext(
+        SubscribeHandler.PATH,
+        new SubscribeHandler(services, executor, writeTimeouts, isServingSql));
     return new MonitoringServer(
         server,
+        executor,
+        writeTimeouts,
         new GatewayProbe(
             services.cluster(), services.catalogCache(), services.defectiveViews(), sqlAddress),
         security == null ? null : services.accessControl()::checkPassword,
@@ -185,10 +198,12 @@ public final class MonitoringServer implements AutoCloseable {
   @Override
   public void close() {
     server.stop(0);
+    writeTimeouts.close();
   }
 
   private void handleExchange(HttpExchange exchange) throws IOException {
-    try (exchange) {
+    try (WriteTimeouts.Watch watch = writeTimeouts.createWatch();
+        exchange) {
       Response response;
       try {
         response = routeRequest(exchange);
@@ -204,7 +219,12 @@ public final class MonitoringServer implements AutoCloseable {
         LOGGER.error("an HTTP request failed", failure);
         response = Response.ofText(500, "internal error; see the frontend's log");
       }
-      sendResponse(exchange, response);
+      Response finalResponse = response;
+      watch.runWrite(
+          () -> {
+            sendResponse(exchange, finalResponse);
+            exchange.close();
+          });
     }
   }
 
@@ -251,9 +271,7 @@ public final class MonitoringServer implements AutoCloseable {
 
   private @Nullable Response checkAccess(HttpExchange exchange) {
     if (passwordCheck == null) {
-      // A web page could otherwise read the data through a DNS name that resolves to loopback.
-      String host = exchange.getRequestHeaders().getFirst("Host");
-      return host == null || LOOPBACK_HOST.matcher(host).matches()
+      return OriginPolicy.isForLoopbackHost(exchange)
           ? null
           : Response.ofText(403, "the Host header must be localhost or a loopback address");
     }

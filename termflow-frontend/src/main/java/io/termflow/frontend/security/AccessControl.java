@@ -88,11 +88,28 @@ public final class AccessControl {
    * {@link #recordAttempt} does.
    */
   public boolean checkPassword(InetAddress client, String roleName, String password) {
+    Login login = matchPassword(client, roleName, password);
+    return login != null && login.role() != null && login.role().canLogin();
+  }
+
+  /** Like {@link #checkPassword}, but returns the role, or fails with the error of a SQL login. */
+  public SqlRole authenticateRole(InetAddress client, String roleName, String password) {
+    Login login = matchPassword(client, roleName, password);
+    if (login == null) {
+      throw new TermflowException(
+          SqlState.INVALID_PASSWORD,
+          "password authentication failed for user \"" + roleName + "\"");
+    }
+    return login.admitRole();
+  }
+
+  /** Returns null if {@code password} is wrong. */
+  private @Nullable Login matchPassword(InetAddress client, String roleName, String password) {
     throttle.checkAllowed(client, roleName);
     Login login = startLogin(roleName, new Cancellation());
     boolean isMatch = login.verifier() == null || login.verifier().matchesPassword(password);
     recordAttempt(client, roleName, isMatch);
-    return isMatch && login.role() != null && login.role().canLogin();
+    return isMatch ? login : null;
   }
 
   /** The name of a role that does not exist is not logged, because it can be a password. */

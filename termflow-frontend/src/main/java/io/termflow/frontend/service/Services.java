@@ -3,6 +3,8 @@ package io.termflow.frontend.service;
 import io.termflow.core.budget.Budget;
 import io.termflow.dataflow.task.TaskProgram;
 import io.termflow.dataflow.task.TaskPrograms;
+import io.termflow.frontend.activity.SessionRegistry;
+import io.termflow.frontend.changefeed.EpochCache;
 import io.termflow.frontend.cluster.CatalogCache;
 import io.termflow.frontend.cluster.ClusterGateway;
 import io.termflow.frontend.cluster.RenamedTableWrites;
@@ -23,7 +25,9 @@ public record Services(
     TaskProgram.Factory programs,
     AccessControl accessControl,
     DefectiveViews defectiveViews,
-    RenamedTableWrites renamedTableWrites) {
+    RenamedTableWrites renamedTableWrites,
+    SessionRegistry sessions,
+    EpochCache epochCache) {
   private static final long MAX_CACHE_BYTES = 256 << 20;
 
   /** Creates the services of a frontend without credentials. */
@@ -39,15 +43,18 @@ public record Services(
     long statementBytes = Math.min(budget.getCapacityBytes() / 20, MAX_CACHE_BYTES);
     budget.createReservation("statement_cache").reserveBytes(statementBytes);
     CatalogCache catalogCache = new CatalogCache(cluster);
+    MemoryPool memoryPool = new MemoryPool(budget);
     return new Services(
         cluster,
         catalogCache,
         new StatementCache(statementBytes),
         new ResultCache(cacheBytes, cluster::getMonotonicMillis),
-        new MemoryPool(budget),
+        memoryPool,
         new TaskPrograms(),
         new AccessControl(catalogCache, security),
         new DefectiveViews(),
-        new RenamedTableWrites(cluster));
+        new RenamedTableWrites(cluster),
+        new SessionRegistry(cluster, budget, security != null),
+        new EpochCache(cluster, catalogCache, memoryPool, budget));
   }
 }

@@ -18,6 +18,9 @@ public interface ClientChannel {
   /** Sends what {@code encoder} appends as one message, unless that is nothing. */
   void sendCopyData(Consumer<ByteWriter> encoder);
 
+  /** Sends the whole CopyData messages in the first {@code length} bytes of {@code messages}. */
+  void sendCopyMessages(byte[] messages, int length);
+
   void finishCopyOut();
 
   /** Returns how often bytes were received from the client. */

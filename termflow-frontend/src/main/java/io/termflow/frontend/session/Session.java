@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.type.DataType;
+import io.termflow.frontend.activity.SessionActivity;
 import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.compatibility.ClientQueries;
@@ -46,6 +47,7 @@ public final class Session implements AutoCloseable {
   public final Services services;
   public final ClientChannel client;
   public final StatementBatch batch;
+  public final SessionActivity activity;
 
   /** A connection's COPY statements tend to have similar sizes. */
   private long lastCopyRowCount;
@@ -81,7 +83,9 @@ public final class Session implements AutoCloseable {
       Settings settings,
       ClientChannel client,
       StatementBatch batch,
-      Cancellation cancellation) {
+      Cancellation cancellation,
+      SessionActivity activity) {
+    this.activity = activity;
     this.batch = batch;
     this.services = services;
     this.executor = executor;
@@ -289,6 +293,7 @@ public final class Session implements AutoCloseable {
   /** Starts sending more rows of a statement that has run. */
   public void resumeStatement(PreparedStatement statement) {
     cancellation.beginStatement(settings.getStatementTimeoutMillis());
+    activity.beginStatement(statement.parsed.activityText, statement.parsed.kind);
     StatementNode node = statement.parsed.node;
     if (isTransactionFailed()
         && node != null
@@ -448,12 +453,6 @@ public final class Session implements AutoCloseable {
         }
         return result;
       } catch (TermflowException failure) {
-        if (execution.plan.binding().statement() instanceof BoundStatement.Subscribe subscribe
-            && failure.getSqlState() == SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE) {
-          // The privileges can have changed since the subscription began.
-          services.catalogCache().getCurrent(cancellation);
-          throw getErrorFilter().filterRefusal(subscribe.view(), failure);
-        }
         if (execution.hasOnlyStaged()) {
           transaction.getDefinitions().truncateChanges(start);
         }

@@ -1,7 +1,6 @@
 package io.termflow.frontend.settings;
 
 import io.termflow.dataflow.value.TimeZones;
-import io.termflow.frontend.limits.Limits;
 import java.util.Collections;
 import java.util.Locale;
 import java.util.Map;
@@ -72,8 +71,7 @@ final class SettingDefinitions {
                   "scram-sha-256",
                   false,
                   requireMatch("scram-sha-256", "scram-sha-256")),
-              new Definition(
-                  "max_connections", String.valueOf(Limits.MAX_CONNECTIONS), false, null),
+              new Definition("max_connections", "0", false, null),
               new Definition("max_identifier_length", "63", false, null),
               new Definition("max_index_keys", "32", false, null),
               new Definition("role", "none", false, ANY),

@@ -47,6 +47,8 @@ public final class Settings {
   private ZoneId zone = TimeZones.parseZone("UTC");
   private String lastWrite = "";
   private long statementStartMicros;
+  private int backendPid;
+  private int connectionLimit;
   private Runnable lastWriteListener = () -> {};
 
   private final SqlRole role;
@@ -151,6 +153,20 @@ public final class Settings {
     reportedValues = values;
   }
 
+  /** Sets the values of pg_backend_pid() and max_connections. */
+  public void setSessionValues(int pid, int maxConnectionCount) {
+    backendPid = pid;
+    connectionLimit = maxConnectionCount;
+  }
+
+  public int getBackendPid() {
+    return backendPid;
+  }
+
+  public String getApplicationName() {
+    return values.getOrDefault("application_name", "");
+  }
+
   public long getStatementStartMicros() {
     return statementStartMicros;
   }
@@ -195,6 +211,9 @@ public final class Settings {
     if (key.equals("termflow.last_write")) {
       lastWriteListener.run();
       return lastWrite;
+    }
+    if (key.equals("max_connections")) {
+      return String.valueOf(connectionLimit);
     }
     if (key.startsWith("transaction_") && !values.containsKey(key)) {
       // A changed default applies from the next transaction.

@@ -217,6 +217,7 @@ public final class SessionCatalog implements Catalog {
 
   @Override
   public @Nullable Expression findFunction(String name, List<Expression> arguments) {
+    SignalCalls.checkFunction(name);
     Expression value = findRoleFunction(name, arguments);
     if (value != null) {
       dependsOnRole = true;
@@ -298,6 +299,8 @@ public final class SessionCatalog implements Catalog {
       case "current_schemas/1" -> listCurrentSchemas(arguments.getFirst());
       case "pg_get_userbyid/1" ->
           AccessTables.createRoleNameLookup(catalog.getAccess(), arguments.getFirst());
+      case "pg_backend_pid/0" ->
+          new Expression.Literal(Value.of(settings.getBackendPid()), DataType.INTEGER);
       case "pg_type_is_visible/1" -> Expressions.TRUE;
       case "pg_advisory_unlock_all/0" -> Expressions.createText("");
       case "pg_is_in_recovery/0", "pg_is_other_temp_schema/1" -> Expressions.FALSE;

@@ -1,6 +1,8 @@
 package io.termflow.frontend.statement;
 
 import io.termflow.core.budget.HeapSizes;
+import io.termflow.frontend.activity.QueryMetrics;
+import io.termflow.frontend.activity.SessionActivity;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.compatibility.ClientQueries;
 import io.termflow.protocol.model.Relation;
@@ -32,6 +34,12 @@ public final class StatementCache {
     /** See {@link SqlParser.SourceStatement}. */
     public final String auditText;
 
+    /**
+     * What pg_stat_activity shows. It omits the constants of a definition, as the audit log does.
+     */
+    public final String activityText;
+
+    public final QueryMetrics.Kind kind;
     public final boolean isCacheable;
 
     public volatile @Nullable StatementPlan latestPlan;
@@ -67,6 +75,14 @@ public final class StatementCache {
                 0;
             default ->
                 writeText.isEmpty() ? RequestDigest.fromStatement(text, List.of()).getValue() : 0;
+          };
+      activityText = SessionActivity.truncateQuery(auditText.isEmpty() ? text : auditText);
+      kind =
+          switch (node) {
+            case StatementNode.Query _, StatementNode.CopyTo _ -> QueryMetrics.Kind.READ;
+            case StatementNode.Subscribe _ -> QueryMetrics.Kind.SUBSCRIPTION;
+            case null, default ->
+                writeText.isEmpty() ? QueryMetrics.Kind.OTHER : QueryMetrics.Kind.WRITE;
           };
       isCacheable = sql.length() <= MAX_SQL_LENGTH;
     }
@@ -151,7 +167,7 @@ public final class StatementCache {
         && nodes.stream().noneMatch(UtilityStatement.ChangeAccess.class::isInstance)
         && !(statements.getFirst().node instanceof UtilityStatement.SetVariable)) {
       storeStatements(
-          sql, statements, ENTRY_BYTES + 4L * sql.length() + HeapSizes.estimateBytes(nodes));
+          sql, statements, ENTRY_BYTES + 6L * sql.length() + HeapSizes.estimateBytes(nodes));
     }
     return statements;
   }

@@ -74,7 +74,14 @@ public record StatementPlan(
       names.expandStagedViews();
     }
     ZoneId zone = settings.getZone();
-    Binding binding = Binder.bindStatement(node, declaredTypes, inlinedValues, names, zone);
+    List<SignalCalls.SignalCall> signalCalls = SignalCalls.findCalls(node);
+    Binding binding =
+        Binder.bindStatement(
+            SignalCalls.replaceWithArguments(node, signalCalls),
+            declaredTypes,
+            inlinedValues,
+            names,
+            zone);
     BoundStatement.Query query =
         switch (binding.statement()) {
           case BoundStatement.Query select -> select;
@@ -88,7 +95,7 @@ public record StatementPlan(
         declaredTypes,
         zone,
         binding,
-        query == null ? null : planQuery(query, zone),
+        query == null ? null : planQuery(query, zone, signalCalls),
         names.getEpochArguments(),
         names.listNamedRelations(),
         names.createScope());
@@ -159,7 +166,8 @@ public record StatementPlan(
     return values;
   }
 
-  private static PlannedQuery planQuery(BoundStatement.Query query, ZoneId zone) {
+  private static PlannedQuery planQuery(
+      BoundStatement.Query query, ZoneId zone, List<SignalCalls.SignalCall> signalCalls) {
     List<DataType> types = query.getColumnTypes();
     List<ResultColumn> columns =
         IntStream.range(0, types.size())
@@ -167,7 +175,7 @@ public record StatementPlan(
             .toList();
     return new PlannedQuery(
         Planner.planQuery(query.plan(), zone.getId()),
-        columns,
+        SignalCalls.describeResults(columns, signalCalls),
         query.relations(),
         new AtomicReference<>());
   }

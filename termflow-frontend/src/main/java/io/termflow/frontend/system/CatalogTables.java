@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * information_schema that clients read. An OID is a bigint.
  */
 final class CatalogTables {
+  static final int DATABASE_OID = 1;
+
   private static final String PG_CATALOG = "pg_catalog";
   private static final String INFORMATION_SCHEMA = "information_schema";
 
@@ -384,7 +386,7 @@ final class CatalogTables {
   private static List<?> describeDatabase(AccessCatalog access) {
     Acl acl = access.getDatabase().acl();
     return createRow(
-        1,
+        DATABASE_OID,
         Catalog.DATABASE_NAME,
         AccessTables.findOwnerOid(acl, access),
         "C.UTF-8",

@@ -1,6 +1,7 @@
 package io.termflow.frontend.system;
 
 import io.termflow.connector.kafka.KafkaService;
+import io.termflow.frontend.activity.ClusterSessions;
 import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.cluster.ClusterGateway;
@@ -15,6 +16,7 @@ import io.termflow.protocol.message.MembershipMessage.NodeInfo;
 import io.termflow.protocol.message.MembershipMessage.NodeStatus;
 import io.termflow.protocol.message.MembershipMessage.ViewStatus;
 import io.termflow.protocol.message.ReadMessage.RefusalCount;
+import io.termflow.protocol.message.SessionMessage;
 import io.termflow.protocol.message.SinkMessage;
 import io.termflow.protocol.message.SourceMessage;
 import io.termflow.protocol.message.StatusMessage.ClusterProgress;
@@ -31,6 +33,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the system tables of one statement are computed from. */
@@ -157,6 +160,10 @@ public final class SystemSnapshot {
                     || (catalog.findRelation(reader.table().id()) instanceof Relation table
                         && authority.canRead(table)))
         .toList();
+  }
+
+  Stream<SessionMessage.SessionStatus> streamSessions() {
+    return new ClusterSessions(cluster, cancellation).streamSessions();
   }
 
   /** A sink's error can quote its view's rows and name its brokers. */

@@ -17,7 +17,8 @@ public final class SystemTables {
               CatalogTables.TABLES,
               AccessTables.TABLES,
               SinkSystemTables.TABLES,
-              SourceSystemTables.TABLES)
+              SourceSystemTables.TABLES,
+              ActivityTable.TABLES)
           .flatMap(List::stream)
           .toList();
   private static final List<Relation> RELATIONS =

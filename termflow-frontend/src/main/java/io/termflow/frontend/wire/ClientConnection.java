@@ -2,6 +2,9 @@ package io.termflow.frontend.wire;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.frontend.activity.ClusterSessions;
+import io.termflow.frontend.activity.SessionActivity;
+import io.termflow.frontend.activity.SessionRegistry;
 import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.executor.StatementDispatcher;
 import io.termflow.frontend.limits.Limits;
@@ -14,6 +17,7 @@ import io.termflow.frontend.session.Session;
 import io.termflow.frontend.settings.Settings;
 import io.termflow.protocol.model.SqlRole;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.security.cert.X509Certificate;
 import java.util.LinkedHashMap;
@@ -27,6 +31,7 @@ import org.slf4j.LoggerFactory;
 /** One client's socket, from the startup handshake to its end. It runs on its own thread. */
 final class ClientConnection implements Runnable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClientConnection.class);
+
   private static final int PROTOCOL_MAJOR_VERSION = 3;
   private static final int CANCEL_REQUEST = 80877102;
   private static final int TLS_REQUEST = 80877103;
@@ -34,7 +39,7 @@ final class ClientConnection implements Runnable {
 
   private final SqlServer server;
   private final Socket socket;
-  private final long cancelKey;
+
   private MessageReader reader;
   private volatile MessageWriter writer;
 
@@ -49,10 +54,10 @@ final class ClientConnection implements Runnable {
   private final long startNanos = System.nanoTime();
   private volatile boolean isStarted;
 
-  ClientConnection(SqlServer server, Socket socket, long cancelKey) throws IOException {
+  ClientConnection(SqlServer server, Socket socket) throws IOException {
     this.server = server;
     this.socket = socket;
-    this.cancelKey = cancelKey;
+
     socket.setTcpNoDelay(true);
     socket.setKeepAlive(true);
     reader = new MessageReader(socket.getInputStream());
@@ -69,24 +74,38 @@ final class ClientConnection implements Runnable {
     } catch (RuntimeException failure) {
       reportFatal(TermflowException.from(failure));
     } finally {
-      server.removeConnection(cancelKey);
+      server.removeConnection(this);
       close();
     }
   }
 
-  void cancelStatement() {
-    cancellation.requestCancel();
+  /**
+   * Wakes the connection's thread if it waits for the client, so that it notices its termination.
+   */
+  private void interruptSocket() {
+    if (isStalled()) {
+      close();
+      return;
+    }
+    try {
+      socket.shutdownInput();
+    } catch (IOException failure) {
+      LOGGER.debug("could not close the input of a client socket", failure);
+    }
   }
 
   /** Returns whether the client is too slow to finish its startup or to accept more output. */
   boolean isStalled() {
-    return writer.getBlockedMillis() > Limits.SEND_TIMEOUT_MILLIS
+    return writer.getBlockedMillis()
+            > (cancellation.findTermination() == null
+                ? Limits.SEND_TIMEOUT_MILLIS
+                : Limits.TERMINATION_TIMEOUT_MILLIS)
         || (!isStarted
             && (System.nanoTime() - startNanos) / 1_000_000 > Limits.STARTUP_TIMEOUT_MILLIS);
   }
 
   void close() {
-    cancelStatement();
+    cancellation.requestCancel();
     try {
       socket.close();
     } catch (IOException failure) {
@@ -109,7 +128,11 @@ final class ClientConnection implements Runnable {
       version = body.readInt();
     }
     if (version == CANCEL_REQUEST) {
-      server.cancelStatement((long) body.readInt() << 32 | Integer.toUnsignedLong(body.readInt()));
+      ClusterSessions.cancelStatement(
+          server.getServices().cluster(),
+          server.getServices().sessions(),
+          body.readInt(),
+          body.readInt());
       return null;
     }
     if (version >>> 16 != PROTOCOL_MAJOR_VERSION) {
@@ -191,33 +214,46 @@ final class ClientConnection implements Runnable {
 
   private void serveSession(SqlRole role, Map<String, String> parameters) {
     disconnectDetector = new DisconnectDetector(socket, reader, writer);
-    server.acquireSessionSlot();
-    try (WithheldResponses responses =
+    SessionRegistry sessions = server.getServices().sessions();
+    Settings settings = Settings.fromStartup(role, parameters);
+    try (SessionActivity activity =
+            sessions.openSession(
+                role,
+                new SessionActivity.Client(
+                    new InetSocketAddress(socket.getInetAddress(), socket.getPort()),
+                    "client backend",
+                    cancellation,
+                    this::interruptSocket));
+        WithheldResponses responses =
             new WithheldResponses(
                 reader, writer, server.getServices().memoryPool().createReservation());
         Session session =
             new Session(
                 server.getServices(),
                 new StatementDispatcher(),
-                Settings.fromStartup(role, parameters),
+                settings,
                 new WireChannel(reader, writer),
                 responses,
-                cancellation);
+                cancellation,
+                activity);
         QueryProtocol protocol = new QueryProtocol(reader, writer, session, responses)) {
       isStarted = true;
+      server.finishStartup(this);
+      settings.setSessionValues(activity.getPid(), sessions.getConnectionLimit());
       writer.beginMessage('R').writeInt(0).finishMessage();
       writer
           .beginMessage('K')
-          .writeInt((int) (cancelKey >>> 32))
-          .writeInt((int) cancelKey)
+          .writeInt(activity.getPid())
+          .writeInt(activity.getSecretKey())
           .finishMessage();
       protocol.serveMessages();
-    } finally {
-      server.releaseSessionSlot();
     }
   }
 
   private void reportFatal(TermflowException failure) {
+    if (!isStarted && failure.getSqlState() != SqlState.CONNECTION_FAILURE) {
+      server.getServices().sessions().getMetrics().recordRefusedConnection(failure.getSqlState());
+    }
     if (failure.getSqlState() == SqlState.INTERNAL_ERROR) {
       LOGGER.error("connection failed with an internal error", failure);
     }

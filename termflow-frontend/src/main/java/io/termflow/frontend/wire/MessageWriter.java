@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class MessageWriter {
   private static final int FLUSH_BYTES = 64 << 10;
   private static final int INITIAL_BYTES = 4 << 10;
+  private static final int MAX_IDLE_BYTES = 8 << 10;
   private static final int MAX_ERROR_LENGTH = 4096;
 
   private final OutputStream output;
@@ -197,6 +198,25 @@ final class MessageWriter {
     acceptMessages();
   }
 
+  /** Like {@link #sendMessages}, for a stream that must not enlarge the buffer. */
+  void sendStreamMessages(byte[] messages, int length) {
+    if (withheldStart < 0 && finishedLength + length > MAX_IDLE_BYTES / 2) {
+      flush();
+      writeMessages(messages, length);
+    } else {
+      buffer.truncate(finishedLength);
+      buffer.writeRaw(messages, 0, length);
+      acceptMessages();
+    }
+  }
+
+  /** Releases a large empty buffer, since the memory of an idle connection is a constant. */
+  void shrinkBuffer() {
+    if (finishedLength == 0 && buffer.getBuffer().length > MAX_IDLE_BYTES) {
+      buffer = new ByteWriter(INITIAL_BYTES);
+    }
+  }
+
   void sendCopyData(Consumer<ByteWriter> encoder) {
     beginMessage('d');
     int start = buffer.getLength();
@@ -230,6 +250,19 @@ final class MessageWriter {
     withheldStart = -1;
   }
 
+  private void writeMessages(byte[] messages, int length) {
+    try {
+      for (int start = 0; start < length; start += 2 * FLUSH_BYTES) {
+        writeOutput(messages, start, Math.min(2 * FLUSH_BYTES, length - start));
+      }
+    } catch (IOException failure) {
+      throw new FatalException(
+          SqlState.CONNECTION_FAILURE, "could not send data to client: " + failure.getMessage());
+    } finally {
+      isWriting = false;
+    }
+  }
+
   void flush() {
     if (withheldStart >= 0) {
       flushHandler.run();
@@ -238,14 +271,8 @@ final class MessageWriter {
       return;
     }
     try {
-      for (int start = 0; start < finishedLength; start += 2 * FLUSH_BYTES) {
-        writeOutput(buffer.getBuffer(), start, Math.min(2 * FLUSH_BYTES, finishedLength - start));
-      }
-    } catch (IOException failure) {
-      throw new FatalException(
-          SqlState.CONNECTION_FAILURE, "could not send data to client: " + failure.getMessage());
+      writeMessages(buffer.getBuffer(), finishedLength);
     } finally {
-      isWriting = false;
       finishedLength = 0;
       buffer.truncate(0);
     }

@@ -2,6 +2,7 @@ package io.termflow.frontend.wire;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.frontend.activity.SessionActivity;
 import io.termflow.frontend.limits.Limits;
 import io.termflow.frontend.memory.MemoryPool;
 import io.termflow.frontend.session.Session;
@@ -45,8 +46,18 @@ final class QueryProtocol implements AutoCloseable {
 
   /** Returns when the client terminates the connection. */
   void serveMessages() {
+    try {
+      serveUntilTerminate();
+    } catch (FatalException fatal) {
+      throwIfTerminated(fatal);
+      throw fatal;
+    }
+  }
+
+  private void serveUntilTerminate() {
     sendReadyForQuery();
     while (true) {
+      throwIfTerminated(null);
       char type = reader.readMessageType();
       if (type == 'X') {
         return;
@@ -60,6 +71,18 @@ final class QueryProtocol implements AutoCloseable {
         }
         isFailedExecutePending = false;
       }
+    }
+  }
+
+  /** 57P01 tells the client that nothing has changed, so an unknown outcome takes precedence. */
+  private void throwIfTerminated(@Nullable TermflowException statementError) {
+    if (session.getCancellation().findTermination() instanceof TermflowException termination) {
+      TermflowException error =
+          statementError != null
+                  && statementError.getSqlState() == SqlState.STATEMENT_COMPLETION_UNKNOWN
+              ? statementError
+              : session.getTransaction().describeFailure(termination);
+      throw new FatalException(error.getSqlState(), error.getMessage());
     }
   }
 
@@ -300,7 +323,9 @@ final class QueryProtocol implements AutoCloseable {
     if (error.getSqlState() == SqlState.INTERNAL_ERROR) {
       LOGGER.error("statement failed with an internal error", error);
     }
+    session.services.sessions().getMetrics().recordError(error.getSqlState());
     session.abortTransaction();
+    throwIfTerminated(error);
     session.getPendingWriteId().handleError();
     if (!session.hasSavepoints()) {
       closePortals();
@@ -320,6 +345,13 @@ final class QueryProtocol implements AutoCloseable {
     if (!session.isInBlock()) {
       closePortals();
     }
+    session.activity.setApplicationName(session.getSettings().getApplicationName());
+    session.activity.finishQuery(
+        session.isTransactionFailed()
+            ? SessionActivity.State.IDLE_IN_FAILED_TRANSACTION
+            : session.isInBlock()
+                ? SessionActivity.State.IDLE_IN_TRANSACTION
+                : SessionActivity.State.IDLE);
     session
         .getSettings()
         .reportChanges(
@@ -330,6 +362,7 @@ final class QueryProtocol implements AutoCloseable {
         .writeByte(session.isTransactionFailed() ? 'E' : session.isInBlock() ? 'T' : 'I')
         .finishMessage();
     writer.flush();
+    writer.shrinkBuffer();
   }
 
   @Override

@@ -10,8 +10,7 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
-import java.security.SecureRandom;
-import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
@@ -25,14 +24,18 @@ public final class SqlServer implements AutoCloseable {
   private static final long ACCEPT_RETRY_NANOS = 100_000_000;
   private static final long STACK_BYTES = 8 << 20;
 
-  /** Sockets beyond the sessions, for cancel requests and for telling clients about the limit. */
-  private static final int MAX_SOCKETS = 2 * Limits.MAX_CONNECTIONS;
+  /**
+   * Further connections get virtual threads, which need neither a process id nor a native stack.
+   * See journal/shared-subscriptions.md.
+   */
+  private static final int MAX_PLATFORM_THREAD_COUNT = 256;
 
   private final Services services;
   private final ServerSocket listener;
-  private final SecureRandom random = new SecureRandom();
-  private final Map<Long, ClientConnection> connections = new ConcurrentHashMap<>();
-  private final Semaphore sessionSlots = new Semaphore(Limits.MAX_CONNECTIONS);
+
+  private final Set<ClientConnection> connections = ConcurrentHashMap.newKeySet();
+  private final Set<ClientConnection> pendingConnections = ConcurrentHashMap.newKeySet();
+  private final Semaphore platformThreads = new Semaphore(MAX_PLATFORM_THREAD_COUNT);
 
   private SqlServer(Services services, ServerSocket listener) {
     this.services = services;
@@ -51,7 +54,8 @@ public final class SqlServer implements AutoCloseable {
   public static SqlServer start(InetSocketAddress address, Services services) {
     try {
       ServerSocket listener =
-          new ServerSocket(address.getPort(), Limits.MAX_CONNECTIONS, address.getAddress());
+          new ServerSocket(
+              address.getPort(), services.sessions().getConnectionLimit(), address.getAddress());
       listener.setSoTimeout(STALL_CHECK_MILLIS);
       SqlServer server = new SqlServer(services, listener);
       Thread.ofPlatform().daemon().name("sql-accept").start(server::acceptConnections);
@@ -71,41 +75,31 @@ public final class SqlServer implements AutoCloseable {
   @Override
   public void close() throws IOException {
     listener.close();
-    connections.values().forEach(ClientConnection::close);
+    connections.forEach(ClientConnection::close);
   }
 
   Services getServices() {
     return services;
   }
 
-  void acquireSessionSlot() {
-    if (!sessionSlots.tryAcquire()) {
-      throw new TermflowException(
-          SqlState.TOO_MANY_CONNECTIONS,
-          "too many clients: the limit is " + Limits.MAX_CONNECTIONS + " connections per frontend");
-    }
+  void finishStartup(ClientConnection connection) {
+    pendingConnections.remove(connection);
   }
 
-  void releaseSessionSlot() {
-    sessionSlots.release();
-  }
-
-  void removeConnection(long cancelKey) {
-    connections.remove(cancelKey);
-  }
-
-  void cancelStatement(long cancelKey) {
-    ClientConnection connection = connections.get(cancelKey);
-    if (connection != null) {
-      connection.cancelStatement();
-    }
+  void removeConnection(ClientConnection connection) {
+    finishStartup(connection);
+    connections.remove(connection);
   }
 
   private void acceptConnections() {
     long lastCheckNanos = System.nanoTime();
     while (!listener.isClosed()) {
       try {
-        startConnection(listener.accept());
+        if (pendingConnections.size() < Limits.MAX_PENDING_CONNECTIONS) {
+          startConnection(listener.accept());
+        } else {
+          LockSupport.parkNanos(ACCEPT_RETRY_NANOS);
+        }
       } catch (SocketTimeoutException timeout) {
         LOGGER.trace("no new client in {} ms", STALL_CHECK_MILLIS);
       } catch (IOException failure) {
@@ -116,23 +110,32 @@ public final class SqlServer implements AutoCloseable {
       }
       if ((System.nanoTime() - lastCheckNanos) / 1_000_000 >= STALL_CHECK_MILLIS / 2) {
         lastCheckNanos = System.nanoTime();
-        connections.values().stream()
-            .filter(ClientConnection::isStalled)
-            .forEach(ClientConnection::close);
+        connections.stream().filter(ClientConnection::isStalled).forEach(ClientConnection::close);
       }
     }
   }
 
   private void startConnection(Socket socket) throws IOException {
-    if (connections.size() >= MAX_SOCKETS) {
-      socket.close();
-      return;
-    }
-    long cancelKey = random.nextLong() >>> 1;
     try {
-      ClientConnection connection = new ClientConnection(this, socket, cancelKey);
-      connections.put(cancelKey, connection);
-      Thread.ofPlatform().daemon().name("sql-client").stackSize(STACK_BYTES).start(connection);
+      ClientConnection connection = new ClientConnection(this, socket);
+      connections.add(connection);
+      pendingConnections.add(connection);
+      if (platformThreads.tryAcquire()) {
+        Thread.ofPlatform()
+            .daemon()
+            .name("sql-client")
+            .stackSize(STACK_BYTES)
+            .start(
+                () -> {
+                  try {
+                    connection.run();
+                  } finally {
+                    platformThreads.release();
+                  }
+                });
+      } else {
+        Thread.ofVirtual().name("sql-client").start(connection);
+      }
     } catch (IOException failure) {
       socket.close();
       throw failure;

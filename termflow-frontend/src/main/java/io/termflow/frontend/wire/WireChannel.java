@@ -44,6 +44,11 @@ final class WireChannel implements ClientChannel {
   }
 
   @Override
+  public void sendCopyMessages(byte[] messages, int length) {
+    writer.sendStreamMessages(messages, length);
+  }
+
+  @Override
   public void finishCopyOut() {
     writer.sendEmptyMessage('c');
   }

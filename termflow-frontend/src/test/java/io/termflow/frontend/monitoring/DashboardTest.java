@@ -5,6 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.sun.net.httpserver.HttpServer;
+import io.termflow.frontend.events.RequestExecutor;
+import io.termflow.frontend.events.WriteTimeouts;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -43,7 +45,16 @@ final class DashboardTest {
     HttpServer http =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     address = "127.0.0.1:" + http.getAddress().getPort();
-    server = new MonitoringServer(http, probe, null, (_, _) -> true, () -> true, _ -> {});
+    server =
+        new MonitoringServer(
+            http,
+            new RequestExecutor(),
+            new WriteTimeouts(),
+            probe,
+            null,
+            (_, _) -> true,
+            () -> true,
+            _ -> {});
     browser.setWidth(1500);
   }
 

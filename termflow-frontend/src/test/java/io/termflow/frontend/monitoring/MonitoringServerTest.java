@@ -7,6 +7,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.sun.net.httpserver.HttpServer;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.frontend.events.RequestExecutor;
+import io.termflow.frontend.events.WriteTimeouts;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -147,7 +149,16 @@ final class MonitoringServerTest {
     HttpServer http =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     port = http.getAddress().getPort();
-    server = new MonitoringServer(http, probe, passwordCheck, (_, _) -> true, () -> true, _ -> {});
+    server =
+        new MonitoringServer(
+            http,
+            new RequestExecutor(),
+            new WriteTimeouts(),
+            probe,
+            passwordCheck,
+            (_, _) -> true,
+            () -> true,
+            _ -> {});
   }
 
   private static String encodeCredentials(String credentials) {

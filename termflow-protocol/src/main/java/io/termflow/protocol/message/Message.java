@@ -17,6 +17,7 @@ public sealed interface Message
         ChannelMessage,
         BackupMessage,
         KafkaMessage,
+        SessionMessage,
         SinkMessage,
         SourceMessage,
         StatusMessage,

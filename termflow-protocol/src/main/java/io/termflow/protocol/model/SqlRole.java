@@ -39,10 +39,17 @@ public record SqlRole(
   public static final String READ_ALL_DATA = "pg_read_all_data";
   public static final String WRITE_ALL_DATA = "pg_write_all_data";
   public static final String MONITOR = "pg_monitor";
+  public static final String READ_ALL_STATS = "pg_read_all_stats";
+  public static final String SIGNAL_BACKEND = "pg_signal_backend";
 
   /** The roles that always exist, and are not entries of the catalog. */
   public static final List<SqlRole> PREDEFINED =
-      List.of(create(-1, READ_ALL_DATA), create(-2, WRITE_ALL_DATA), create(-3, MONITOR));
+      List.of(
+          create(-1, READ_ALL_DATA),
+          create(-2, WRITE_ALL_DATA),
+          create(-3, MONITOR),
+          create(-4, READ_ALL_STATS),
+          create(-5, SIGNAL_BACKEND));
 
   public SqlRole(long id, String name, AccessLevel level, boolean canLogin, Password password) {
     this(id, name, level, canLogin, password, Map.of(), false, false, -1, Map.of());

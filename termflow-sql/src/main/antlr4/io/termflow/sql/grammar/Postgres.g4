@@ -58,7 +58,7 @@ statement
     | 'DROP' (relationKind | 'VIEW') ifExists? qualifiedName (',' qualifiedName)*
       (cascade='CASCADE' | 'RESTRICT')?                                        # dropRelations
     | 'COPY' qualifiedName identifierList? direction=('FROM' | 'TO') copyTail  # copyTable
-    | 'COPY' '(' 'SUBSCRIBE' 'TO'? qualifiedName ('FROM' 'EPOCH' INTEGER)? ('WITH' optionList)? ')'
+    | 'COPY' '(' 'SUBSCRIBE' 'TO'? (qualifiedName | '(' query ')') ('FROM' 'EPOCH' INTEGER)? ('WITH' optionList)? ')'
       'TO' copyTail                                                            # subscribe
     | 'COPY' '(' query ')' 'TO' copyTail                                       # copyQuery
     | 'COMMENT' 'ON' (relationKind | 'VIEW' | column='COLUMN') qualifiedName 'IS' (STRING | 'NULL') # comment

@@ -160,7 +160,7 @@ public sealed interface StatementNode
 
   /** {@code fromEpoch} is -1 if it is absent. */
   record Subscribe(
-      QualifiedName name, long fromEpoch, List<Option> subscriptionOptions, List<Option> options)
+      QueryNode query, long fromEpoch, List<Option> subscriptionOptions, List<Option> options)
       implements StatementNode {}
 
   record CallProcedure(QualifiedName name, List<ExpressionNode> arguments)

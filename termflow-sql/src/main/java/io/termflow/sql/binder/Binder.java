@@ -125,11 +125,7 @@ public final class Binder {
             query, new CopyOptionsBinder(copy.options(), query.columnNames(), false).bindOptions());
       }
       case StatementNode.Subscribe subscribe ->
-          new BoundStatement.Subscribe(
-              new DefinitionBinder(context).getView(subscribe.name()),
-              subscribe.fromEpoch(),
-              DefinitionBinder.bindMergeEpochs(subscribe.subscriptionOptions()),
-              new CopyOptionsBinder(subscribe.options(), List.of(), false).bindOptions());
+          SubscriptionBinder.bindSubscribe(context, subscribe);
       case StatementNode.CallProcedure call ->
           new BoundStatement.CallProcedure(
               call.name(),

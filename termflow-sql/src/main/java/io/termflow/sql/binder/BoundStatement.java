@@ -217,8 +217,17 @@ public sealed interface BoundStatement {
   record CopyTo(Query query, CopyOptions options) implements BoundStatement {}
 
   /** {@code fromEpoch} is -1 if it is absent. */
-  record Subscribe(Relation.View view, long fromEpoch, boolean mergesEpochs, CopyOptions options)
-      implements BoundStatement {}
+  record Subscribe(
+      Relation.View view,
+      RowSelection selection,
+      long fromEpoch,
+      boolean mergesEpochs,
+      CopyOptions options)
+      implements BoundStatement {
+    public Subscribe withSelection(RowSelection newSelection) {
+      return new Subscribe(view, newSelection, fromEpoch, mergesEpochs, options);
+    }
+  }
 
   /** The caller resolves the procedure. No argument reads a column; a string has the type text. */
   record CallProcedure(QualifiedName name, List<Expression> arguments) implements BoundStatement {}

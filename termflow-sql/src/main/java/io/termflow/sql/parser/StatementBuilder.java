@@ -212,7 +212,10 @@ final class StatementBuilder {
               queries.buildQuery(copy.query()), OptionBuilder.buildCopyOptions(copy.copyTail()));
       case SubscribeContext subscribe ->
           new Subscribe(
-              buildQualifiedName(subscribe.qualifiedName()),
+              subscribe.query() == null
+                  ? QueryBuilder.createTableQuery(
+                      buildQualifiedName(subscribe.qualifiedName()), List.of())
+                  : queries.buildQuery(subscribe.query()),
               subscribe.INTEGER() == null
                   ? -1
                   : parseInteger(subscribe.INTEGER().getText(), Long.MAX_VALUE),

@@ -10,9 +10,11 @@ import io.termflow.dataflow.plan.Expression.Column;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.dataflow.plan.SortKey;
+import io.termflow.protocol.model.Relation;
 import io.termflow.sql.analysis.Columns;
 import io.termflow.sql.analysis.Lists;
 import io.termflow.sql.analysis.PlannerContext;
+import io.termflow.sql.logical.ColumnAllocator;
 import io.termflow.sql.logical.LogicalPlan.Scan;
 import io.termflow.sql.logical.OrderKey;
 import java.util.ArrayList;
@@ -72,6 +74,12 @@ public final class ScanPlanner {
           .forEach(pushed::add);
     }
     return pushed;
+  }
+
+  /** Removes from {@code conjuncts} those that a read of a view can evaluate, and returns them. */
+  public static List<Expression> extractPushedConjuncts(
+      Relation.View view, List<Expression> conjuncts) {
+    return extractPushedConjuncts(Scan.create(view, new ColumnAllocator()), conjuncts);
   }
 
   Dataflow planScan(Scan scan, List<Expression> conjuncts, BitSet usedIds) {
