@@ -98,6 +98,7 @@ attempts. Its figures are those of the code at that time. [docs/](../docs) descr
 
 ## The frontend
 
+- [Subscribers share their epochs, and memory limits the connections](shared-subscriptions.md)
 - [Frontend threads and reads](frontend-threads-and-reads.md)
 - [Ordered indexes on views](indexes-on-views.md)
 - [Epoch leases and the result cache](epoch-leases-and-result-cache.md)

@@ -30,7 +30,7 @@ import picocli.CommandLine.Mixin;
     sortOptions = false,
     abbreviateSynopsis = true,
     usageHelpWidth = 100,
-    subcommands = ReadsCommand.class)
+    subcommands = {ReadsCommand.class, ScreensCommand.class})
 public final class BenchmarkCommand implements Callable<Integer> {
   private static final Duration STATUS_INTERVAL = Duration.ofSeconds(10);
 
