@@ -139,7 +139,7 @@ the [known issues](../docs/known-issues.md) say what remains.
 | WRONG-70 | Fixed | [an upgrade made a view wrong if a `ROLLUP` key was a stable function of literals](wrong-70-stable-rollup-key.md) |
 | WRONG-71 | Fixed | [`COPY ... ENCODING` maps a few East Asian characters to other code points](wrong-71-copy-encoding-code-points.md) |
 | WRONG-72 | Fixed | [a snapshot row survives a truncate of the same millisecond](wrong-72-snapshot-row-of-truncate-millisecond.md) |
-| WRONG-90 | **Open** | [an upsert key in two partitions keeps its older row (open)](wrong-90-upsert-key-in-two-partitions.md) |
+| WRONG-90 | Fixed | [an upsert key in two partitions keeps its older row](wrong-90-upsert-key-in-two-partitions.md) |
 | WRONG-91 | Fixed | [a Debezium column that no event has is NULL](wrong-91-column-that-no-event-has.md) |
 | WRONG-92 | Fixed | [a source column that is dropped and added again keeps its old values](wrong-92-source-column-added-again.md) |
 | WRONG-105 | Fixed | [an operand beside a `"char"`, `name` or `oid` keeps its own type](wrong-105-operand-beside-catalog-type.md) |
@@ -168,8 +168,8 @@ the [known issues](../docs/known-issues.md) say what remains.
 | CRASH-10 | Fixed | [views over wide rows ended healthy workers](crash-10-wide-rows.md) |
 | CRASH-11 | Fixed | [slow calls of many views on one large value ended a worker](crash-11-queued-evaluations.md) |
 | CRASH-12 | Fixed | [a backlog of many Kafka tables ended the frontend](crash-12-kafka-fetch-buffers.md) |
-| CRASH-13 | **Open** | [the stored outcomes of producers end a log server](crash-13-stored-outcomes.md) |
-| CRASH-14 | **Open** | [the page directory of a keyed table ends a log server](crash-14-page-directory.md) |
+| CRASH-13 | Fixed | [the stored outcomes of producers end a log server](crash-13-stored-outcomes.md) |
+| CRASH-14 | Fixed | [the page directory of a keyed table ends a log server](crash-14-page-directory.md) |
 | CRASH-15 | Fixed | [the replaced rows of many Debezium tables exhausted the heap](crash-15-debezium-replaced-rows.md) |
 | CRASH-16 | **Open** | [a backlog of large batches in many Kafka tables ends the frontend](crash-16-large-kafka-batches.md) |
 | CRASH-17 | Fixed | [wide rows of an input view exhausted the heaps of workers](crash-17-wide-rows-of-input-view.md) |
@@ -303,7 +303,7 @@ the [known issues](../docs/known-issues.md) say what remains.
 | PROMISE-45 | Fixed | [a script with FLUSH ignores a cancel request during its check](promise-45-speculation-ignores-cancel.md) |
 | PROMISE-46 | **Open** | [a firewall at both leaders delays views by over 2 s](promise-46-firewall-at-both-leaders.md) |
 | PROMISE-47 | **Open** | [a large write waits behind the slow views of another table](promise-47-large-responses-share-a-queue.md) |
-| PROMISE-48 | **Open** | [the abandoned replacement of a dropped view prevented the drop of its input](promise-48-orphaned-replacement-blocks-drop.md) |
+| PROMISE-48 | Fixed | [the abandoned replacement of a dropped view prevented the drop of its input](promise-48-orphaned-replacement-blocks-drop.md) |
 | PROMISE-49 | Fixed | [a replacement failed on a row that its view skips](promise-49-replacement-ignores-skip-policy.md) |
 | PROMISE-50 | Fixed | [views on a table with added partitions reset after an outage](promise-50-added-partitions-reset-views.md) |
 | PROMISE-51 | Fixed | [some views of `6d0b823e` could not be bound after the upgrade](promise-51-second-release-views-cannot-be-bound.md) |
@@ -311,4 +311,4 @@ the [known issues](../docs/known-issues.md) say what remains.
 | PROMISE-60 | **Open** | [a new view fails only after its batch's writes are stored (open)](promise-60-view-on-pending-writes.md) |
 | PROMISE-61 | **Open** | [a flushed row fails an earlier replacement of its batch (open)](promise-61-flushed-row-fails-replacement.md) |
 | PROMISE-62 | **Open** | [an early publication reports 40003, and renames what it drops](loss-60-drop-before-fenced-read.md) |
-| PROMISE-250 | **Open** | [a view on a view misses a freshness of 1 s on three machines](promise-250-dependent-on-three-machines.md) |
+| PROMISE-250 | Fixed | [a view on a view misses a freshness of 1 s on three machines](promise-250-dependent-on-three-machines.md) |
