@@ -136,6 +136,17 @@ def test_missing_row_stops_the_sink(cluster: LocalCluster, postgres: psycopg.Con
     assert postgres.execute("TABLE target").fetchall() == [(1, 1)]
 
 
+def test_trigger_can_skip_an_update_that_changes_nothing(cluster: LocalCluster, postgres: psycopg.Connection) -> None:
+    create_view(cluster, "SELECT id, amount / 10.0 AS amount FROM t")
+    run_epochs(cluster, "INSERT INTO t VALUES (1, 10)")
+    postgres.execute("""CREATE TABLE target (id int PRIMARY KEY, amount numeric(5)); INSERT INTO target VALUES (1, 1);
+        CREATE TRIGGER s BEFORE UPDATE ON target FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()""")
+    sink = create_sink(cluster, postgres)
+    sink.wait_for_delivery()
+    run_epochs(cluster, "UPDATE t SET amount = 11")
+    assert read_target(sink, postgres) == [(1, 1)]
+
+
 def test_sink_waits_for_a_suitable_table(cluster: LocalCluster, postgres: psycopg.Connection) -> None:
     create_view(cluster)
     run_epochs(cluster, "INSERT INTO t VALUES (1, 1)")

@@ -103,30 +103,35 @@ final class PostgresSinkWriter implements SinkWriter {
                     .collect(joining())));
   }
 
+  /** Returns how many rows of the table have a key of {@code group}. */
   private long updateRows(RowGroup group) {
     List<Integer> indexes =
         IntStream.range(0, target.columnNames().size())
             .boxed()
             .filter(index -> !sink.keyIndexes().contains(index))
             .toList();
-    return indexes.isEmpty()
-        ? Long.parseLong(
-            session
-                .queryRows(
-                    "SELECT count(*) FROM %s t WHERE EXISTS (SELECT FROM %s s WHERE s.group_id = %s AND %s)"
-                        .formatted(target.name(), StagingTable.NAME, group.id, formatMatch(group)))
-                .getFirst()
-                .getFirst())
-        : session.executeStatement(
-            "UPDATE %s t SET %s FROM %s s WHERE s.group_id = %s AND %s"
-                .formatted(
-                    target.name(),
-                    indexes.stream()
-                        .map(index -> target.columnNames().get(index) + " = s.c" + index)
-                        .collect(joining(", ")),
-                    StagingTable.NAME,
-                    group.id,
-                    formatMatch(group)));
+    long rowCount =
+        indexes.isEmpty()
+            ? 0
+            : session.executeStatement(
+                "UPDATE %s t SET %s FROM %s s WHERE s.group_id = %s AND %s"
+                    .formatted(
+                        target.name(),
+                        indexes.stream()
+                            .map(index -> target.columnNames().get(index) + " = s.c" + index)
+                            .collect(joining(", ")),
+                        StagingTable.NAME,
+                        group.id,
+                        formatMatch(group)));
+    // A trigger can skip an update that changes nothing.
+    return rowCount == group.rowCount ? rowCount : countRows(group);
+  }
+
+  private long countRows(RowGroup group) {
+    String query =
+        "SELECT count(*) FROM %s t WHERE EXISTS (SELECT FROM %s s WHERE s.group_id = %s AND %s)"
+            .formatted(target.name(), StagingTable.NAME, group.id, formatMatch(group));
+    return Long.parseLong(session.queryRows(query).getFirst().getFirst());
   }
 
   private long insertRows(RowGroup group, boolean skipsExistingKeys) {
