@@ -10,10 +10,8 @@ import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.WorkerEndpoint;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.RequestBatcher;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -31,15 +29,22 @@ public final class EpochClient {
   /** Each request costs a round of probes among the coordinators. */
   private static final long BATCH_INTERVAL_MILLIS = 1;
 
-  private final EventLoop loop;
   private final CoordinatorClient coordinator;
-  private final Map<String, WorkerEndpoint> liveWorkers = new HashMap<>();
-  private final Map<Long, CommittedEpoch> latestEpochs = new HashMap<>();
+  private final WorkerDirectory directory;
   private final Set<Long> queuedViewIds = new LinkedHashSet<>();
   private final RequestBatcher<Epochs> batcher;
 
   public EpochClient(EventLoop loop, CoordinatorClient coordinator) {
-    this.loop = loop;
+    this(loop, coordinator, new WorkerDirectory());
+  }
+
+  /** Creates a client that knows the workers of all responses to {@code other}, on any loop. */
+  public EpochClient(EventLoop loop, CoordinatorClient coordinator, EpochClient other) {
+    this(loop, coordinator, other.directory);
+  }
+
+  private EpochClient(EventLoop loop, CoordinatorClient coordinator, WorkerDirectory directory) {
+    this.directory = directory;
     this.coordinator = coordinator;
     batcher = new RequestBatcher<>(loop, () -> BATCH_INTERVAL_MILLIS, this::requestEpochs);
   }
@@ -73,11 +78,11 @@ public final class EpochClient {
 
   /** Returns null if the worker was not alive in the latest response that concerned it. */
   @Nullable WorkerEndpoint findLiveWorker(String nodeId) {
-    return liveWorkers.get(nodeId);
+    return directory.findLiveWorker(nodeId);
   }
 
   @Nullable CommittedEpoch findLatestEpoch(long viewId) {
-    return latestEpochs.get(viewId);
+    return directory.findLatestEpoch(viewId);
   }
 
   /** Returns the owners of all tasks, followed by the holders of their checkpoints. */
@@ -98,25 +103,12 @@ public final class EpochClient {
         .call(new GetEpochs(viewIds), TIMEOUT_MILLIS)
         .thenApply(
             epochs -> {
-              recordResponse(viewIds, epochs);
+              directory.recordEpochs(viewIds, epochs);
               return epochs;
             });
   }
 
-  private void recordResponse(List<Long> viewIds, Epochs epochs) {
-    viewIds.forEach(latestEpochs::remove);
-    for (ViewEpoch view : epochs.views()) {
-      if (view.committed() != null) {
-        latestEpochs.put(view.viewId(), view.committed());
-        getWorkerIds(view.committed()).forEach(liveWorkers::remove);
-      }
-    }
-    addWorkers(epochs.workers());
-  }
-
   void addWorkers(List<WorkerEndpoint> workers) {
-    for (WorkerEndpoint worker : workers) {
-      liveWorkers.put(worker.nodeId(), worker);
-    }
+    directory.addWorkers(workers);
   }
 }

@@ -55,6 +55,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
@@ -69,14 +70,22 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster as seen from the threads of SQL connections. Each method passes a call to an event
- * loop and blocks until it completes. Log traffic has its own loops, so that encoding a large write
- * does not delay the reads of views.
+ * loop and blocks until it completes. One loop confirms the epochs of all reads, and several others
+ * fetch their rows. Log traffic has its own loops, so that encoding a large write does not delay
+ * the reads of views.
  */
 public final class ClusterGateway {
   private static final long COORDINATOR_TIMEOUT_MILLIS = 30_000;
   private static final long STATUS_TIMEOUT_MILLIS = 1000;
   private static final long CHUNK_TIMEOUT_MILLIS = 20_000;
   private static final int MAX_LOG_LOOP_COUNT = 2;
+
+  /** A lookup spends about this many times longer on its connection's thread than on a loop. */
+  private static final int PROCESSORS_PER_LOOKUP_LOOP = 5;
+
+  private static final int MAX_LOOKUP_LOOP_COUNT = 8;
+
+  private record LookupLoop(EventLoop loop, ViewReader reader) {}
 
   private record LogLoop(EventLoop loop, LogClient client) {}
 
@@ -88,6 +97,7 @@ public final class ClusterGateway {
   private final EventLoop statusLoop;
   private final ConnectionPool statusConnections;
   private final ConnectionPool chunkConnections;
+  private final List<LookupLoop> lookupLoops = new ArrayList<>();
   private final List<LogLoop> logLoops = new ArrayList<>();
   private final AtomicInteger logCallCount = new AtomicInteger();
 
@@ -99,6 +109,17 @@ public final class ClusterGateway {
     coordinator = new LeaderClient(readLoop, coordinators);
     epochClient = new EpochClient(readLoop, coordinator);
     viewReader = new ViewReader(readLoop, epochClient);
+    int lookupLoopCount =
+        Math.min(
+            MAX_LOOKUP_LOOP_COUNT, environment.getProcessorCount() / PROCESSORS_PER_LOOKUP_LOOP);
+    for (int index = 0; index < lookupLoopCount; index++) {
+      EventLoop loop = environment.createEventLoop("lookup-" + index);
+      EpochClient epochs = new EpochClient(loop, new LeaderClient(loop, coordinators), epochClient);
+      lookupLoops.add(new LookupLoop(loop, new ViewReader(loop, epochs)));
+    }
+    if (lookupLoops.isEmpty()) {
+      lookupLoops.add(new LookupLoop(readLoop, viewReader));
+    }
     // The TLS handshakes of a first call to 400 nodes take over a second.
     statusLoop = environment.createEventLoop("status");
     statusConnections = new ConnectionPool(statusLoop, Connection.Handler.NONE);
@@ -187,7 +208,7 @@ public final class ClusterGateway {
 
   public List<Batch> readView(
       ViewReader.ViewRead read, MemoryPool.Reservation memory, Cancellation cancellation) {
-    return readRows(() -> viewReader.readView(read, memory), cancellation);
+    return readRows(readLoop, () -> viewReader.readView(read, memory), cancellation);
   }
 
   /** See {@link ViewReader#readTasks}. */
@@ -196,7 +217,17 @@ public final class ClusterGateway {
       int maxWholeValueCount,
       MemoryPool.Reservation memory,
       Cancellation cancellation) {
-    return readRows(() -> viewReader.readTasks(read, maxWholeValueCount, memory), cancellation);
+    // The lookups of one task use one loop, so they share the system calls of one connection.
+    int hash = Long.hashCode(read.viewId()) + read.taskIndexes().getFirst();
+    LookupLoop lookups =
+        lookupLoops.get(
+            read.taskIndexes().size() == 1
+                ? Math.floorMod(hash, lookupLoops.size())
+                : ThreadLocalRandom.current().nextInt(lookupLoops.size()));
+    return readRows(
+        lookups.loop(),
+        () -> lookups.reader().readTasks(read, maxWholeValueCount, memory),
+        cancellation);
   }
 
   /** Does not block. See {@link ViewReader#requestIndex}. */
@@ -232,14 +263,15 @@ public final class ClusterGateway {
   }
 
   public List<Batch> readChanges(ChangeReader reader, Cancellation cancellation) {
-    return readRows(reader::readNextPart, cancellation);
+    return readRows(readLoop, reader::readNextPart, cancellation);
   }
 
-  private <T> T readRows(Supplier<CompletableFuture<T>> read, Cancellation cancellation) {
+  private static <T> T readRows(
+      EventLoop loop, Supplier<CompletableFuture<T>> read, Cancellation cancellation) {
     AtomicReference<@Nullable CompletableFuture<?>> startedRead = new AtomicReference<>();
     try {
       return call(
-          readLoop,
+          loop,
           () -> {
             CompletableFuture<T> rows = read.get();
             startedRead.set(rows);
@@ -247,7 +279,7 @@ public final class ClusterGateway {
           },
           cancellation);
     } catch (TermflowException failure) {
-      readLoop.execute(
+      loop.execute(
           () -> {
             CompletableFuture<?> rows = startedRead.get();
             if (rows != null) {
