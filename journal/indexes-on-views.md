@@ -32,6 +32,41 @@ From profiles of 1 million rows on a busy machine, so as shares of a process and
 | Loading all cache lines of a node before its binary search | Updates of two indexes: 56 ms per second on one of two tasks, at 20,000 changes/s | 33 ms; the machine's load differed, so this is weak evidence |
 | Comparing an entry with its row's key only if the row has changed, and filtering once | Three reads of a sum cast to `bigint` before the output's; 56% of a worker in `readColumn` | One before the output's. Not timed by itself |
 
+## Measurements
+
+Servers and 32 clients on 10 cores, with two other such runs on the same 32-core machine; 4 workers, 3 coordinators, 20,000 changes/s, and PostgreSQL 15 with indexed tables.
+Each figure is one run of 3 or 4 s, in thousands of reads per second. The machine was slower than the one of the first paragraph, where PostgreSQL did 128,000 lookups/s.
+
+| Read | pgbench, 10 million rows | PostgreSQL | pgbench, 100,000 rows | PostgreSQL | pgJDBC, 10 million rows | PostgreSQL |
+|---|---|---|---|---|---|---|
+| By key | 15.7 | 78.7 | 15.2 | 86.5 | 14.2 | 102.2 |
+| By another column, 10 rows | 13.1 | 81.0 | 9.1 | 75.6 | 14.0 | 85.6 |
+| A range of 100 | 11.4 | 33.9 | 10.5 | 30.0 | 12.3 | 41.5 |
+| A page of 100 | 8.6 | 38.0 | 9.6 | 36.0 | 9.1 | 50.7 |
+| The top 100, same text | 22.7 | 33.7 | 24.5 | 39.9 | | |
+| The top 100 below a bound | 7.9 | 29.2 | 6.0 | 31.5 | 7.9 | 25.2 |
+| A join for one key | 17.8 | 56.5 | 18.4 | 77.8 | 12.0 | 87.7 |
+| A join of the top 20 (pgJDBC: 100) | 8.6 | 34.4 | 8.1 | 21.9 | 3.5 | 11.3 |
+
+One psycopg connection took 0.9 to 1.6 ms for a lookup, a range, a top 100 or a join at both sizes, and 0.3 to 0.6 ms on PostgreSQL.
+
+**Cost.** Two indexes on 10 million rows took 1.6 and 2.8 s to build (PostgreSQL: 2.1 and 3.5 s), and added 359 MiB to 977 MiB, or 19 bytes per entry.
+The workers used 0.25 cores before and 0.32 after: 3.5 µs per change, with the standbys, and one index's column changing each time.
+
+**Kills.** With 4 million rows and seven kills 12 s apart, no read failed or was wrong. The longest read took 14 to 112 ms in six of them, and 4.2 s in one.
+Its cause was not found. A standby that had not yet built its index would explain it, because 32 clients then scan.
+
+**The lookup path.** Thousands of lookups per second in 1 million rows:
+
+| Frontend | 32 clients, twice | 256 clients | 1 client |
+|---|---|---|---|
+| One loop | 9.7, 12.6 | 22.4 | 1.0 |
+| Two more loops for rows (chosen) | 10.5, 13.5 | 28.8 | 1.3 |
+| The same, without the 1 ms interval between confirmations | 11.4, 13.3 | 28.5 | 1.3 |
+
+The interval rarely applies, so it stays as the coordinator's protection. Four of the ten cores are idle at 32 clients, and a cached result, which needs no worker, reaches only 23,000 per second.
+So the limit is the latency of the confirmation: a read waits for the round in flight and then for its own, and each round passes through several threads of three coordinators.
+
 ## Wrong guesses
 
 - The key order counted in `state_limit`, so one `ORDER BY` of a reader could suspend a view (`test_key_order_does_not_count_in_state_limit`).
@@ -40,6 +75,7 @@ From profiles of 1 million rows on a busy machine, so as shares of a process and
 
 ## Not done
 
+- Reading the last known epoch while its confirmation is in flight, and confirming with fewer thread switches.
 - The build inserts row by row. A sort would be faster, above all for a spilled index.
 - Keys are not compressed: two indexes on 128-byte keys made a view of 500,000 rows four times as large.
 - A pinned epoch that has left the task is loaded from its checkpoint without indexes.
