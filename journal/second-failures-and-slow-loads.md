@@ -40,6 +40,19 @@ in 9.0 s, although a task of that size should have a standby. Two causes met.
   included the restore. Even a promotion of 3 ms caught up only after three or four epochs. The inherited limit is the lowest rate of three seconds without a backlog, and expires 5 s
   after the last commit. A burst therefore raises nothing, and `ALTER ... RESET` still ends a stalled epoch.
 
+## Result
+
+Two runs of `4aa772ab`, which also has other work on the CPU time, with 24 workers, 2 million events/s and four kills in 120 s. The longer windows were not full, and no older
+commit ran in between. No read failed, and none of 120 checked answers was wrong.
+
+| vCPUs waited | Steady p99 | Worst staleness by kill | Longest reset of each kill's three stalest views | Engine cores |
+|---|---|---|---|---|
+| 33 s | 0.44 s | 0.77, 0.67, 0.62, 0.65 s | 0.29 s | 18.7 |
+| 194 s | 2.79 s | 1.31, **2.37**, **4.50**, 1.11 s | 0.71 s | 18.8 |
+
+The first run misses the target of 0.6 s narrowly; its second kill promoted the task of 359 MiB in 2 ms. In the second, writes had a p99 of 1.9 s, and unaffected views were
+3.7 and 7.8 s stale during the two slow kills.
+
 ## Rejected
 
 | Option | Reason |
