@@ -239,3 +239,16 @@ def test_block_reads_one_commit(replication: Replication, connection: psycopg.Co
     assert connection.execute("SELECT a.n, b.n FROM a, b").fetchall() == [(100, 0)]
     with pytest.raises(psycopg.errors.SerializationFailure):
         connection.execute("TABLE c")
+
+
+def test_postgis_columns_keep_their_types(replication: Replication) -> None:
+    insertion = """INSERT INTO t SELECT {}, 'POINT(7 51)', 'SRID=3857;LINESTRING(0 0,3 4)',
+        ARRAY['POINT(8 50)', 'POINT(9 50)']::geography[]"""
+    replication.server.run_sql("CREATE EXTENSION postgis")
+    replication.server.run_sql("CREATE TABLE t (id int PRIMARY KEY, a geography(Point), b geometry, c geography[])")
+    replication.server.run_sql(insertion.format(1))
+    replication.create_source("t")
+    replication.wait_until_equal("SELECT count(*) FROM t")
+    replication.server.run_sql(insertion.format(2))
+    replication.wait_until_equal("SELECT id, round(ST_Distance(a, c[2])), ST_Length(b), ST_SRID(b) FROM t ORDER BY 1")
+    replication.wait_until_equal("SELECT pg_typeof(a)::text, pg_typeof(b)::text, pg_typeof(c)::text FROM t")

@@ -3,6 +3,7 @@ package io.termflow.connector.postgres.source;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.type.DataType;
+import io.termflow.core.type.ShapeModifier;
 import io.termflow.core.type.TypeKind;
 import io.termflow.protocol.model.ExternalTable;
 import io.termflow.protocol.model.Relation;
@@ -37,6 +38,11 @@ final class ColumnMapping {
     return switch (type.kind().getElementKind()) {
       case NUMERIC -> type.precision() <= MAX_NUMERIC_PRECISION && type.scale() <= type.precision();
       case INTERVAL -> false;
+      // The lowest bits of PostGIS's modifier stand for Z and M.
+      case GEOMETRY, GEOGRAPHY ->
+          ShapeModifier.decode(type.precision()) instanceof ShapeModifier shape
+              && shape.encode() == type.precision()
+              && shape.kindCode() < ShapeModifier.KIND_NAMES.size();
       default -> true;
     };
   }

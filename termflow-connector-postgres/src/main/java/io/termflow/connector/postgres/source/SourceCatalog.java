@@ -15,9 +15,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Reads PostgreSQL's catalog. */
 final class SourceCatalog {
+  private static final long FIRST_USER_OID = 16_384;
+
   private static final String SCHEMA_QUERY =
       """
       SELECT c.oid::bigint, c.oid::regclass::text, c.relfilenode::bigint, m.membership, k.names,
@@ -194,8 +197,11 @@ final class SourceCatalog {
   }
 
   private DataType inferType(long typeOid, int modifier) throws SQLException {
+    String shapeName = findShapeName(typeOid);
     for (TypeKind kind : TypeKind.values()) {
-      if (kind.getOid() == typeOid) {
+      if (kind.getElementKind().isShape()
+          ? kind.getSqlName().equals(shapeName)
+          : kind.getOid() == typeOid) {
         DataType type = DataType.fromModifier(kind, modifier);
         return ColumnMapping.hasSupportedModifier(type) ? type : DataType.of(kind);
       }
@@ -210,5 +216,21 @@ final class SourceCatalog {
     return domain.isEmpty()
         ? DataType.TEXT
         : inferType(domain.getFirst().oid(), domain.getFirst().modifier());
+  }
+
+  /** PostGIS's types get their OIDs when it is installed. Returns null for any other type. */
+  private @Nullable String findShapeName(long typeOid) throws SQLException {
+    List<String> names =
+        typeOid < FIRST_USER_OID
+            ? List.of()
+            : queryRows(
+                connection,
+                "SELECT typname || CASE WHEN oid = given THEN '' ELSE '[]' END"
+                    + " FROM pg_type, (SELECT ?::bigint::oid AS given) g"
+                    + " WHERE given IN (oid, typarray) AND typtype = 'b'"
+                    + " AND typname IN ('geometry', 'geography')",
+                row -> row.getString(1),
+                typeOid);
+    return names.isEmpty() ? null : names.getFirst();
   }
 }
