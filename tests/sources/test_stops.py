@@ -184,3 +184,24 @@ def test_restored_source_is_stopped(replication: Replication, tmp_path: Path, ha
     replication.run_sql("ALTER SOURCE pg RESUME")
     check_views_follow(replication)
     assert replication.run_sql("SELECT slot_name FROM termflow.sources") != original_slots
+
+
+def test_query_names_the_stop_once_the_common_commit_is_compacted(replication: Replication) -> None:
+    replication.server.run_sql("""
+        CREATE TABLE a (id int PRIMARY KEY, n int); INSERT INTO a SELECT generate_series(1, 100000), 0;
+        CREATE TABLE b (id int PRIMARY KEY, n int); INSERT INTO b VALUES (1, 1)""")
+    replication.create_source("a", "b")
+    query = "SELECT a.n FROM a, b WHERE a.id = 1"
+    replication.wait_for_rows(query, [(0,)])
+    replication.server.run_sql("ALTER TABLE b RENAME n TO m; UPDATE b SET m = 2")
+    error = replication.wait_for_table_stop("b")
+    for _ in range(8):
+        replication.server.run_sql("UPDATE a SET n = n + 1")
+
+    def find_failure() -> str | None:
+        result = replication.cluster.try_sql(query, TIMEOUT_SECONDS)
+        return None if result == [(0,)] else str(result)
+
+    failure = wait_until(find_failure, TIMEOUT_SECONDS, 1)
+    assert failure.startswith("ERROR 55000")
+    assert error[:30] in failure

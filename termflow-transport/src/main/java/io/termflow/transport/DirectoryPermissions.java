@@ -26,7 +26,7 @@ public final class DirectoryPermissions {
     String roleEntries =
         switch (role) {
           case COORDINATOR -> ",raft,raft-*";
-          case LOG -> ",raft,raft-*,journal,pages,partitions,reserve,rows";
+          case LOG -> ",raft,raft-*,indexes,journal,pages,partitions,reserve,rows";
           case WORKER -> ",checkpoints,spill";
           case FRONTEND -> "";
         };

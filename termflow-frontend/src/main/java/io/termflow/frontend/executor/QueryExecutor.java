@@ -81,6 +81,9 @@ final class QueryExecutor {
   private Relation.@Nullable View unavailableView;
   private @Nullable SystemSnapshot systemSnapshot;
 
+  /** Why a table that the query reads from a source is stopped. */
+  private @Nullable String sourceStopError;
+
   QueryExecutor(Execution execution) {
     this.execution = execution;
     session = execution.session;
@@ -143,6 +146,19 @@ final class QueryExecutor {
     }
   }
 
+  /** While a table is stopped, every retry would choose the same commit of its source. */
+  private void checkSourceCommitIsReadable(TermflowException failure) {
+    if (sourceStopError != null
+        && failure.getCause() instanceof TermflowException cause
+        && cause.getSqlState() == SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE) {
+      throw new TermflowException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "the log no longer has the query's tables at the last commit that they have in common: "
+              + sourceStopError,
+          failure);
+    }
+  }
+
   private ResultRows computeResult() {
     if (block != null) {
       Stream.concat(execution.plan.namedRelations().stream(), execution.views.views().stream())
@@ -168,6 +184,7 @@ final class QueryExecutor {
       } catch (TermflowException failure) {
         if (failure.getSqlState() == SqlState.SERIALIZATION_FAILURE) {
           checkViewIsRecoverable();
+          checkSourceCommitIsReadable(failure);
         }
         if (failure instanceof TransactionLimitException && !session.isInBlock()) {
           session.getTransaction().commitWritesEarly();
@@ -523,7 +540,10 @@ final class QueryExecutor {
             execution.cancellation,
             sourceId,
             tables,
-            error -> session.client.sendWarning(SqlState.WARNING, error));
+            error -> {
+              sourceStopError = error;
+              session.client.sendWarning(SqlState.WARNING, error);
+            });
     tableRanges.put(sourceId, List.of());
     commit.ranges().forEach(range -> tableRanges.put(range.relationId(), List.of(range)));
   }
