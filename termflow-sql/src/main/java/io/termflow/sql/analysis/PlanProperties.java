@@ -62,10 +62,12 @@ public final class PlanProperties {
                       Columns.collectIds(Lists.mapList(scan.uniqueKey(), scan.columns()::get)));
           case Values values -> values.rows().size() <= 1 ? List.of(new BitSet()) : List.of();
           case Clock _ -> List.of(new BitSet());
-          case Filter filter ->
-              removeIds(
-                  getUniqueKeys(filter.input()),
-                  findEquatedIds(filter.input(), filter.predicate()));
+          case Filter filter -> {
+            List<BitSet> inputKeys = getUniqueKeys(filter.input());
+            yield inputKeys.isEmpty()
+                ? inputKeys
+                : removeIds(inputKeys, findEquatedIds(filter.input(), filter.predicate()));
+          }
           case Project project ->
               translateKeys(getUniqueKeys(project.input()), project.assignments());
           case Aggregate aggregate ->

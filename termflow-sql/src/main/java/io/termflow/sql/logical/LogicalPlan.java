@@ -5,6 +5,7 @@ import io.termflow.dataflow.plan.Expression.Column;
 import io.termflow.dataflow.plan.JoinKind;
 import io.termflow.dataflow.plan.Ranking;
 import io.termflow.protocol.model.Relation;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -120,11 +121,23 @@ public sealed interface LogicalPlan {
 
     @Override
     public List<Column> getColumns() {
-      return concatenate(
-          left.getColumns(),
-          kind.hasRightColumns()
-              ? right.getColumns()
-              : markColumn == null ? List.of() : List.of(markColumn));
+      List<Column> columns = new ArrayList<>();
+      addColumns(columns);
+      return List.copyOf(columns);
+    }
+
+    /** A list for each join of a chain would take quadratic time. */
+    private void addColumns(List<Column> columns) {
+      if (left instanceof Join leftJoin) {
+        leftJoin.addColumns(columns);
+      } else {
+        columns.addAll(left.getColumns());
+      }
+      if (kind.hasRightColumns()) {
+        columns.addAll(right.getColumns());
+      } else if (markColumn != null) {
+        columns.add(markColumn);
+      }
     }
   }
 
