@@ -296,6 +296,10 @@ final class Leader {
           readState(() -> state.getNodes().getLogLayout().describeLog(state.getCatalog()));
       case CatalogMessage.GetMoveProgress(String target) ->
           readState(() -> drains.getProgress(target, views::isDiskFull));
+      case CatalogMessage.DrainBeforeExit(String nodeId, long incarnation) ->
+          proposer
+              .confirmLeadership()
+              .thenCompose(_ -> drains.drainBeforeExit(new Member(nodeId, incarnation), views));
       case ChangeParallelism change ->
           proposer.confirmLeadership().thenCompose(_ -> changeParallelism(change));
       case ChangeMembership command ->

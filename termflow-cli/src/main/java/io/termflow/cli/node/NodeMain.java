@@ -1,6 +1,7 @@
 package io.termflow.cli.node;
 
 import io.termflow.cli.command.Commands;
+import io.termflow.client.node.NodeSession;
 import io.termflow.consensus.RatisConsensus;
 import io.termflow.coordinator.CoordinatorNode;
 import io.termflow.core.SqlState;
@@ -14,6 +15,8 @@ import io.termflow.protocol.timing.TimingValidator;
 import io.termflow.transport.SystemEnvironment;
 import io.termflow.worker.WorkerNode;
 import java.lang.ref.Reference;
+import java.security.Security;
+import java.time.Duration;
 import java.util.List;
 import org.slf4j.LoggerFactory;
 
@@ -26,6 +29,8 @@ public final class NodeMain {
 
   public static void main(String[] arguments) throws InterruptedException {
     NodeConfig config = NodeArguments.parse(List.of(arguments));
+    SupervisorOptions options = SupervisorOptions.parseArguments(List.of(arguments));
+    limitDnsCache();
     HeapGrowthLimiter.startIfEnabled();
     SystemEnvironment environment;
     try {
@@ -40,14 +45,9 @@ public final class NodeMain {
               ProcessHandle.current().pid(),
               config.dataDirectory());
       haltOnUnhandledOutOfMemory(environment);
-      switch (config.role()) {
-        case COORDINATOR -> CoordinatorNode.start(environment, createConsensus()).startWarmUp();
-        case LOG -> {
-          LogNode.start(environment, createConsensus());
-          SoftHeapLimit.startAdjusting(() -> LogNode.getIndexBytes(environment));
-        }
-        case WORKER -> WorkerNode.start(environment);
-        case FRONTEND -> FrontendNode.start(environment);
+      NodeSession session = startRole(environment, options.drainTimeout());
+      if (options.healthAddress() != null) {
+        HealthServer.start(options.healthAddress(), session::checkReadiness);
       }
     } catch (RuntimeException | Error thrown) {
       TermflowException failure = TermflowException.from(thrown);
@@ -66,6 +66,42 @@ public final class NodeMain {
     } finally {
       Reference.reachabilityFence(environment);
     }
+  }
+
+  private static NodeSession startRole(SystemEnvironment environment, Duration drainTimeout) {
+    return switch (environment.getConfig().role()) {
+      case COORDINATOR -> {
+        CoordinatorNode coordinator = CoordinatorNode.start(environment, createConsensus());
+        coordinator.startWarmUp();
+        yield coordinator.getSession();
+      }
+      case LOG -> {
+        NodeSession session = LogNode.start(environment, createConsensus());
+        SoftHeapLimit.startAdjusting(() -> LogNode.getIndexBytes(environment));
+        yield session;
+      }
+      case WORKER -> {
+        NodeSession session = WorkerNode.start(environment).getSession();
+        ShutdownDrain.installHook(new WorkerDrain(session::requestExitDrain), drainTimeout);
+        yield session;
+      }
+      case FRONTEND -> {
+        FrontendNode frontend = FrontendNode.start(environment);
+        ShutdownDrain.installHook(new FrontendDrain(frontend), drainTimeout);
+        yield frontend.getSession();
+      }
+    };
+  }
+
+  /**
+   * By default the JVM keeps an address for 30 s and a failed lookup for 10 s, for which a peer
+   * with a new address would stay unreachable. While lookups fail, the last address is used, so a
+   * cluster outlasts an outage of its name servers. It must precede the first lookup.
+   */
+  private static void limitDnsCache() {
+    Security.setProperty("networkaddress.cache.ttl", "1");
+    Security.setProperty("networkaddress.cache.negative.ttl", "1");
+    Security.setProperty("networkaddress.cache.stale.ttl", "3600");
   }
 
   private static ConsensusGroup.Factory createConsensus() {

@@ -28,6 +28,10 @@ public sealed interface Change {
   @StoredName("DeclareDead")
   record DeclareDead(Member node) implements Change {}
 
+  /** Has no effect on a dead incarnation, or on a worker that an operator has drained. */
+  @StoredName("SetExitDrain")
+  record SetExitDrain(Member worker, NodeRecord.ExitDrain phase) implements Change {}
+
   /** {@code tracksViewNames} is false in older logs, whose replay must give the same versions. */
   @StoredName("AlterCatalog")
   record AlterCatalog(

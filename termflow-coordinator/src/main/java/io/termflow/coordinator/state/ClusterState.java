@@ -269,6 +269,7 @@ public final class ClusterState {
             case Change.RecordSourceUpdate record -> sources.recordUpdate(record.update());
             case Change.RemoveSource(long sourceId) -> sources.removeSource(sourceId);
             case Change.LogChange logChange -> nodes.getLogLayout().applyChange(logChange);
+            case Change.SetExitDrain drain -> nodes.setExitDrain(drain.worker(), drain.phase());
             case Change.DeclareDead death -> declareDead(death, wallMicros);
             case Change.AlterCatalog request -> alterCatalog(request, wallMicros);
             case Change.SetChannelHold hold -> setChannelHold(hold);

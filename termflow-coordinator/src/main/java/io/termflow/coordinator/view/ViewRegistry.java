@@ -243,10 +243,7 @@ public final class ViewRegistry implements Membership.Listener {
       case CatalogMessage.SetErrorPolicy(long viewId, _) -> services.handleViewChange(viewId);
       case SetParallelism(long viewId, _) ->
           requireNonNull(supervisors.get(viewId)).synchronizeWithRecord(true);
-      case SetDraining _ -> {
-        invalidateHolders();
-        idleViews.checkViews();
-      }
+      case SetDraining _ -> handleDrainChange();
       case SetRetention _,
           CatalogMessage.SetPartitionCount _,
           AttachKafkaSource _,
@@ -259,6 +256,12 @@ public final class ViewRegistry implements Membership.Listener {
           CatalogMessage.AlterAccess _,
           CatalogMessage.RoleChange _ -> {}
     }
+  }
+
+  /** Follows the start or the end of a worker's drain. */
+  public void handleDrainChange() {
+    invalidateHolders();
+    idleViews.checkViews();
   }
 
   /** The definition can have another parallelism and error policy. */

@@ -55,6 +55,8 @@ public final class SessionRegistry {
   private final NavigableMap<Integer, SessionActivity> sessionsByPid =
       new ConcurrentSkipListMap<>();
 
+  private volatile boolean isDraining;
+
   // Guarded by this.
   private int sessionCount;
   private long openedCount;
@@ -164,6 +166,20 @@ public final class SessionRegistry {
           throw new TermflowException(SqlState.PROTOCOL_VIOLATION, "unexpected request Sessions");
     }
     return Message.DONE;
+  }
+
+  /**
+   * Ends the idle sessions and the subscriptions with 57P01. From now on, each other session ends
+   * with its transaction. Returns the number of sessions that are still open.
+   */
+  public int drainSessions() {
+    isDraining = true;
+    sessionsByPid.values().forEach(SessionActivity::terminateIfIdle);
+    return sessionsByPid.size();
+  }
+
+  boolean isDraining() {
+    return isDraining;
   }
 
   boolean hasSession(int pid) {

@@ -149,7 +149,8 @@ public final class SubscribeHandler implements HttpHandler {
   private void serveRequest(HttpExchange exchange, EventStream stream, WriteTimeouts.Watch watch) {
     if (!isServingSql.getAsBoolean()) {
       throw new TermflowException(
-          SqlState.CANNOT_CONNECT_NOW, "the frontend has not registered with a coordinator");
+          SqlState.CANNOT_CONNECT_NOW,
+          "the frontend has not registered with a coordinator, or is shutting down");
     }
     Cancellation cancellation = new Cancellation();
     SqlRole role = admitRole(exchange, cancellation);

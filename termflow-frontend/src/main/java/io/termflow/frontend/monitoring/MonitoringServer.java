@@ -239,7 +239,8 @@ public final class MonitoringServer implements AutoCloseable {
     } else if (path.equals("/readyz")) {
       return isServingSql.getAsBoolean()
           ? readiness.getValue()
-          : Response.ofText(503, "the frontend has not registered with a coordinator");
+          : Response.ofText(
+              503, "the frontend has not registered with a coordinator, or is shutting down");
     }
     Response refusal = checkAccess(exchange);
     if (refusal != null) {

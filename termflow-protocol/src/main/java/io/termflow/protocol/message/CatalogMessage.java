@@ -399,6 +399,13 @@ public sealed interface CatalogMessage extends Message {
     NOT_RUNNING
   }
 
+  /**
+   * From a worker that is about to exit, repeatedly. It starts a drain that ends with this
+   * incarnation, unless no other worker can take the tasks.
+   */
+  record DrainBeforeExit(String nodeId, long incarnation)
+      implements CatalogMessage, Request<MoveProgress> {}
+
   /** {@code target} is a node id or host id. */
   record GetMoveProgress(String target) implements CatalogMessage, Request<MoveProgress> {}
 
