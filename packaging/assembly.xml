@@ -29,6 +29,8 @@
         <include>packaging/*.service</include>
         <include>packaging/alert-rules.yml</include>
         <include>packaging/debezium/**</include>
+        <include>packaging/Dockerfile</include>
+        <include>packaging/helm/**</include>
       </includes>
     </fileSet>
   </fileSets>
