@@ -6,7 +6,7 @@ import signal
 import pytest
 
 from harness import wait_until
-from kubernetes.control_plane import RELEASE, is_available
+from kubernetes.control_plane import NAMESPACE, RELEASE, is_available
 from kubernetes.kubelet import Kubelet, get_host_name, get_probe_url
 from kubernetes.release import MEMORY_MIB, TIMEOUT_SECONDS, Release, Writer
 
@@ -61,7 +61,8 @@ def test_pods_return_with_other_addresses(release, output_directory, exit_stack)
     names = [f"{RELEASE}-worker-{index}" for index in (0, 1)]
     first_host, second_host = (get_host_name(release.list_pods()[name]) for name in names)
     network.is_dns_frozen = True
-    network.reserved_addresses = {first_host: network.addresses[second_host], second_host: network.addresses[first_host]}
+    network.reserved_addresses[first_host] = network.addresses[second_host]
+    network.reserved_addresses[second_host] = network.addresses[first_host]
     kubelet.fail_pods(names)
     refusal = f"host name {first_host} resolves to node {names[1]}"
     assert wait_until(lambda: refusal in (output_directory / f"{names[1]}.log").read_text(), TIMEOUT_SECONDS)
@@ -79,7 +80,7 @@ def test_budget_refuses_an_eviction_while_another_member_is_not_ready(release):
             url = get_probe_url(pod, kubelet.containers[name].address, probe_name)
             assert wait_until(lambda url=url: is_available(url), TIMEOUT_SECONDS)
 
-    budget_path = f"/apis/policy/v1/namespaces/streaming/poddisruptionbudgets/{RELEASE}-coordinator"
+    budget_path = f"/apis/policy/v1/namespaces/{NAMESPACE}/poddisruptionbudgets/{RELEASE}-coordinator"
     frozen_container = kubelet.containers[f"{RELEASE}-coordinator-0"]
     frozen_container.send_signal(signal.SIGSTOP)
     assert wait_until(

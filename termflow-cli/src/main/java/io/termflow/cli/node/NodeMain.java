@@ -16,14 +16,17 @@ import io.termflow.transport.SystemEnvironment;
 import io.termflow.worker.WorkerNode;
 import java.lang.ref.Reference;
 import java.security.Security;
-import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** The main class of every node's JVM. It loads only the classes of the node's role. */
 public final class NodeMain {
   /** The start of the line that reports why a node did not start. */
   public static final String ERROR_PREFIX = "termflow: ";
+
+  /** A coordinator or log server has no drain; it only hands over its leadership. */
+  private record StartedRole(NodeSession session, ShutdownDrain.@Nullable Step drain) {}
 
   private NodeMain() {}
 
@@ -45,9 +48,12 @@ public final class NodeMain {
               ProcessHandle.current().pid(),
               config.dataDirectory());
       haltOnUnhandledOutOfMemory(environment);
-      NodeSession session = startRole(environment, options.drainTimeout());
+      StartedRole role = startRole(environment);
       if (options.healthAddress() != null) {
-        HealthServer.start(options.healthAddress(), session::checkReadiness);
+        HealthServer.start(options.healthAddress(), role.session()::checkReadiness);
+      }
+      if (role.drain() != null) {
+        ShutdownDrain.installHook(role.drain(), options.drainTimeout());
       }
     } catch (RuntimeException | Error thrown) {
       TermflowException failure = TermflowException.from(thrown);
@@ -68,27 +74,25 @@ public final class NodeMain {
     }
   }
 
-  private static NodeSession startRole(SystemEnvironment environment, Duration drainTimeout) {
+  private static StartedRole startRole(SystemEnvironment environment) {
     return switch (environment.getConfig().role()) {
       case COORDINATOR -> {
         CoordinatorNode coordinator = CoordinatorNode.start(environment, createConsensus());
         coordinator.startWarmUp();
-        yield coordinator.getSession();
+        yield new StartedRole(coordinator.getSession(), null);
       }
       case LOG -> {
         NodeSession session = LogNode.start(environment, createConsensus());
         SoftHeapLimit.startAdjusting(() -> LogNode.getIndexBytes(environment));
-        yield session;
+        yield new StartedRole(session, null);
       }
       case WORKER -> {
         NodeSession session = WorkerNode.start(environment).getSession();
-        ShutdownDrain.installHook(new WorkerDrain(session::requestExitDrain), drainTimeout);
-        yield session;
+        yield new StartedRole(session, new WorkerDrain(session));
       }
       case FRONTEND -> {
         FrontendNode frontend = FrontendNode.start(environment);
-        ShutdownDrain.installHook(new FrontendDrain(frontend), drainTimeout);
-        yield frontend.getSession();
+        yield new StartedRole(frontend.getSession(), new FrontendDrain(frontend));
       }
     };
   }

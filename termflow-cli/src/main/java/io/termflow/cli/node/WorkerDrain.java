@@ -1,12 +1,11 @@
 package io.termflow.cli.node;
 
+import io.termflow.client.node.NodeSession;
 import io.termflow.protocol.message.CatalogMessage.MoveProgress;
 import java.io.IOException;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Asks the coordinator leader to move this worker's tasks and checkpoint copies to others. */
@@ -16,12 +15,11 @@ final class WorkerDrain implements ShutdownDrain.Step {
   /** Outlasts an election, and ends the drain when the whole cluster is being stopped. */
   private static final long LEADER_TIMEOUT_SECONDS = 20;
 
-  private final LongFunction<CompletableFuture<MoveProgress>> drainRequest;
+  private final NodeSession session;
   private @Nullable Long firstFailureNanos;
 
-  /** {@code drainRequest} takes a timeout in milliseconds. */
-  WorkerDrain(LongFunction<CompletableFuture<MoveProgress>> drainRequest) {
-    this.drainRequest = drainRequest;
+  WorkerDrain(NodeSession session) {
+    this.session = session;
   }
 
   @Override
@@ -29,8 +27,8 @@ final class WorkerDrain implements ShutdownDrain.Step {
     MoveProgress progress;
     try {
       progress =
-          drainRequest
-              .apply(REQUEST_TIMEOUT_MILLIS)
+          session
+              .requestExitDrain(REQUEST_TIMEOUT_MILLIS)
               .get(REQUEST_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
     } catch (ExecutionException | TimeoutException failure) {
       if (firstFailureNanos == null) {
