@@ -21,6 +21,7 @@ attempts. Its figures are those of the code at that time. [docs/](../docs) descr
 
 ## Failure detection and placement
 
+- [Kubernetes: probes, changing addresses and a drain on termination](kubernetes.md)
 - [Failure detection, placement and planned moves](failure-detection-and-placement.md)
 - [Freshness: one option for the interval, the standbys, the priority and the timeout](freshness.md)
 - [Telling a stopped process from a starved one](process-inspection.md)
