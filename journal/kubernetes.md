@@ -64,5 +64,7 @@ The price is that an update stops the first pod of a role even if another is dow
   A worker's exit at `--drain-timeout` is covered only by `ExitDrainTest` and by the frontend's test of the shared loop.
 - The replacement of a pod's volume was not run through the chart.
 - In one rolling update, a write took 17 s with its retries. The coordinators went from term 3 to 24 in that time, after a leader
-  resigned because of delayed requests. CPU starvation is the likely cause, but that was not shown.
-- The tests with pods took up to 140 s on that machine, and have not had repeated runs beside other tests.
+  resigned because of delayed requests. CPU starvation is the likely cause, but that was not shown. In the second run the slowest write took 2.5 s.
+- The tests with pods took up to 140 s on that machine, and have run only twice.
+- When all six coordinators and log servers vanished at once, their new pods started about 25 s later in both runs. That delay is in
+  the test program or the controller, and was not investigated. The groups had leaders 11 to 15 s after the first pod started.
