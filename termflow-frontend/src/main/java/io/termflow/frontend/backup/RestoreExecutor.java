@@ -454,7 +454,8 @@ final class RestoreExecutor {
                 bindings,
                 listDependencyIds(saved),
                 saved.hasStrictInput(),
-                Objects.requireNonNullElse(saved.access(), RelationAccess.INITIAL))
+                Objects.requireNonNullElse(saved.access(), RelationAccess.INITIAL),
+                saved.signature())
             .createRelation(names)
             .withComments(saved.comment(), saved.columns());
     if (view instanceof Relation.View materialized) {

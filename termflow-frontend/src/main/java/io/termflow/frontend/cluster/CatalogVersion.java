@@ -7,6 +7,7 @@ import io.termflow.protocol.message.CatalogMessage.CatalogSnapshot;
 import io.termflow.protocol.model.AccessCatalog;
 import io.termflow.protocol.model.Acl;
 import io.termflow.protocol.model.ChangeLog;
+import io.termflow.protocol.model.FunctionSignature;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.Schema;
 import io.termflow.protocol.model.SqlRole;
@@ -36,6 +37,8 @@ public final class CatalogVersion {
   private final Map<String, Relation> relationsByName = new HashMap<>();
   private final Map<Long, Relation> relationsById = new HashMap<>();
 
+  private final Map<List<String>, List<Relation.PlainView>> functionsBySchemaAndName =
+      new HashMap<>();
   private final AccessCatalog access;
   private final Map<String, Authority> authorities = new ConcurrentHashMap<>();
   private final Set<Long> authorizedViewIds = ConcurrentHashMap.newKeySet();
@@ -59,6 +62,12 @@ public final class CatalogVersion {
     for (Relation relation : relations) {
       relationsByName.put(relation.name(), relation);
       relationsById.put(relation.id(), relation);
+      if (relation.signature() instanceof FunctionSignature signature
+          && signature.findFunctionName(relation.getLocalName()) instanceof String name) {
+        functionsBySchemaAndName
+            .computeIfAbsent(List.of(relation.getSchemaName(), name), _ -> new ArrayList<>())
+            .add((Relation.PlainView) relation);
+      }
     }
   }
 
@@ -110,6 +119,11 @@ public final class CatalogVersion {
 
   public List<Relation> getRelations() {
     return relations;
+  }
+
+  /** Returns {@link #getRelations} without the SQL functions. */
+  public List<Relation> listTablesAndViews() {
+    return relations.stream().filter(relation -> !relation.isFunction()).toList();
   }
 
   public AccessCatalog getAccess() {
@@ -170,7 +184,14 @@ public final class CatalogVersion {
 
   public @Nullable Relation findRelation(String schema, String localName) {
     Relation relation = relationsByName.get(Schema.qualifyName(schema, localName));
-    return relation != null && relation.getSchemaName().equals(schema) ? relation : null;
+    return relation != null && !relation.isFunction() && relation.getSchemaName().equals(schema)
+        ? relation
+        : null;
+  }
+
+  /** Returns the overloads of the SQL function {@code name}. */
+  public List<Relation.PlainView> listFunctions(String schema, String name) {
+    return functionsBySchemaAndName.getOrDefault(List.of(schema, name), List.of());
   }
 
   public @Nullable Relation findRelation(String name) {

@@ -314,32 +314,37 @@ final class CatalogExecutor {
     }
   }
 
-  private void replaceView(
-      BoundStatement.CreateView create, Relation.View replaced, Relation.View view) {
+  private ViewReplacement createReplacement(String command, boolean allowsRemovedRows) {
     ViewReplacement replacement =
         new ViewReplacement(
             session.services,
             execution.plan.catalog(),
             execution.cancellation,
             session.client::sendNotice,
-            create.allowsRemovedRows());
+            allowsRemovedRows);
     replacement.setErrorFilter(session::filterError);
     if (execution.isStaged()) {
       replacement.stageChanges(
           (change, bound) -> {
-            long relationId = changeCatalog(CREATE_VIEW, change, bound).relationId();
-            if (create.allowsRemovedRows() && change instanceof CatalogMessage.CreateRelation) {
+            long relationId = changeCatalog(command, change, bound).relationId();
+            if (allowsRemovedRows && change instanceof CatalogMessage.CreateRelation) {
               transaction.getDefinitions().allowRemovedRows(relationId);
             }
             return relationId;
           });
     }
+    return replacement;
+  }
+
+  private void replaceView(
+      BoundStatement.CreateView create, Relation.View replaced, Relation.View view) {
     List<PartitionRange> ranges =
-        replacement.replaceView(
-            replaced,
-            view,
-            create.parallelism(),
-            /* keepsErrorPolicy= */ create.skipsFailingRows() == null);
+        createReplacement(CREATE_VIEW, create.allowsRemovedRows())
+            .replaceView(
+                replaced,
+                view,
+                create.parallelism(),
+                /* keepsErrorPolicy= */ create.skipsFailingRows() == null);
     if (execution.isStaged()) {
       PendingRowCheck.checkView(session, create.name());
     } else if (!create.allowsRemovedRows()) {
@@ -422,11 +427,44 @@ final class CatalogExecutor {
 
   Result createPlainView(BoundStatement.CreatePlainView create) {
     checkReadsNoReplacement(create.view().inputIds());
+    String command = create.view().isFunction() ? "CREATE FUNCTION" : "CREATE VIEW";
+    if (create.replaced() instanceof Relation.PlainView replaced
+        && replaced.isFunction()
+        && hasDependent(replaced)) {
+      session.checkWritable(command);
+      if (!UnchangedDefinition.isUnchanged(execution.plan.catalog(), replaced, create.view())) {
+        createReplacement(command, /* allowsRemovedRows= */ false)
+            .replaceFunction(replaced, create.view());
+        checkPendingRows(replaced);
+      }
+      return Result.fromTag(command);
+    }
     return applyChange(
-        "CREATE VIEW",
+        command,
         create.replaced() == null
             ? new CreateRelation(create.view(), 0)
             : new ReplacePlainView(create.replaced().id(), create.view()));
+  }
+
+  private boolean hasDependent(Relation input) {
+    return execution.plan.catalog().getRelations().stream()
+        .anyMatch(relation -> relation.listDependencyIds().contains(input.id()));
+  }
+
+  /**
+   * Checks the copies of the materialized views that call {@code function} on the transaction's
+   * writes.
+   */
+  private void checkPendingRows(Relation function) {
+    if (execution.isStaged()) {
+      for (Relation relation : execution.plan.catalog().getRelations()) {
+        if (relation instanceof Relation.View
+            && !relation.isReplacement()
+            && relation.listDependencyIds().contains(function.id())) {
+          PendingRowCheck.checkView(session, relation.name());
+        }
+      }
+    }
   }
 
   Result dropRelations(BoundStatement.DropRelations drop) {

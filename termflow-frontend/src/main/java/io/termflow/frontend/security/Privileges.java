@@ -72,7 +72,10 @@ public final class Privileges {
       // As in PostgreSQL, the inputs of a plain view are checked at each use.
       case BoundStatement.CreatePlainView create -> {
         checkCreation(authority, create.view().getSchemaName(), create.replaced());
-        return;
+        // The replacement of a function computes the materialized views that call it.
+        if (create.replaced() == null || !create.view().isFunction()) {
+          return;
+        }
       }
       default -> checkDefinition(authority, catalog, binding.statement());
     }
@@ -156,13 +159,28 @@ public final class Privileges {
    * of new rows to a role whose privilege was revoked.
    */
   public static void checkRead(Authority authority, CatalogVersion catalog, Relation relation) {
-    authority.checkPrivileges(relation, Privilege.SELECT.getMask());
+    authority.checkPrivileges(relation, relation.getReadPrivilege().getMask());
+    if (relation.isFunction() && !authority.isAdministrator()) {
+      checkBodyInputs(authority, catalog, relation);
+    }
     if (relation instanceof Relation.Table
         || (relation instanceof Relation.View && authority.readsAllData())
         || catalog.getAuthorizedViewIds().contains(relation.id())) {
       return;
     }
     checkInputs(catalog, relation);
+  }
+
+  /**
+   * A function reads with its caller's privileges. {@link #checkInputs} also requires its owner's,
+   * who could otherwise replace the body to read through another role's view.
+   */
+  private static void checkBodyInputs(Authority caller, CatalogVersion catalog, Relation function) {
+    for (long inputId : function.listNamedInputIds()) {
+      if (findInput(catalog, inputId) instanceof Relation input) {
+        checkRead(caller, catalog, input);
+      }
+    }
   }
 
   /** Like {@link #checkRead}, for a view whose schema no binding has just checked. */

@@ -108,7 +108,8 @@ public final class SessionCatalog implements Catalog {
             view.inputBindings(),
             view.comment(),
             view.hasStrictInput(),
-            view.access())
+            view.access(),
+            null)
         : relation;
   }
 
@@ -141,10 +142,9 @@ public final class SessionCatalog implements Catalog {
   }
 
   @Override
-  public Acl createAcl(String schema) {
+  public Acl createAcl(String schema, ObjectKind kind) {
     dependsOnRole = true;
-    return AclEditor.createAcl(
-        catalog.getAccess(), authority.getRole().name(), schema, ObjectKind.TABLE);
+    return AclEditor.createAcl(catalog.getAccess(), authority.getRole().name(), schema, kind);
   }
 
   @Override
@@ -170,18 +170,30 @@ public final class SessionCatalog implements Catalog {
 
   @Override
   public @Nullable Relation findRelation(@Nullable String schema, String name) {
+    for (String candidate : listSearchedSchemas(schema)) {
+      if (findStoredRelation(candidate, name) instanceof Relation relation) {
+        return relation;
+      }
+    }
+    return null;
+  }
+
+  @Override
+  public List<Relation.PlainView> listFunctions(@Nullable String schema, String name) {
+    return listSearchedSchemas(schema).stream()
+        .flatMap(candidate -> catalog.listFunctions(candidate, name).stream())
+        .toList();
+  }
+
+  /** Fails with 42501 without USAGE on {@code schema}, which is null for an unqualified name. */
+  private List<String> listSearchedSchemas(@Nullable String schema) {
     if (schema != null
         && catalog.getAccess().findSchema(schema) != null
         && usedSchemas.add(schema)
         && !isRestoring) {
       authority.checkSchemaPrivilege(schema, Privilege.USAGE);
     }
-    for (String candidate : schema == null ? searchPath : List.of(schema)) {
-      if (findStoredRelation(candidate, name) instanceof Relation relation) {
-        return relation;
-      }
-    }
-    return null;
+    return schema == null ? searchPath : List.of(schema);
   }
 
   @Override

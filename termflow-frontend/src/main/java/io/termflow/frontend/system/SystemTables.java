@@ -18,7 +18,8 @@ public final class SystemTables {
               AccessTables.TABLES,
               SinkSystemTables.TABLES,
               SourceSystemTables.TABLES,
-              ActivityTable.TABLES)
+              ActivityTable.TABLES,
+              FunctionTables.TABLES)
           .flatMap(List::stream)
           .toList();
   private static final List<Relation> RELATIONS =

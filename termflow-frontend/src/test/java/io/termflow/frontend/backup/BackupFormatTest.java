@@ -103,6 +103,7 @@ final class BackupFormatTest {
                 false,
                 false,
                 0,
+                null,
                 null),
             new BackupRecord.SavedRole(
                 new SqlRole(

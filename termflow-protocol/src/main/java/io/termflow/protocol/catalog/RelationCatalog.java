@@ -712,7 +712,7 @@ public final class RelationCatalog {
                   + getRelation(inputId).name()
                   + (relation instanceof Relation.View
                       ? "\" because materialized view \""
-                      : "\" because view \"")
+                      : relation.isFunction() ? "\" because function \"" : "\" because view \"")
                   + relation.name()
                   + "\" depends on it; use CASCADE to drop the dependent views too");
         }

@@ -36,6 +36,24 @@ public sealed interface Relation {
 
   Relation withAccess(@Nullable RelationAccess newAccess);
 
+  /** Returns null unless this is a SQL function. */
+  default @Nullable FunctionSignature signature() {
+    return null;
+  }
+
+  default boolean isFunction() {
+    return signature() != null;
+  }
+
+  default ObjectKind getObjectKind() {
+    return isFunction() ? ObjectKind.FUNCTION : ObjectKind.TABLE;
+  }
+
+  /** Returns the privilege that a query needs to name this relation. */
+  default Privilege getReadPrivilege() {
+    return isFunction() ? Privilege.EXECUTE : Privilege.SELECT;
+  }
+
   default RelationAccess getAccess() {
     return Objects.requireNonNullElse(access(), RelationAccess.INITIAL);
   }
@@ -851,11 +869,12 @@ public sealed interface Relation {
   }
 
   /**
-   * A named query without state, which the binder expands at each use.
+   * A named query without state, which the binder expands at each use: a view or a SQL function.
    *
    * @param timeZone in which the timestamptz literals of {@code query} are read
    * @param inputIds the relations that {@code query} uses, except system tables
    * @param hasStrictInput as in {@link View}
+   * @param signature null for a view. The name of a function ends with its parameter types
    */
   @StoredName("PlainView")
   record PlainView(
@@ -868,7 +887,8 @@ public sealed interface Relation {
       @Added List<InputBinding> inputBindings,
       @Added @Nullable String comment,
       @Added boolean hasStrictInput,
-      @Added @Nullable RelationAccess access)
+      @Added @Nullable RelationAccess access,
+      @Added @Nullable FunctionSignature signature)
       implements Relation {
     @Override
     public PlainView withComments(@Nullable String newComment, List<ColumnDefinition> source) {
@@ -882,7 +902,8 @@ public sealed interface Relation {
           inputBindings,
           newComment,
           hasStrictInput,
-          access);
+          access,
+          signature);
     }
 
     @Override
@@ -897,7 +918,8 @@ public sealed interface Relation {
           inputBindings,
           comment,
           hasStrictInput,
-          newAccess);
+          newAccess,
+          signature);
     }
 
     public PlainView withId(long newId) {
@@ -911,7 +933,8 @@ public sealed interface Relation {
           inputBindings,
           comment,
           hasStrictInput,
-          access);
+          access,
+          signature);
     }
 
     public PlainView withSchema(String newName, List<ColumnDefinition> newColumns) {
@@ -925,17 +948,38 @@ public sealed interface Relation {
           inputBindings,
           comment,
           hasStrictInput,
-          access);
+          access,
+          signature);
     }
 
     private PlainView withInputIds(List<Long> ids) {
       return new PlainView(
-          id, name, columns, query, timeZone, ids, inputBindings, comment, hasStrictInput, access);
+          id,
+          name,
+          columns,
+          query,
+          timeZone,
+          ids,
+          inputBindings,
+          comment,
+          hasStrictInput,
+          access,
+          signature);
     }
 
     public PlainView withInputBindings(List<InputBinding> bindings) {
       return new PlainView(
-          id, name, columns, query, timeZone, inputIds, bindings, comment, hasStrictInput, access);
+          id,
+          name,
+          columns,
+          query,
+          timeZone,
+          inputIds,
+          bindings,
+          comment,
+          hasStrictInput,
+          access,
+          signature);
     }
   }
 }

@@ -39,6 +39,10 @@ statement
     | 'CREATE' (replace='OR' 'REPLACE')? 'VIEW' qualifiedName identifierList?
       ('WITH' optionList)? 'AS' query
       ('WITH' {refuse("WITH CHECK OPTION");})?                                 # createPlainView
+    | 'CREATE' (replace='OR' 'REPLACE')? 'FUNCTION' qualifiedName '(' functionParameters? ')'
+      ('RETURNS' (setOf='SETOF'? typeName | 'TABLE' '(' resultColumn (',' resultColumn)* ')'))?
+      functionOption* functionBody?                                            # createFunction
+    | 'DROP' 'FUNCTION' ifExists? functionReference (',' functionReference)* dropBehavior? # dropFunctions
     | 'ALTER' (relationKind | 'VIEW') ifExists? qualifiedName
       schemaAction (',' schemaAction)*                                         # alterSchema
     | 'CREATE' 'INDEX' 'CONCURRENTLY'? ifNotExists? identifier? 'ON' qualifiedName
@@ -62,7 +66,7 @@ statement
       'TO' copyTail                                                            # subscribe
     | 'COPY' '(' query ')' 'TO' copyTail                                       # copyQuery
     | 'COMMENT' 'ON' (relationKind | 'VIEW' | column='COLUMN') qualifiedName 'IS' (STRING | 'NULL') # comment
-    | 'COMMENT' 'ON' (IDENTIFIER | 'DATABASE' | 'INDEX' | 'SCHEMA' | 'ROLE' | 'CONSTRAINT' | 'CAST' | 'OPERATOR' | 'FOREIGN')
+    | 'COMMENT' 'ON' (IDENTIFIER | 'DATABASE' | 'FUNCTION' | 'LANGUAGE' | 'INDEX' | 'SCHEMA' | 'ROLE' | 'CONSTRAINT' | 'CAST' | 'OPERATOR' | 'FOREIGN')
       {refuse("COMMENT ON " + getPreviousWord());}                             # otherComment
     | 'CALL' qualifiedName '(' expressionList? ')'                             # callProcedure
     | 'EXPLAIN' ('(' copyOption (',' copyOption)* ')' | analyze='ANALYZE'? 'VERBOSE'?)
@@ -112,6 +116,8 @@ accessStatement
     | 'DROP' 'SCHEMA' ifExists? identifier (',' identifier)* dropBehavior?     # dropSchemas
     | 'ALTER' (relationKind | 'VIEW') ifExists? qualifiedName
       ('OWNER' 'TO' roleName | 'SET' 'SCHEMA' identifier)                      # alterRelationAccess
+    | 'ALTER' 'FUNCTION' functionReference
+      ('OWNER' 'TO' roleName | 'SET' 'SCHEMA' identifier | label {refuse("ALTER FUNCTION ... " + getPreviousWord());}) # alterFunctionAccess
     | 'REASSIGN' 'OWNED' 'BY' roleNames 'TO' roleName                          # reassignOwned
     | 'DROP' 'OWNED' 'BY' roleNames dropBehavior?                              # dropOwned
     ;
@@ -127,7 +133,8 @@ columnPrivilege : identifierList {refuse("a privilege on columns (grant it on a 
 
 privilegeTarget
     : all='ALL' label 'IN' 'SCHEMA' qualifiedName (',' qualifiedName)*
-    | label? qualifiedName (',' qualifiedName)* ('(' {refuse("a privilege on a function");})?
+    | 'FUNCTION' functionReference (',' functionReference)*
+    | label? qualifiedName (',' qualifiedName)* ('(' {refuse("a privilege on a procedure or routine");})?
     ;
 
 grantedBy : 'GRANTED' 'BY' roleName ;
@@ -159,6 +166,25 @@ onConflict
       (identifierList ('WHERE' {refuse("an index predicate in ON CONFLICT");})? | 'ON' 'CONSTRAINT' identifier)?
       'DO' ('NOTHING' | 'UPDATE' 'SET' assignments whereClause?)
     ;
+
+functionReference : qualifiedName (open='(' functionParameters? ')')? ;
+functionParameters : functionParameter (',' functionParameter)* ;
+resultColumn : identifier typeName ;
+
+functionParameter
+    : ('IN' | ('OUT' | 'INOUT' | 'VARIADIC') {refuse("a parameter with the mode " + getPreviousWord());})?
+      identifier?? typeName (('DEFAULT' | '=') expression)?
+    ;
+
+functionOption
+    : 'LANGUAGE' (identifier | language=STRING)
+    | 'AS' body=STRING (',' STRING)?
+    | ('SET' | 'WINDOW') {refuse("CREATE FUNCTION ... " + getPreviousWord());}
+    | word=(IDENTIFIER | 'RETURNS' | 'NULL' | 'ON' | 'NOT' | 'ROWS' | INTEGER | DECIMAL)
+    ;
+
+functionBody : 'RETURN' expression | 'BEGIN' 'ATOMIC' (atomicStatement? SEMICOLON)* 'END' ;
+atomicStatement : 'RETURN' expression | statement ;
 
 externalTable : 'FROM' identifier 'TABLE' STRING ;
 
@@ -278,7 +304,7 @@ joinKind : 'INNER' | ('LEFT' | 'RIGHT' | 'FULL') 'OUTER'? ;
 fromPrimary
     : 'ONLY'? qualifiedName tableAlias? ('TABLESAMPLE' {refuse("TABLESAMPLE");})? # namedTable
     | lateral='LATERAL'? '(' query ')' tableAlias?                              # derivedTable
-    | 'LATERAL'? functionName '(' expressionList? ')' ('WITH' ordinality='ORDINALITY')? tableAlias? # functionTable
+    | 'LATERAL'? functionName '(' (argument (',' argument)*)? ')' ('WITH' ordinality='ORDINALITY')? tableAlias? # functionTable
     | '(' fromItem ')' tableAlias?                                              # nestedJoin
     ;
 
@@ -382,7 +408,7 @@ label : identifier | reserved ;
 
 nonReserved
     : 'ADMIN' | 'CONNECTION' | 'DATABASE' | 'GRANTED' | 'OPTION' | 'OWNED' | 'OWNER' | 'PRIVILEGES' | 'REASSIGN' | 'REVOKE'
-    | 'EXTENSION'
+    | 'ATOMIC' | 'EXTENSION' | 'FUNCTION' | 'INOUT' | 'LANGUAGE' | 'OUT' | 'RETURN' | 'RETURNS' | 'SETOF'
     | 'ADD' | 'CLOSE' | 'COMMENT' | 'CONCURRENTLY' | 'INDEX' | 'RELEASE' | 'RENAME' | 'RESUME' | 'SAVEPOINT' | 'SINK' | 'SOURCE' | 'UNLISTEN'
     | 'ABORT' | 'ALTER' | 'AT' | 'BEGIN' | 'BETWEEN' | 'BY' | 'CALL' | 'CASCADE' | 'CHAIN' | 'CHAR'
     | 'CHARACTER' | 'CHARACTERISTICS' | 'COMMIT' | 'COMMITTED' | 'CONFLICT' | 'COPY' | 'CSV' | 'CUBE'

@@ -1,5 +1,6 @@
 package io.termflow.sql.ast;
 
+import io.termflow.protocol.model.FunctionSignature;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,8 @@ public sealed interface StatementNode
         StatementNode.CreateTable,
         StatementNode.CreateView,
         StatementNode.CreatePlainView,
+        StatementNode.CreateFunction,
+        StatementNode.DropFunctions,
         StatementNode.AlterRelation,
         StatementNode.ResumeTable,
         StatementNode.CreateSink,
@@ -123,6 +126,30 @@ public sealed interface StatementNode
       List<String> columnNames,
       QueryNode query,
       String queryText)
+      implements StatementNode {}
+
+  /**
+   * CREATE FUNCTION ... LANGUAGE sql.
+   *
+   * @param results one unnamed entry, or the columns of RETURNS TABLE
+   */
+  record CreateFunction(
+      QualifiedName name,
+      boolean isReplace,
+      List<ParameterNode> parameters,
+      List<ParameterNode> results,
+      boolean returnsSet,
+      boolean isStrict,
+      FunctionSignature.Volatility volatility,
+      boolean hasStringBody,
+      QueryNode body,
+      String bodyText)
+      implements StatementNode {}
+
+  /** {@code name} is empty if it is absent. */
+  record ParameterNode(String name, TypeName type, @Nullable String defaultText) {}
+
+  record DropFunctions(List<FunctionReference> functions, boolean isIfExists, boolean isCascade)
       implements StatementNode {}
 
   /** SET (options) or RESET [(options)]. */

@@ -4,6 +4,7 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
+import io.termflow.protocol.model.FunctionSignature;
 import io.termflow.sql.ast.FromNode;
 import io.termflow.sql.ast.QueryNode;
 import io.termflow.sql.ast.StatementNode;
@@ -24,6 +25,11 @@ public final class Binder {
   private Binder(BindContext context, @Nullable StoredNames storedNames) {
     this.context = context;
     context.setStoredNames(storedNames);
+    if (storedNames != null && storedNames.signature() instanceof FunctionSignature signature) {
+      context.setArguments(
+          FunctionArguments.createNulls(
+              storedNames.viewName(), storedNames.access().schema(), signature));
+    }
   }
 
   /**
@@ -101,6 +107,8 @@ public final class Binder {
       case StatementNode.CreateView create -> new DefinitionBinder(context).bindCreateView(create);
       case StatementNode.CreatePlainView create ->
           new DefinitionBinder(context).bindCreatePlainView(create);
+      case StatementNode.CreateFunction create -> new FunctionBinder(context).bindCreate(create);
+      case StatementNode.DropFunctions drop -> new FunctionBinder(context).bindDrop(drop);
       case StatementNode.AlterRelation alter -> new DefinitionBinder(context).bindAlter(alter);
       case StatementNode.CreateSink create -> SinkBinder.bindCreateSink(context, create);
       case StatementNode.CreateSource create -> SourceBinder.bindCreateSource(create);

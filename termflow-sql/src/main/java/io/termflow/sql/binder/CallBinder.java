@@ -84,6 +84,12 @@ final class CallBinder {
   }
 
   Expression bindCall(FunctionCall call) {
+    FunctionInliner.Call inlined =
+        new FunctionInliner(binder).findCall(call.name(), call.arguments());
+    if (inlined != null) {
+      checkNoModifiers(call);
+      return new FunctionInliner(binder).inlineValue(call, inlined);
+    }
     checkSchema(call.name(), context);
     String name = call.name().getName();
     CallModifiers modifiers = call.modifiers();
@@ -116,11 +122,16 @@ final class CallBinder {
       return bindAggregate(call);
     }
     Expression result = bindPlainCall(name, call);
-    if (!modifiers.equals(CallModifiers.NONE)) {
-      throw createError(
-          SqlState.WRONG_OBJECT_TYPE, name + " is not an aggregate or window function");
-    }
+    checkNoModifiers(call);
     return result;
+  }
+
+  private static void checkNoModifiers(FunctionCall call) {
+    if (!call.modifiers().equals(CallModifiers.NONE)) {
+      throw createError(
+          SqlState.WRONG_OBJECT_TYPE,
+          call.name().getName() + " is not an aggregate or window function");
+    }
   }
 
   private Expression bindPlainCall(String name, FunctionCall call) {
@@ -148,7 +159,7 @@ final class CallBinder {
       for (ExpressionNode argument : call.arguments()) {
         if ((argument instanceof ExpressionNode.Cast cast ? cast.operand() : argument)
             instanceof ExpressionNode.ParameterReference(int number)) {
-          context.getParameters().markInlined(number);
+          context.markInlined(number);
         }
       }
     }

@@ -2,6 +2,7 @@ package io.termflow.sql.binder;
 
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.protocol.model.Acl;
+import io.termflow.protocol.model.ObjectKind;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.Schema;
 import io.termflow.sql.ast.QualifiedName;
@@ -18,7 +19,7 @@ public interface Catalog {
   /** The path of the views that were created without one. */
   List<String> INITIAL_SEARCH_PATH = List.of(Schema.PUBLIC, "pg_catalog");
 
-  /** Returns the tables and views. */
+  /** Returns the tables, views and SQL functions. */
   default List<Relation> listRelations() {
     return List.of();
   }
@@ -33,6 +34,14 @@ public interface Catalog {
     return findRelation(schema, name);
   }
 
+  /**
+   * Returns the SQL functions called {@code name}, in the order of the search path if {@code
+   * schema} is null.
+   */
+  default List<Relation.PlainView> listFunctions(@Nullable String schema, String name) {
+    return List.of();
+  }
+
   default boolean hasSchema(String schema) {
     return schema.equals(Schema.PUBLIC) || Schema.SYSTEM_NAMES.contains(schema);
   }
@@ -43,7 +52,7 @@ public interface Catalog {
   }
 
   /** Returns the owner and grants of a relation that the session creates in {@code schema}. */
-  default Acl createAcl(String schema) {
+  default Acl createAcl(String schema, ObjectKind kind) {
     return Acl.INITIAL;
   }
 

@@ -153,6 +153,9 @@ final class Clause {
         return useValue(clause, value);
       }
     }
+    if (environment.context().findArgument(column) instanceof Expression argument) {
+      return argument;
+    }
     if (column.getQualifier() != null) {
       throw createMissingRelation(column.getQualifier());
     }

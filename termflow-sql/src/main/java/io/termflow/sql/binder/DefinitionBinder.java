@@ -14,7 +14,9 @@ import io.termflow.dataflow.value.Interval;
 import io.termflow.dataflow.value.Intervals;
 import io.termflow.dataflow.value.ValueFormat;
 import io.termflow.protocol.model.Freshness;
+import io.termflow.protocol.model.FunctionSignature;
 import io.termflow.protocol.model.KafkaSource;
+import io.termflow.protocol.model.ObjectKind;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.Relation.ColumnDefinition;
 import io.termflow.protocol.model.RelationAccess;
@@ -154,6 +156,19 @@ final class DefinitionBinder {
   }
 
   BoundStatement bindCreatePlainView(StatementNode.CreatePlainView create) {
+    if (context.getStoredNames() instanceof StoredNames stored
+        && stored.signature() instanceof FunctionSignature signature) {
+      return new BoundStatement.CreatePlainView(
+          new FunctionBinder(context)
+              .bindDefinition(
+                  stored.viewName(),
+                  stored.access(),
+                  signature,
+                  create.columnNames(),
+                  create.query(),
+                  create.queryText()),
+          null);
+    }
     BoundStatement.Query query =
         bindViewQuery(create.name().getName(), create.query(), create.columnNames());
     RelationAccess access = bindAccess(create.name());
@@ -173,7 +188,8 @@ final class DefinitionBinder {
             context.listInitialBindings(),
             null,
             context.hasStrictInput(),
-            context.addInputs(access));
+            context.addInputs(access),
+            null);
     Relation existing =
         create.isReplace()
             ? context.getCatalog().findStoredRelation(access.schema(), create.name().getName())
@@ -409,6 +425,10 @@ final class DefinitionBinder {
 
   /** Returns the schema, owner and grants of a new relation, or those of the stored view. */
   private RelationAccess bindAccess(QualifiedName name) {
+    return bindAccess(name, ObjectKind.TABLE);
+  }
+
+  RelationAccess bindAccess(QualifiedName name, ObjectKind kind) {
     if (context.getStoredNames() instanceof StoredNames stored) {
       return stored.access();
     }
@@ -429,7 +449,7 @@ final class DefinitionBinder {
       throw createError(
           SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to create " + quoteName(name));
     }
-    return RelationAccess.create(schema, context.getCatalog().createAcl(schema));
+    return RelationAccess.create(schema, context.getCatalog().createAcl(schema, kind));
   }
 
   /** Returns the catalog's name for {@code localName} in the schema of {@code access}. */

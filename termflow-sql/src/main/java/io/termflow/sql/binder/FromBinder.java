@@ -6,6 +6,7 @@ import static io.termflow.sql.binder.Errors.quoteName;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.type.DataType;
+import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Column;
 import io.termflow.protocol.model.InputBinding;
@@ -155,11 +156,21 @@ final class FromBinder {
 
   /** A function other than a table function yields one row. */
   private Source bindFunction(FromNode.FunctionTable function, Environment lateral) {
-    CallBinder.checkSchema(function.name(), context);
     String name = function.name().getName();
     Alias alias = getAlias(function.alias(), function.name());
     Clause clause = new Clause(lateral, Scope.EMPTY, "functions in FROM");
     ExpressionBinder binder = new ExpressionBinder(clause);
+    FunctionInliner inliner = new FunctionInliner(binder);
+    if (inliner.findCall(function.name(), function.arguments())
+        instanceof FunctionInliner.Call call) {
+      checkNoOrdinality(function);
+      LogicalPlan plan = inliner.inlineRows(createCall(function), call);
+      Source source = createSource(plan, call.listColumnNames(alias.name()), alias);
+      return plan.getColumns().size() > 1
+          ? source
+          : new Source(plan, Scope.createForScalar(alias.name(), source.scope().fields()));
+    }
+    CallBinder.checkSchema(function.name(), context);
     if (SetFunction.isSetFunction(name)) {
       SetFunction call = SetFunction.bindCall(name, function.arguments(), binder);
       Column column = context.createColumn(call.type());
@@ -187,24 +198,34 @@ final class FromBinder {
           ? source
           : new Source(source.plan(), Scope.createForScalar(alias.name(), source.scope().fields()));
     }
-    if (function.hasOrdinality()) {
-      throw TermflowException.createUnsupported("WITH ORDINALITY for function " + function.name());
-    }
+    checkNoOrdinality(function);
     if (function.arguments().stream().allMatch(FromBinder::isConstant)) {
       List<Expression> arguments = function.arguments().stream().map(binder::bindTyped).toList();
-      Relation relation = context.getCatalog().findTableFunction(function.name(), arguments);
+      // In the body of a SQL function, a parameter can stand for a column.
+      Relation relation =
+          arguments.stream().allMatch(argument -> Expressions.collectColumns(argument).isEmpty())
+              ? context.getCatalog().findTableFunction(function.name(), arguments)
+              : null;
       if (relation != null) {
         return bindScan(relation, alias);
       }
     }
-    Expression value =
-        binder.bindTyped(
-            new ExpressionNode.FunctionCall(
-                function.name(), function.arguments(), ExpressionNode.CallModifiers.NONE));
+    Expression value = binder.bindTyped(createCall(function));
     return createSource(
         context.createProject(clause.attachSteps(LogicalPlan.SINGLE_ROW), List.of(value)),
         List.of(alias.name()),
         alias);
+  }
+
+  private static void checkNoOrdinality(FromNode.FunctionTable function) {
+    if (function.hasOrdinality()) {
+      throw TermflowException.createUnsupported("WITH ORDINALITY for function " + function.name());
+    }
+  }
+
+  private static ExpressionNode createCall(FromNode.FunctionTable function) {
+    return new ExpressionNode.FunctionCall(
+        function.name(), function.arguments(), ExpressionNode.CallModifiers.NONE);
   }
 
   private static boolean isConstant(ExpressionNode node) {

@@ -197,17 +197,22 @@ final class SchemaBinder {
         // Nothing can finish the replacement of a view that no longer exists.
         boolean isOrphaned =
             view.isReplacement() && view.findReplaced(context.getCatalog().listRelations()) == null;
+        String kind = view.isFunction() ? "function" : "view";
         if (!drop.isCascade() && !isOrphaned) {
           throw createError(
               SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
               "cannot drop "
                   + description
-                  + " because view "
+                  + " because "
+                  + kind
+                  + " "
                   + quoteName(view.name())
-                  + " depends on it; replace that view first, or use CASCADE to drop it");
+                  + " depends on it; replace that "
+                  + kind
+                  + " first, or use CASCADE to drop it");
         }
         droppedViews.add(view);
-        notices.add("drop cascades to view " + quoteName(view.name()));
+        notices.add("drop cascades to " + kind + " " + quoteName(view.name()));
       }
     }
     return replaceColumn(table, position, table.columns().get(position).markDropped());

@@ -34,6 +34,7 @@ import io.termflow.sql.ast.ExpressionNode.Star;
 import io.termflow.sql.ast.ExpressionNode.StringConstant;
 import io.termflow.sql.ast.ExpressionNode.SubqueryComparison;
 import io.termflow.sql.ast.ExpressionNode.When;
+import io.termflow.sql.ast.QualifiedName;
 import io.termflow.sql.ast.TypeName;
 import io.termflow.sql.ast.WindowNode;
 import io.termflow.sql.grammar.PostgresParser;
@@ -394,16 +395,18 @@ final class ExpressionBuilder {
     return FunctionCall.of("substring", arguments);
   }
 
+  List<ExpressionNode> buildArguments(QualifiedName function, List<ArgumentContext> arguments) {
+    return NamedArguments.orderArguments(
+        function.getName(),
+        arguments.stream()
+            .map(argument -> argument.identifier() == null ? "" : buildName(argument.identifier()))
+            .toList(),
+        buildAll(arguments.stream().map(ArgumentContext::expression).toList()));
+  }
+
   private ExpressionNode buildCall(FunctionCallContext context) {
     List<ExpressionNode> arguments =
-        NamedArguments.orderArguments(
-            buildFunctionName(context.functionName()).getName(),
-            context.argument().stream()
-                .map(
-                    argument ->
-                        argument.identifier() == null ? "" : buildName(argument.identifier()))
-                .toList(),
-            buildAll(context.argument().stream().map(ArgumentContext::expression).toList()));
+        buildArguments(buildFunctionName(context.functionName()), context.argument());
     WithinGroupContext withinGroup = context.withinGroup();
     if (withinGroup != null && (context.orderBy() != null || context.distinct != null)) {
       throw SyntaxException.createNear(

@@ -338,7 +338,7 @@ final class QueryBuilder {
       case FunctionTableContext table ->
           new FromNode.FunctionTable(
               buildFunctionName(table.functionName()),
-              expressions.buildList(table.expressionList()),
+              expressions.buildArguments(buildFunctionName(table.functionName()), table.argument()),
               table.ordinality != null,
               buildAlias(table.tableAlias()));
       case NestedJoinContext nested -> {

@@ -149,6 +149,9 @@ final class StatementBuilder {
             queries.buildQuery(create.query()),
             getText(create.query()));
       }
+      case PostgresParser.CreateFunctionContext create ->
+          new FunctionBuilder(sql).buildCreate(create);
+      case PostgresParser.DropFunctionsContext drop -> FunctionBuilder.buildDrop(drop);
       case PostgresParser.AlterSchemaContext alter ->
           new StatementNode.AlterSchema(
               buildQualifiedName(alter.qualifiedName()),

@@ -113,6 +113,10 @@ final class UnsupportedStatements {
           "create group",
           "drop group",
           "drop owned",
+          "create function",
+          "create or replace function",
+          "alter function",
+          "drop function",
           "create index",
           "drop index");
 
