@@ -19,6 +19,7 @@ import io.termflow.frontend.system.AccessTables;
 import io.termflow.frontend.system.Descriptions;
 import io.termflow.frontend.system.EpochTable;
 import io.termflow.frontend.system.Lookups;
+import io.termflow.frontend.system.PostgresTypes;
 import io.termflow.frontend.system.PrivilegeFunctions;
 import io.termflow.frontend.system.SystemTables;
 import io.termflow.protocol.model.Acl;
@@ -333,6 +334,7 @@ public final class SessionCatalog implements Catalog {
       case "current_setting/2" ->
           findSetting(getConstant(name, arguments.getFirst()).getString(), arguments.get(1));
       case "pg_typeof/1" -> Expressions.createText(arguments.getFirst().type().kind().getSqlName());
+      case "regproc/1" -> findIoFunction(arguments.getFirst());
       // The statement is bound again with the parameter's value.
       case "regclass/1" ->
           arguments.getFirst() instanceof Expression.Parameter
@@ -349,6 +351,15 @@ public final class SessionCatalog implements Catalog {
                 ? settings.findValue(name)
                 : settings.getValue(name)),
         DataType.TEXT);
+  }
+
+  /** The regproc columns of pg_type are text, so a constant that is compared with them is too. */
+  private static @Nullable Expression findIoFunction(Expression argument) {
+    if (!(argument instanceof Expression.Literal(Value.BytesValue value, _))) {
+      return null;
+    }
+    String name = value.getString().replaceFirst("^pg_catalog\\.", "");
+    return PostgresTypes.isIoFunction(name) ? Expressions.createText(name) : null;
   }
 
   private Expression findOid(Value name) {

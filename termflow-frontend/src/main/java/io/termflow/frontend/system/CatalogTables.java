@@ -81,7 +81,7 @@ final class CatalogTables {
           define(
               PG_CATALOG,
               "pg_type",
-              "oid bigint, typname, typnamespace bigint, typlen smallint, typtype, typrelid bigint, typbasetype bigint, typelem bigint, typarray bigint, typdelim, typreceive",
+              "oid bigint, typname, typnamespace bigint, typlen smallint, typtype, typrelid bigint, typbasetype bigint, typelem bigint, typarray bigint, typdelim, typreceive, typinput",
               snapshot ->
                   Arrays.stream(TypeKind.values())
                       .map(kind -> describeType(kind, snapshot.getAccess()))),
@@ -354,7 +354,8 @@ final class CatalogTables {
         kind.isArray() ? kind.getElementKind().getOid() : 0,
         kind.isArray() || kind == TypeKind.UNKNOWN ? 0 : kind.getArrayKind().getOid(),
         String.valueOf(ArrayText.getDelimiter(kind)),
-        PostgresTypes.getReceiveFunction(kind));
+        PostgresTypes.getIoFunction(kind, "recv"),
+        PostgresTypes.getIoFunction(kind, "in"));
   }
 
   private static @Nullable String formatDefault(RelationColumn column) {
