@@ -179,6 +179,45 @@ final class CatalogExecutor {
     return Result.fromTag("CREATE TABLE");
   }
 
+  Result createTableAs(BoundStatement.CreateTableAs create) {
+    String command = "CREATE TABLE AS";
+    session.checkWritable(command);
+    // It consumes the write id also if no row is written.
+    WriteExecutor writer = new WriteExecutor(execution);
+    execution.forceStaging();
+    Relation.Table table = create.create().table();
+    CatalogChanged created = createRelation(table, 0, create.create().isIfNotExists());
+    return created == null || !create.hasData()
+        ? Result.fromTag(command)
+        : writer.executeTableQuery(table.withId(created.relationId()), create.query());
+  }
+
+  /** A stream cannot retract rows, so an empty table replaces it, and copies replace its views. */
+  Result truncateStream(Relation.Table table) {
+    String command = "TRUNCATE TABLE";
+    session.checkWritable(command);
+    if (session.getPendingWriteId().takeId() != null || transaction.isCoveredByWriteId()) {
+      // A retry would remove the rows that other sessions have written since.
+      throw TermflowException.createUnsupported(
+          "TRUNCATE with termflow.write_id of table \""
+              + table.name()
+              + "\", which has no primary key,");
+    }
+    execution.forceStaging();
+    createReplacement(command, /* allowsRemovedRows= */ false)
+        .replaceDefinition(
+            table,
+            new Relation.Table(
+                    0,
+                    table.name(),
+                    table.columns(),
+                    List.of(),
+                    table.getWritablePartitionCount(),
+                    table.retentionMillis())
+                .withAccess(table.access()));
+    return Result.fromTag(command);
+  }
+
   Result createView(BoundStatement.CreateView create) {
     session.checkWritable(CREATE_VIEW);
     for (Relation input : create.query().relations()) {
@@ -434,7 +473,7 @@ final class CatalogExecutor {
       session.checkWritable(command);
       if (!UnchangedDefinition.isUnchanged(execution.plan.catalog(), replaced, create.view())) {
         createReplacement(command, /* allowsRemovedRows= */ false)
-            .replaceFunction(replaced, create.view());
+            .replaceDefinition(replaced, create.view());
         checkPendingRows(replaced);
       }
       return Result.fromTag(command);

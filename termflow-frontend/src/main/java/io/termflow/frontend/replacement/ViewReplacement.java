@@ -171,8 +171,10 @@ public final class ViewReplacement {
     return readRanges.getOrDefault(replaced.id(), List.of());
   }
 
-  /** Replaces a SQL function, and computes the views that call it with the new body. */
-  public void replaceFunction(Relation.PlainView replaced, Relation.PlainView definition) {
+  /**
+   * Replaces a SQL function or, after {@link #stageChanges}, a table, and computes its views again.
+   */
+  public void replaceDefinition(Relation replaced, Relation definition) {
     replaceWithDependents(List.of(replaced), definition, 0, List.of());
   }
 
@@ -263,7 +265,11 @@ public final class ViewReplacement {
                 + "\"");
       }
     }
-    checkInputIsRetained(oldViews, definition);
+    // The rows that retention has removed from a replaced table do not count. The commit checks the
+    // other inputs.
+    if (!(replaced instanceof Relation.Table)) {
+      checkInputIsRetained(oldViews, definition);
+    }
     dropAbandonedReplacements(oldViews, replaced);
     try {
       createReplacement(replaced, definition, parallelism);
@@ -536,7 +542,7 @@ public final class ViewReplacement {
                 .withFreshness(
                     (view.freshnessMillis() > 0 ? view : (Relation.View) replaced)
                         .freshnessMillis())
-            : ((Relation.PlainView) definition).withSchema(name, definition.columns());
+            : definition.withName(name);
     List<Relation> boundRelations =
         relation.listDependencyIds().stream()
             .map(oldCatalog::findRelation)
@@ -545,11 +551,7 @@ public final class ViewReplacement {
     long id =
         catalogWriter.applyChange(
             new CatalogMessage.CreateRelation(relation, parallelism), boundRelations);
-    replacements.put(
-        replaced.id(),
-        relation instanceof Relation.View view
-            ? view.withId(id)
-            : ((Relation.PlainView) relation).withId(id));
+    replacements.put(replaced.id(), relation.withId(id));
   }
 
   private static int mapPosition(Relation replaced, int position, Relation replacement) {

@@ -62,6 +62,7 @@ public final class Privileges {
           BoundStatement.Skipped _ -> {}
       case BoundStatement.Insert _,
           BoundStatement.Update _,
+          BoundStatement.Truncate _,
           BoundStatement.Delete _,
           BoundStatement.CopyFrom _ -> {
         TableWrite write = requireNonNull(findWrite(binding.statement()));
@@ -98,6 +99,8 @@ public final class Privileges {
                       ? 0
                       : Privilege.UPDATE.getMask()));
       case BoundStatement.CopyFrom copy -> new TableWrite(copy.table(), Privilege.INSERT.getMask());
+      case BoundStatement.Truncate truncate ->
+          new TableWrite(truncate.table(), Privilege.TRUNCATE.getMask());
       case BoundStatement.Update update ->
           new TableWrite(update.table(), Privilege.UPDATE.getMask());
       case BoundStatement.Delete delete ->
@@ -115,6 +118,8 @@ public final class Privileges {
     switch (statement) {
       case BoundStatement.CreateTable create when create.table().kafka() == null ->
           checkCreation(authority, create.table().getSchemaName(), null);
+      case BoundStatement.CreateTableAs create ->
+          checkDefinition(authority, catalog, create.create());
       case BoundStatement.CreateView create ->
           checkCreation(authority, create.access().schema(), create.replaced());
       case BoundStatement.DropRelations drop ->

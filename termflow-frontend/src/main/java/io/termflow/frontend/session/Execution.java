@@ -110,6 +110,11 @@ public final class Execution {
     return isStaged;
   }
 
+  /** Stages the definitions of a statement whose several changes must commit together. */
+  public void forceStaging() {
+    isStaged = true;
+  }
+
   /**
    * Returns whether the statement has only been staged, so that its failure has changed nothing.
    */

@@ -165,6 +165,8 @@ final class StatementBinder {
   private static boolean readsRows(@Nullable StatementNode node) {
     return node instanceof StatementNode.Query
         || node instanceof StatementNode.CopyTo
+        || node instanceof StatementNode.DeclareCursor
+        || node instanceof StatementNode.CreateTableAs
         || node instanceof StatementNode.Insert;
   }
 

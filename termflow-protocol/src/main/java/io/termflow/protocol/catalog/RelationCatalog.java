@@ -567,9 +567,11 @@ public final class RelationCatalog {
     }
     if (!(replaced instanceof Relation.View oldView
         && replacement instanceof Relation.View newView)) {
-      return ((Relation.PlainView) replacement)
-          .withSchema(replaced.name(), columns)
-          .withComments(replaced.comment(), replaced.columns());
+      Relation renamed =
+          replacement instanceof Relation.PlainView view
+              ? view.withSchema(replaced.name(), columns)
+              : replacement.withName(replaced.name());
+      return renamed.withComments(replaced.comment(), replaced.columns());
     }
     Relation.View view = newView.withSchema(oldView.name(), columns, newView.indexes());
     if (isKept.test(ViewProperty.INDEXES)) {
@@ -600,12 +602,7 @@ public final class RelationCatalog {
       getRelation(inputId);
     }
     long id = ++lastRelationId;
-    putRelation(
-        switch (template) {
-          case Relation.Table table -> table.withId(id);
-          case Relation.View view -> view.withId(id);
-          case Relation.PlainView view -> view.withId(id);
-        });
+    putRelation(template.withId(id));
     return id;
   }
 

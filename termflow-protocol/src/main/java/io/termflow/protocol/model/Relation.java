@@ -36,6 +36,8 @@ public sealed interface Relation {
 
   Relation withAccess(@Nullable RelationAccess newAccess);
 
+  Relation withId(long newId);
+
   /** Returns null unless this is a SQL function. */
   default @Nullable FunctionSignature signature() {
     return null;
@@ -425,6 +427,7 @@ public sealed interface Relation {
           source);
     }
 
+    @Override
     public Table withId(long newId) {
       return new Table(
           newId,
@@ -633,6 +636,7 @@ public sealed interface Relation {
           newAccess);
     }
 
+    @Override
     public View withId(long newId) {
       return new View(
           newId,
@@ -922,6 +926,7 @@ public sealed interface Relation {
           signature);
     }
 
+    @Override
     public PlainView withId(long newId) {
       return new PlainView(
           newId,

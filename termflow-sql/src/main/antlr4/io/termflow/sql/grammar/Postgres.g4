@@ -33,7 +33,11 @@ statement
     | 'CREATE' 'TABLE' ifNotExists? qualifiedName
       ('(' (tableElement (',' tableElement)*)? ')' (externalTable | ('WITH' optionList)? tableSuffix?)
       | externalTable)                                                         # createTable
-    | 'CREATE' 'TABLE' ifNotExists? qualifiedName 'AS' {refuse("CREATE TABLE AS");} # createTableAs
+    | 'CREATE' 'TABLE' ifNotExists? qualifiedName identifierList? ('WITH' optionList)?
+      'AS' query ('WITH' noData='NO'? 'DATA')?                                 # createTableAs
+    | 'TRUNCATE' 'TABLE'? 'ONLY'? qualifiedName '*'? (',' {refuse("TRUNCATE of several tables in one statement");})?
+      (('RESTART' | 'CONTINUE') 'IDENTITY')? dropBehavior?                     # truncate
+    | 'DECLARE' identifier cursorOption* 'CURSOR' ((hold='WITH' | 'WITHOUT') 'HOLD')? 'FOR' query # declareCursor
     | 'CREATE' (replace='OR' 'REPLACE')? 'MATERIALIZED' 'VIEW' ifNotExists? qualifiedName identifierList?
       ('WITH' optionList)? 'AS' query ('WITH' noData='NO'? 'DATA')?            # createView
     | 'CREATE' (replace='OR' 'REPLACE')? 'VIEW' qualifiedName identifierList?
@@ -88,8 +92,9 @@ utilityStatement
       ('AND' noChain='NO'? chain='CHAIN' )?                                    # endTransaction
     | (verb='SAVEPOINT' | verb='RELEASE' 'SAVEPOINT'?
       | verb='ROLLBACK' ('WORK' | 'TRANSACTION')? 'TO' 'SAVEPOINT'?) identifier # savepoint
-    | (close='CLOSE' 'ALL' | 'UNLISTEN' ('*' | identifier))                    # releaseResources
-    | 'CLOSE' identifier {refuse("CLOSE of a cursor");}                        # closeCursor
+    | 'UNLISTEN' ('*' | identifier)                                            # unlisten
+    | 'CLOSE' (identifier | 'ALL')                                             # closeCursor
+    | verb=('FETCH' | 'MOVE') fetchDirection? ('FROM' | 'IN')? identifier      # fetchCursor
     | 'DEALLOCATE' 'PREPARE'? (identifier | 'ALL')                             # deallocate
     | 'DISCARD' label                                                          # discard
     | 'FLUSH'                                                                  # flush
@@ -135,6 +140,17 @@ privilegeTarget
     : all='ALL' label 'IN' 'SCHEMA' qualifiedName (',' qualifiedName)*
     | 'FUNCTION' functionReference (',' functionReference)*
     | label? qualifiedName (',' qualifiedName)* ('(' {refuse("a privilege on a procedure or routine");})?
+    ;
+
+cursorOption
+    : 'ASENSITIVE' | 'INSENSITIVE' | 'NO' 'SCROLL'
+    | ('BINARY' | 'SCROLL') {refuse("DECLARE ... " + getPreviousWord());}
+    ;
+
+fetchDirection
+    : word=('NEXT' | 'PRIOR' | 'FIRST' | 'LAST' | 'FORWARD' | 'BACKWARD')
+    | word=('FORWARD' | 'BACKWARD')? all='ALL'
+    | word=('FORWARD' | 'BACKWARD' | 'ABSOLUTE' | 'RELATIVE')? ('+' | minus='-')? INTEGER
     ;
 
 grantedBy : 'GRANTED' 'BY' roleName ;
@@ -408,6 +424,8 @@ label : identifier | reserved ;
 
 nonReserved
     : 'ADMIN' | 'CONNECTION' | 'DATABASE' | 'GRANTED' | 'OPTION' | 'OWNED' | 'OWNER' | 'PRIVILEGES' | 'REASSIGN' | 'REVOKE'
+    | 'ABSOLUTE' | 'ASENSITIVE' | 'BACKWARD' | 'CONTINUE' | 'CURSOR' | 'DECLARE' | 'FORWARD' | 'HOLD' | 'IDENTITY' | 'INSENSITIVE'
+    | 'MOVE' | 'PRIOR' | 'RELATIVE' | 'RESTART' | 'SCROLL' | 'TRUNCATE'
     | 'ATOMIC' | 'EXTENSION' | 'FUNCTION' | 'INOUT' | 'LANGUAGE' | 'OUT' | 'RETURN' | 'RETURNS' | 'SETOF'
     | 'ADD' | 'CLOSE' | 'COMMENT' | 'CONCURRENTLY' | 'INDEX' | 'RELEASE' | 'RENAME' | 'RESUME' | 'SAVEPOINT' | 'SINK' | 'SOURCE' | 'UNLISTEN'
     | 'ABORT' | 'ALTER' | 'AT' | 'BEGIN' | 'BETWEEN' | 'BY' | 'CALL' | 'CASCADE' | 'CHAIN' | 'CHAR'

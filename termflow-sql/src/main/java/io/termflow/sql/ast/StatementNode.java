@@ -12,6 +12,9 @@ public sealed interface StatementNode
         StatementNode.Update,
         StatementNode.Delete,
         StatementNode.CreateTable,
+        StatementNode.CreateTableAs,
+        StatementNode.Truncate,
+        StatementNode.DeclareCursor,
         StatementNode.CreateView,
         StatementNode.CreatePlainView,
         StatementNode.CreateFunction,
@@ -36,6 +39,16 @@ public sealed interface StatementNode
         StatementNode.Explain,
         StatementNode.ExplainView,
         StatementNode.Unsupported {
+  /** Returns whether the statement can change rows, and so consumes a write id. */
+  default boolean isWrite() {
+    return this instanceof Insert
+        || this instanceof Update
+        || this instanceof Delete
+        || this instanceof CopyFrom
+        || this instanceof CreateTableAs
+        || this instanceof Truncate;
+  }
+
   default List<QueryNode.SelectItem> returning() {
     return List.of();
   }
@@ -99,6 +112,20 @@ public sealed interface StatementNode
       List<String> primaryKey,
       List<Option> options)
       implements StatementNode {}
+
+  record CreateTableAs(
+      QualifiedName name,
+      boolean isIfNotExists,
+      List<String> columnNames,
+      List<Option> options,
+      QueryNode query,
+      boolean hasData)
+      implements StatementNode {}
+
+  record Truncate(QualifiedName name) implements StatementNode {}
+
+  /** It is bound as its query. {@code isHeld} means WITH HOLD. */
+  record DeclareCursor(String name, boolean isHeld, QueryNode query) implements StatementNode {}
 
   record ColumnNode(
       String name,

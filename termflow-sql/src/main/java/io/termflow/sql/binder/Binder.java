@@ -104,6 +104,10 @@ public final class Binder {
       case StatementNode.Delete delete -> createMutationBinder(delete.target()).bindDelete(delete);
       case StatementNode.CreateTable create ->
           new DefinitionBinder(context).bindCreateTable(create);
+      case StatementNode.CreateTableAs create -> new TableAsBinder(context).bindCreate(create);
+      case StatementNode.Truncate truncate ->
+          new BoundStatement.Truncate(TargetTable.resolveName(truncate.name(), context).table());
+      case StatementNode.DeclareCursor declare -> bindQuery(declare.query());
       case StatementNode.CreateView create -> new DefinitionBinder(context).bindCreateView(create);
       case StatementNode.CreatePlainView create ->
           new DefinitionBinder(context).bindCreatePlainView(create);

@@ -210,6 +210,12 @@ public sealed interface BoundStatement {
   record Delete(Relation.Table table, @Nullable Expression filter, List<ReturnedColumn> returning)
       implements BoundStatement {}
 
+  record Truncate(Relation.Table table) implements BoundStatement {}
+
+  /** {@code query} has the column types of the new table. */
+  record CreateTableAs(CreateTable create, Query query, boolean hasData)
+      implements BoundStatement {}
+
   /** {@code columns} has the table position of each field; the other columns get their defaults. */
   record CopyFrom(Relation.Table table, List<Integer> columns, CopyOptions options)
       implements BoundStatement {}

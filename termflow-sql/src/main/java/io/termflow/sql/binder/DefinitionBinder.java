@@ -76,6 +76,14 @@ final class DefinitionBinder {
             .map(column -> bindColumn(column, create.primaryKey().contains(column.name())))
             .toList();
     checkSessionIndependent("a DEFAULT expression");
+    return bindTable(create, access, columns);
+  }
+
+  /** Applies the key and options of {@code create} to {@code columns}, which replace its own. */
+  BoundStatement.CreateTable bindTable(
+      StatementNode.CreateTable create, RelationAccess access, List<ColumnDefinition> columns) {
+    String name = bindNewName(access, create.name().getName());
+    List<String> names = columns.stream().map(ColumnDefinition::name).toList();
     boolean hasKey = !create.primaryKey().isEmpty();
     Options options = createOptions(create.options());
     int partitionCount =
@@ -216,8 +224,7 @@ final class DefinitionBinder {
         replaced);
   }
 
-  private BoundStatement.Query bindViewQuery(
-      String name, QueryNode query, List<String> columnNames) {
+  BoundStatement.Query bindViewQuery(String name, QueryNode query, List<String> columnNames) {
     BoundRelation relation = QueryBinder.bindQuery(query, Environment.createRoot(context));
     if (columnNames.size() > relation.names().size()) {
       throw createSyntaxError("too many column names were specified for " + quoteName(name));

@@ -22,7 +22,8 @@ public final class SqlParser {
   public record SourceStatement(StatementNode node, String text, String auditText) {}
 
   private static final Set<String> AUDITED_VERBS =
-      Set.of("create", "alter", "drop", "comment", "grant", "revoke", "reassign", "call");
+      Set.of(
+          "create", "alter", "drop", "comment", "grant", "revoke", "reassign", "call", "truncate");
   private static final int MAX_AUDIT_LENGTH = 2000;
 
   private SqlParser() {}

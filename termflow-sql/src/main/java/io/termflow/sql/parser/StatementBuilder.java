@@ -116,6 +116,21 @@ final class StatementBuilder {
                   buildCreateTable(create),
                   buildName(create.externalTable().identifier()),
                   create.externalTable().STRING().getText());
+      case PostgresParser.CreateTableAsContext create ->
+          new StatementNode.CreateTableAs(
+              buildQualifiedName(create.qualifiedName()),
+              create.ifNotExists() != null,
+              buildNames(create.identifierList()),
+              OptionBuilder.buildOptions(create.optionList()),
+              queries.buildQuery(create.query()),
+              create.noData == null);
+      case PostgresParser.TruncateContext truncate ->
+          new StatementNode.Truncate(buildQualifiedName(truncate.qualifiedName()));
+      case PostgresParser.DeclareCursorContext declare ->
+          new StatementNode.DeclareCursor(
+              buildName(declare.identifier()),
+              declare.hold != null,
+              queries.buildQuery(declare.query()));
       case PostgresParser.CreateSourceContext create ->
           new StatementNode.CreateSource(
               buildName(create.identifier()),
