@@ -259,8 +259,8 @@ public final class SubscribeHandler implements HttpHandler {
 
     List<StatementCache.ParsedStatement> statements =
         services.statementCache().parseStatements(sql);
-    if (statements.getFirst().node instanceof StatementNode.Unsupported(String message)) {
-      throw new TermflowException(SqlState.FEATURE_NOT_SUPPORTED, message);
+    if (statements.getFirst().node instanceof StatementNode.Unsupported unsupported) {
+      throw unsupported.createError();
     }
     if (statements.size() != 1
         || !(statements.getFirst().node instanceof StatementNode.Query(QueryNode query))) {

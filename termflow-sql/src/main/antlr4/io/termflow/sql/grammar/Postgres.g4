@@ -47,13 +47,13 @@ statement
       ('RETURNS' (setOf='SETOF'? typeName | 'TABLE' '(' resultColumn (',' resultColumn)* ')'))?
       functionOption* functionBody?                                            # createFunction
     | 'DROP' 'FUNCTION' ifExists? functionReference (',' functionReference)* dropBehavior? # dropFunctions
-    | 'ALTER' (relationKind | 'VIEW') ifExists? qualifiedName
+    | 'ALTER' (relationKind | 'VIEW') ifExists? 'ONLY'? qualifiedName
       schemaAction (',' schemaAction)*                                         # alterSchema
     | 'CREATE' 'INDEX' 'CONCURRENTLY'? ifNotExists? identifier? 'ON' qualifiedName
       ('USING' label)? '(' sortItem (',' sortItem)* ')'
       ((IDENTIFIER | 'WHERE' | 'WITH') {refuse("CREATE INDEX ... " + getPreviousWord());})? # createIndex
     | 'DROP' 'INDEX' 'CONCURRENTLY'? ifExists? qualifiedName ('CASCADE' | 'RESTRICT')? # dropIndex
-    | 'ALTER' relationKind ifExists? qualifiedName
+    | 'ALTER' relationKind ifExists? 'ONLY'? qualifiedName
       ('SET' optionList | isReset='RESET' optionList?)                           # alterRelation
     | 'ALTER' 'TABLE' ifExists? qualifiedName
       'RESUME' ('PARTITION' partitionNumber=INTEGER 'AT' 'OFFSET' nextOffset=INTEGER)? # resumeTable
@@ -119,7 +119,7 @@ accessStatement
       (('CREATE' | 'GRANT') {refuse("a statement inside CREATE SCHEMA");})?    # createSchema
     | 'ALTER' 'SCHEMA' identifier ('RENAME' 'TO' identifier | 'OWNER' 'TO' roleName) # alterSchemaEntry
     | 'DROP' 'SCHEMA' ifExists? identifier (',' identifier)* dropBehavior?     # dropSchemas
-    | 'ALTER' (relationKind | 'VIEW') ifExists? qualifiedName
+    | 'ALTER' (relationKind | 'VIEW') ifExists? 'ONLY'? qualifiedName
       ('OWNER' 'TO' roleName | 'SET' 'SCHEMA' identifier)                      # alterRelationAccess
     | 'ALTER' 'FUNCTION' functionReference
       ('OWNER' 'TO' roleName | 'SET' 'SCHEMA' identifier | label {refuse("ALTER FUNCTION ... " + getPreviousWord());}) # alterFunctionAccess
@@ -271,7 +271,7 @@ limit
     ;
 
 offset : 'OFFSET' expression ('ROW' | 'ROWS')? ;
-locking : 'FOR' ('UPDATE' | 'NO' | 'KEY' | IDENTIFIER) {refuse("a locking clause such as FOR UPDATE");} ;
+locking : 'FOR' ('UPDATE' | 'NO' | 'KEY' | 'SHARE') {refuse("a locking clause such as FOR UPDATE");} ;
 
 queryBody
     : 'SELECT' ('ALL' | distinct='DISTINCT' ('ON' '(' expressionList ')')?)?
@@ -320,11 +320,13 @@ joinKind : 'INNER' | ('LEFT' | 'RIGHT' | 'FULL') 'OUTER'? ;
 fromPrimary
     : 'ONLY'? qualifiedName tableAlias? ('TABLESAMPLE' {refuse("TABLESAMPLE");})? # namedTable
     | lateral='LATERAL'? '(' query ')' tableAlias?                              # derivedTable
-    | 'LATERAL'? functionName '(' (argument (',' argument)*)? ')' ('WITH' ordinality='ORDINALITY')? tableAlias? # functionTable
+    | 'LATERAL'? functionName '(' (argument (',' argument)*)? ')' ('WITH' ordinality='ORDINALITY')?
+      (tableAlias | columnDefinitions)?                                         # functionTable
     | '(' fromItem ')' tableAlias?                                              # nestedJoin
     ;
 
 tableAlias : 'AS'? identifier identifierList? ;
+columnDefinitions : ('AS' identifier? | identifier) '(' identifier typeName {refuse("a column definition list");} ;
 
 // Expressions. Alternatives are in order of falling precedence.
 
@@ -425,7 +427,7 @@ label : identifier | reserved ;
 nonReserved
     : 'ADMIN' | 'CONNECTION' | 'DATABASE' | 'GRANTED' | 'OPTION' | 'OWNED' | 'OWNER' | 'PRIVILEGES' | 'REASSIGN' | 'REVOKE'
     | 'ABSOLUTE' | 'ASENSITIVE' | 'BACKWARD' | 'CONTINUE' | 'CURSOR' | 'DECLARE' | 'FORWARD' | 'HOLD' | 'IDENTITY' | 'INSENSITIVE'
-    | 'MOVE' | 'PRIOR' | 'RELATIVE' | 'RESTART' | 'SCROLL' | 'TRUNCATE'
+    | 'MOVE' | 'PRIOR' | 'RELATIVE' | 'RESTART' | 'SCROLL' | 'SHARE' | 'TRUNCATE'
     | 'ATOMIC' | 'EXTENSION' | 'FUNCTION' | 'INOUT' | 'LANGUAGE' | 'OUT' | 'RETURN' | 'RETURNS' | 'SETOF'
     | 'ADD' | 'CLOSE' | 'COMMENT' | 'CONCURRENTLY' | 'INDEX' | 'RELEASE' | 'RENAME' | 'RESUME' | 'SAVEPOINT' | 'SINK' | 'SOURCE' | 'UNLISTEN'
     | 'ABORT' | 'ALTER' | 'AT' | 'BEGIN' | 'BETWEEN' | 'BY' | 'CALL' | 'CASCADE' | 'CHAIN' | 'CHAR'

@@ -1,5 +1,7 @@
 package io.termflow.sql.ast;
 
+import io.termflow.core.TermflowException;
+import io.termflow.core.UnsupportedException;
 import io.termflow.protocol.model.FunctionSignature;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -225,5 +227,9 @@ public sealed interface StatementNode
   record ExplainView(QualifiedName name, List<Option> options) implements StatementNode {}
 
   /** A PostgreSQL statement that is refused when it is bound. */
-  record Unsupported(String message) implements StatementNode {}
+  record Unsupported(String message, String hint) implements StatementNode {
+    public TermflowException createError() {
+      return new UnsupportedException(message, hint);
+    }
+  }
 }

@@ -151,8 +151,7 @@ public final class Binder {
             new DefinitionBinder(context).getView(explain.name()), isAnalyzed);
       }
       case UtilityStatement utility -> new BoundStatement.Utility(utility);
-      case StatementNode.Unsupported(String message) ->
-          throw new TermflowException(SqlState.FEATURE_NOT_SUPPORTED, message);
+      case StatementNode.Unsupported unsupported -> throw unsupported.createError();
     };
   }
 

@@ -19,6 +19,7 @@ import io.termflow.sql.ast.TypeName;
 import io.termflow.sql.logical.AggregateSignatures;
 import io.termflow.sql.logical.OrderKey;
 import io.termflow.sql.parser.SqlParser;
+import io.termflow.sql.parser.UnsupportedSyntax;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -92,6 +93,7 @@ final class CallBinder {
     }
     checkSchema(call.name(), context);
     String name = call.name().getName();
+    UnsupportedSyntax.checkFunction(name);
     CallModifiers modifiers = call.modifiers();
     boolean isAggregate = AggregateSignatures.isAggregate(name);
     boolean isWindowFunction = AggregateSignatures.isWindowFunction(name);

@@ -186,8 +186,7 @@ final class FunctionBuilder {
     }
     return switch (statements.size() == 1 ? statements.getFirst() : null) {
       case StatementNode.Query(QueryNode query) -> query;
-      case StatementNode.Unsupported(String message) ->
-          throw new TermflowException(SqlState.FEATURE_NOT_SUPPORTED, message);
+      case StatementNode.Unsupported unsupported -> throw unsupported.createError();
       case null, default ->
           throw TermflowException.createUnsupported("a function body other than one query");
     };

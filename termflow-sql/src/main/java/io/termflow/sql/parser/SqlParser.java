@@ -2,6 +2,7 @@ package io.termflow.sql.parser;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.core.UnsupportedException;
 import io.termflow.sql.ast.ExpressionNode;
 import io.termflow.sql.ast.QueryNode;
 import io.termflow.sql.ast.StatementNode;
@@ -106,7 +107,9 @@ public final class SqlParser {
       if (failure.getSqlState() != SqlState.FEATURE_NOT_SUPPORTED) {
         throw failure;
       }
-      return new StatementNode.Unsupported(failure.getMessage());
+      return new StatementNode.Unsupported(
+          failure.getMessage(),
+          failure instanceof UnsupportedException hinted ? hinted.getHint() : "");
     }
   }
 }
