@@ -9,6 +9,7 @@ import io.termflow.dataflow.value.Json;
 import io.termflow.dataflow.value.JsonText;
 import io.termflow.dataflow.value.Utf8;
 import io.termflow.protocol.message.LogMessage.MergeRows;
+import io.termflow.protocol.model.RecordField;
 import io.termflow.protocol.model.Relation;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -27,6 +28,12 @@ public final class ChangeDecoder {
   private final RecordDecoder rows;
   private final @Nullable JsonConverter jsonConverter;
   private final RecordDecoder keys;
+  private final boolean hasMetadataColumns;
+  private final boolean decodesKeys;
+
+  /** Whether the primary key is a column with the record's key, and not a member of its value. */
+  private final boolean isKeyedByRecordKey;
+
   private boolean hasTextKeys;
   private boolean hasOtherScalarKeys;
   private int uncheckedRecordCount;
@@ -38,6 +45,11 @@ public final class ChangeDecoder {
     this.rows = rows;
     this.jsonConverter = jsonConverter;
     keys = new RecordDecoder(table, requireNonNull(table.kafka()));
+    hasMetadataColumns = table.columns().stream().anyMatch(column -> column.recordField() != null);
+    decodesKeys = MetadataColumns.needsDecoding(table.columns(), RecordField.Kind.KEY);
+    isKeyedByRecordKey =
+        table.primaryKey().stream()
+            .anyMatch(column -> table.columns().get(column).isFilledBy(RecordField.Kind.KEY));
   }
 
   /** Returns whether the latest key that could be JSON was the text of its row's key column. */
@@ -56,12 +68,21 @@ public final class ChangeDecoder {
     hasOtherScalarKeys = areOtherScalars;
   }
 
+  /** For a table without columns with METADATA FROM. */
+  public @Nullable MergeRows appendRecord(@Nullable ByteBuffer key, @Nullable ByteBuffer value) {
+    return appendRecord(key, value, null);
+  }
+
   /**
    * Returns what the added row does in a table with a primary key, or null if no row was added.
    * Fails with a {@link TermflowException} if the record is malformed.
    */
-  public @Nullable MergeRows appendRecord(@Nullable ByteBuffer key, @Nullable ByteBuffer value) {
-    if (value == null) {
+  public @Nullable MergeRows appendRecord(
+      @Nullable ByteBuffer key, @Nullable ByteBuffer value, @Nullable RecordMetadata metadata) {
+    if (value == null && isKeyedByRecordKey) {
+      rows.appendKey(createMetadataColumns(key, metadata));
+      return MergeRows.DELETE;
+    } else if (value == null) {
       return table.primaryKey().isEmpty() ? null : appendTombstone(key);
     }
     ByteBuffer text =
@@ -69,12 +90,29 @@ public final class ChangeDecoder {
             ? value
             : ByteBuffer.wrap(readText(value, jsonConverter));
     rows.appendRecord(
-        text.array(), text.arrayOffset() + text.position(), text.arrayOffset() + text.limit());
-    if (key != null && table.primaryKey().size() == 1) {
+        text.array(),
+        text.arrayOffset() + text.position(),
+        text.arrayOffset() + text.limit(),
+        hasMetadataColumns ? createMetadataColumns(key, metadata) : null);
+    if (key != null && !isKeyedByRecordKey && table.primaryKey().size() == 1) {
       recordKeyFormat(key, table.primaryKey().getFirst());
       hasOtherScalarKeys = hasOtherScalarKeys || isOtherScalar(key, text);
     }
     return MergeRows.STORE;
+  }
+
+  /**
+   * Converts the key before its row is added, which would report a registry outage as malformed.
+   */
+  private MetadataColumns createMetadataColumns(
+      @Nullable ByteBuffer key, @Nullable RecordMetadata metadata) {
+    String keyJson = null;
+    if (decodesKeys && key != null && jsonConverter != null && jsonConverter.isEncoded(key)) {
+      byte[] json = jsonConverter.convertKey(copyBytes(key));
+      Utf8.validate(json, 0, json.length);
+      keyJson = Utf8.decode(json, 0, json.length);
+    }
+    return new MetadataColumns(requireNonNull(metadata), keyJson);
   }
 
   /**

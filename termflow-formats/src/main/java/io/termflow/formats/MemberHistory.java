@@ -101,8 +101,8 @@ public final class MemberHistory {
     fieldAliases = table.kafka() == null ? Map.of() : table.kafka().parseFieldAliases();
     allowsMissingValues =
         table.kafka() != null && table.kafka().isEnabled(KafkaSource.ALLOW_MISSING_VALUES);
-    table
-        .listVisiblePositions()
+    table.listVisiblePositions().stream()
+        .filter(column -> table.columns().get(column).isMember())
         .forEach(column -> columnsByName.put(table.columns().get(column).name(), column));
   }
 

@@ -1,7 +1,9 @@
 package io.termflow.connector.kafka;
 
 import io.termflow.connector.ConnectorContext;
+import io.termflow.formats.MetadataColumns;
 import io.termflow.protocol.model.KafkaSource;
+import io.termflow.protocol.model.RecordField;
 import io.termflow.protocol.model.Relation;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -29,6 +31,7 @@ final class PollFilter {
   private final ConnectorContext cluster;
   private final KafkaSource source;
   private final boolean hasKey;
+  private final boolean decodesKeys;
   private final CompactionCheck compactionCheck;
   private final StopTracker stopTracker;
   private final @Nullable SchemaRegistry registry;
@@ -46,6 +49,7 @@ final class PollFilter {
     this.registry = registry;
     source = Objects.requireNonNull(table.kafka());
     hasKey = !table.primaryKey().isEmpty();
+    decodesKeys = MetadataColumns.needsDecoding(table.columns(), RecordField.Kind.KEY);
   }
 
   FilteredPoll filterRecords(
@@ -134,8 +138,7 @@ final class PollFilter {
   private @Nullable String findMissingSchema(
       SchemaRegistry schemas, ConsumerRecord<ByteBuffer, ByteBuffer> record) {
     String problem = schemas.findMissingSchema(record.value(), false);
-    // Otherwise the value has all key columns.
-    boolean needsKey = hasKey && (record.value() == null || source.isDebezium());
+    boolean needsKey = record.value() == null ? hasKey : decodesKeys || source.isDebezium();
     return problem == null && needsKey ? schemas.findMissingSchema(record.key(), true) : problem;
   }
 

@@ -83,7 +83,8 @@ final class RowConverter implements RecordConverter {
       }
       MergeRows change;
       try {
-        change = changeDecoder.appendRecord(record.key(), record.value());
+        change =
+            changeDecoder.appendRecord(record.key(), record.value(), new ConsumedRecord(record));
       } catch (TermflowException failure) {
         String message = String.valueOf(failure.getMessage());
         if (!rejectRecord(writer, KafkaError.Kind.MALFORMED, record, message)) {

@@ -179,6 +179,7 @@ public sealed interface Relation {
    * A column. Stored rows and plans refer to its index, so a dropped column keeps that.
    *
    * @param missingValue of an added column, the literal for the rows that were written without it
+   * @param recordField in a Kafka table, what fills the column instead of a member of the value
    */
   record ColumnDefinition(
       String name,
@@ -187,7 +188,8 @@ public sealed interface Relation {
       @Nullable Expression defaultValue,
       @Added @Nullable Expression missingValue,
       @Added boolean isDropped,
-      @Added @Nullable String comment) {
+      @Added @Nullable String comment,
+      @Added @Nullable RecordField recordField) {
     /** The only volatile default. No evaluator accepts it; a write draws the value for each row. */
     public static final Expression RANDOM_UUID =
         new Expression.Call("gen_random_uuid", List.of(), DataType.UUID);
@@ -197,14 +199,40 @@ public sealed interface Relation {
       this(name, type, isNotNull, defaultValue, null, false, null);
     }
 
+    /** A column that no part of a Kafka record fills. */
+    public ColumnDefinition(
+        String name,
+        DataType type,
+        boolean isNotNull,
+        @Nullable Expression defaultValue,
+        @Nullable Expression missingValue,
+        boolean isDropped,
+        @Nullable String comment) {
+      this(name, type, isNotNull, defaultValue, missingValue, isDropped, comment, null);
+    }
+
+    /** Returns whether a Kafka table fills this column from a member or CSV field of the value. */
+    public boolean isMember() {
+      return !isDropped && recordField == null;
+    }
+
+    public boolean isFilledBy(RecordField.Kind kind) {
+      return recordField != null && recordField.kind() == kind;
+    }
+
+    public ColumnDefinition withRecordField(@Nullable RecordField field) {
+      return new ColumnDefinition(
+          name, type, isNotNull, defaultValue, missingValue, isDropped, comment, field);
+    }
+
     public ColumnDefinition withName(String newName) {
       return new ColumnDefinition(
-          newName, type, isNotNull, defaultValue, missingValue, isDropped, comment);
+          newName, type, isNotNull, defaultValue, missingValue, isDropped, comment, recordField);
     }
 
     public ColumnDefinition withComment(@Nullable String newComment) {
       return new ColumnDefinition(
-          name, type, isNotNull, defaultValue, missingValue, isDropped, newComment);
+          name, type, isNotNull, defaultValue, missingValue, isDropped, newComment, recordField);
     }
 
     private static List<ColumnDefinition> copyComments(
@@ -215,7 +243,8 @@ public sealed interface Relation {
     }
 
     public ColumnDefinition withMissingValue(Expression value) {
-      return new ColumnDefinition(name, type, isNotNull, defaultValue, value, isDropped, comment);
+      return new ColumnDefinition(
+          name, type, isNotNull, defaultValue, value, isDropped, comment, recordField);
     }
 
     /**

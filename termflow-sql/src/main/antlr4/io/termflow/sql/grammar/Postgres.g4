@@ -170,6 +170,7 @@ tableElement
 columnConstraint
     : ('CONSTRAINT' identifier)?
       ( not='NOT'? 'NULL' | 'DEFAULT' operand | key='PRIMARY' 'KEY' | 'COLLATE' qualifiedName
+      | 'METADATA' 'FROM' metadata=STRING
       | otherConstraint )
     ;
 
@@ -382,7 +383,7 @@ label : identifier | reserved ;
 
 nonReserved
     : 'ADMIN' | 'CONNECTION' | 'DATABASE' | 'GRANTED' | 'OPTION' | 'OWNED' | 'OWNER' | 'PRIVILEGES' | 'REASSIGN' | 'REVOKE'
-    | 'EXTENSION'
+    | 'EXTENSION' | 'METADATA'
     | 'ADD' | 'CLOSE' | 'COMMENT' | 'CONCURRENTLY' | 'INDEX' | 'RELEASE' | 'RENAME' | 'RESUME' | 'SAVEPOINT' | 'SINK' | 'SOURCE' | 'UNLISTEN'
     | 'ABORT' | 'ALTER' | 'AT' | 'BEGIN' | 'BETWEEN' | 'BY' | 'CALL' | 'CASCADE' | 'CHAIN' | 'CHAR'
     | 'CHARACTER' | 'CHARACTERISTICS' | 'COMMIT' | 'COMMITTED' | 'CONFLICT' | 'COPY' | 'CSV' | 'CUBE'

@@ -102,7 +102,8 @@ public sealed interface StatementNode
       TypeName type,
       boolean isNotNull,
       @Nullable ExpressionNode defaultValue,
-      @Nullable String collation) {}
+      @Nullable String collation,
+      @Nullable String metadataName) {}
 
   /** An option with no value, one value, or a list of column names in which "*" stands for all. */
   record Option(String name, List<String> values) {}

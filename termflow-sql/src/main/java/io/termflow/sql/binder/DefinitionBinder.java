@@ -91,14 +91,15 @@ final class DefinitionBinder {
     KafkaSource kafka = KafkaOptions.takeSource(options, columns, hasKey, context.getZone());
     options.checkAllTaken();
     return new BoundStatement.CreateTable(
-        new Relation.Table(
-                0,
-                name,
-                columns,
-                create.primaryKey().stream().map(names::indexOf).toList(),
-                partitionCount,
-                retentionMillis,
-                kafka)
+        KafkaColumns.checkColumns(
+                new Relation.Table(
+                    0,
+                    name,
+                    columns,
+                    create.primaryKey().stream().map(names::indexOf).toList(),
+                    partitionCount,
+                    retentionMillis,
+                    kafka))
             .withAccess(access),
         create.isIfNotExists());
   }
@@ -349,7 +350,8 @@ final class DefinitionBinder {
                             column.name(),
                             type,
                             context));
-    return new ColumnDefinition(column.name(), type, isKey || column.isNotNull(), defaultValue);
+    return new ColumnDefinition(column.name(), type, isKey || column.isNotNull(), defaultValue)
+        .withRecordField(KafkaColumns.bindRecordField(column.metadataName(), column.name(), type));
   }
 
   /** A month counts as 30 days. */

@@ -210,7 +210,7 @@ final class KafkaOptions {
                     SqlState.INVALID_PARAMETER_VALUE,
                     "option \"field_aliases\" needs format avro or envelope debezium");
               } else if (columns.stream()
-                  .noneMatch(column -> !column.isDropped() && column.name().equals(name))) {
+                  .noneMatch(column -> column.isMember() && column.name().equals(name))) {
                 throw new TermflowException(
                     SqlState.INVALID_PARAMETER_VALUE,
                     "option \"field_aliases\" assigns field "
@@ -236,7 +236,10 @@ final class KafkaOptions {
       if (!name.equals(TimestampUnit.ALL_COLUMNS)
           && columns.stream()
               .noneMatch(
-                  column -> column.name().equals(name) && TimestampUnit.isTimestamp(column))) {
+                  column ->
+                      column.isMember()
+                          && column.name().equals(name)
+                          && TimestampUnit.isTimestamp(column))) {
         throw new TermflowException(
             SqlState.INVALID_PARAMETER_VALUE,
             "option \"timestamp_unit\" names "

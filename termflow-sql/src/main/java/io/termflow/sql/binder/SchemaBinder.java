@@ -175,7 +175,7 @@ final class SchemaBinder {
         column.withMissingValue(
             Objects.requireNonNullElse(
                 column.defaultValue(), Expressions.createNull(column.type()))));
-    return table.withSchema(table.name(), columns);
+    return KafkaColumns.checkColumns(table.withSchema(table.name(), columns));
   }
 
   private Relation dropColumn(
@@ -226,7 +226,8 @@ final class SchemaBinder {
     }
     if (relation instanceof Relation.Table table
         && table.kafka() != null
-        && table.kafka().format() != KafkaSource.Format.CSV) {
+        && table.kafka().format() != KafkaSource.Format.CSV
+        && table.columns().get(position).isMember()) {
       throw TermflowException.createUnsupported(
           "renaming " + describeColumn(table, rename.name()) + ", which its topic fills by name,");
     }

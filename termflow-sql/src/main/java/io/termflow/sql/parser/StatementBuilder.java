@@ -381,14 +381,18 @@ final class StatementBuilder {
     Boolean isNotNull = null;
     ExpressionNode defaultValue = null;
     String collation = null;
+    String metadataName = null;
     for (ColumnConstraintContext constraint : context.columnConstraint()) {
       if (constraint.key != null) {
         keys.add(List.of(name));
       } else if (constraint.qualifiedName() != null) {
         collation = buildQualifiedName(constraint.qualifiedName()).getName();
+      } else if (constraint.metadata != null && metadataName == null) {
+        metadataName = constraint.metadata.getText();
       } else if (constraint.operand() != null && defaultValue == null) {
         defaultValue = expressions.buildExpression(constraint.operand());
       } else if (constraint.operand() == null
+          && constraint.metadata == null
           && (isNotNull == null || isNotNull == (constraint.not != null))) {
         isNotNull = constraint.not != null;
       } else {
@@ -401,6 +405,7 @@ final class StatementBuilder {
         buildType(context.typeName()),
         isNotNull != null && isNotNull,
         defaultValue,
-        collation);
+        collation,
+        metadataName);
   }
 }
