@@ -30,6 +30,7 @@ public final class ChangeDecoder {
   private final RecordDecoder keys;
   private final boolean hasMetadataColumns;
   private final boolean decodesKeys;
+  private final boolean decodesValues;
 
   /** Whether the primary key is a column with the record's key, and not a member of its value. */
   private final boolean isKeyedByRecordKey;
@@ -47,6 +48,9 @@ public final class ChangeDecoder {
     keys = new RecordDecoder(table, requireNonNull(table.kafka()));
     hasMetadataColumns = table.columns().stream().anyMatch(column -> column.recordField() != null);
     decodesKeys = MetadataColumns.needsDecoding(table.columns(), RecordField.Kind.KEY);
+    decodesValues =
+        jsonConverter != null
+            && MetadataColumns.needsDecoding(table.columns(), RecordField.Kind.VALUE);
     isKeyedByRecordKey =
         table.primaryKey().stream()
             .anyMatch(column -> table.columns().get(column).isFilledBy(RecordField.Kind.KEY));
@@ -80,7 +84,7 @@ public final class ChangeDecoder {
   public @Nullable MergeRows appendRecord(
       @Nullable ByteBuffer key, @Nullable ByteBuffer value, @Nullable RecordMetadata metadata) {
     if (value == null && isKeyedByRecordKey) {
-      rows.appendKey(createMetadataColumns(key, metadata));
+      rows.appendKey(createMetadataColumns(key, null, metadata));
       return MergeRows.DELETE;
     } else if (value == null) {
       return table.primaryKey().isEmpty() ? null : appendTombstone(key);
@@ -93,7 +97,9 @@ public final class ChangeDecoder {
         text.array(),
         text.arrayOffset() + text.position(),
         text.arrayOffset() + text.limit(),
-        hasMetadataColumns ? createMetadataColumns(key, metadata) : null);
+        hasMetadataColumns
+            ? createMetadataColumns(key, decodesValues ? decodeText(text.array()) : null, metadata)
+            : null);
     if (key != null && !isKeyedByRecordKey && table.primaryKey().size() == 1) {
       recordKeyFormat(key, table.primaryKey().getFirst());
       hasOtherScalarKeys = hasOtherScalarKeys || isOtherScalar(key, text);
@@ -105,14 +111,17 @@ public final class ChangeDecoder {
    * Converts the key before its row is added, which would report a registry outage as malformed.
    */
   private MetadataColumns createMetadataColumns(
-      @Nullable ByteBuffer key, @Nullable RecordMetadata metadata) {
+      @Nullable ByteBuffer key, @Nullable String valueJson, @Nullable RecordMetadata metadata) {
     String keyJson = null;
     if (decodesKeys && key != null && jsonConverter != null && jsonConverter.isEncoded(key)) {
-      byte[] json = jsonConverter.convertKey(copyBytes(key));
-      Utf8.validate(json, 0, json.length);
-      keyJson = Utf8.decode(json, 0, json.length);
+      keyJson = decodeText(jsonConverter.convertKey(copyBytes(key)));
     }
-    return new MetadataColumns(requireNonNull(metadata), keyJson);
+    return new MetadataColumns(requireNonNull(metadata), keyJson, valueJson);
+  }
+
+  private static String decodeText(byte[] bytes) {
+    Utf8.validate(bytes, 0, bytes.length);
+    return Utf8.decode(bytes, 0, bytes.length);
   }
 
   /**
@@ -225,8 +234,7 @@ public final class ChangeDecoder {
     boolean isAvro = jsonConverter != null && jsonConverter.isEncoded(key);
     byte[] bytes =
         isAvro ? requireNonNull(jsonConverter).convertKey(copyBytes(key)) : copyBytes(key);
-    Utf8.validate(bytes, 0, bytes.length);
-    String text = Utf8.decode(bytes, 0, bytes.length);
+    String text = decodeText(bytes);
     boolean isJson = isAvro || (!hasTextKeys && canBeJson(key) && isValidJson(text));
     if (isJson && JsonText.getTypeName(text).equals("object")) {
       return new RecordKey(bytes, false);

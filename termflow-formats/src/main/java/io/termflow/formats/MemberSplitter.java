@@ -1,6 +1,7 @@
 package io.termflow.formats;
 
 import io.termflow.protocol.model.KafkaSource;
+import io.termflow.protocol.model.RecordField;
 import io.termflow.protocol.model.Relation;
 import java.util.Arrays;
 import java.util.List;
@@ -17,21 +18,25 @@ final class MemberSplitter extends RecordSplitter {
         IntStream.range(0, columns.size())
             .filter(column -> columns.get(column).isMember())
             .toArray();
-    members = createForFormat(Arrays.stream(positions).mapToObj(columns::get).toList(), source);
+    members =
+        createForFormat(
+            Arrays.stream(positions).mapToObj(columns::get).toList(),
+            source,
+            columns.stream().noneMatch(column -> column.isFilledBy(RecordField.Kind.VALUE)));
     Arrays.fill(fieldStarts, RowSplitter.NULL_FIELD);
   }
 
   static RecordSplitter create(List<Relation.ColumnDefinition> columns, KafkaSource source) {
     return columns.stream().allMatch(column -> column.isMember() || column.isDropped())
-        ? createForFormat(columns, source)
+        ? createForFormat(columns, source, true)
         : new MemberSplitter(columns, source);
   }
 
   private static RecordSplitter createForFormat(
-      List<Relation.ColumnDefinition> columns, KafkaSource source) {
+      List<Relation.ColumnDefinition> columns, KafkaSource source, boolean requiresMatch) {
     return source.format() == KafkaSource.Format.CSV
         ? CsvRecordSplitter.create((byte) source.delimiter(), columns.size())
-        : new JsonRecordSplitter(columns, source.isDebezium());
+        : new JsonRecordSplitter(columns, source.isDebezium(), requiresMatch);
   }
 
   @Override

@@ -28,9 +28,13 @@ public final class MetadataColumns {
 
   private final RecordMetadata record;
   private final @Nullable String keyJson;
+  private final @Nullable String valueJson;
 
-  /** {@code keyJson} is the converted key if that is in a binary format, and otherwise null. */
-  MetadataColumns(RecordMetadata record, @Nullable String keyJson) {
+  /**
+   * {@code keyJson} and {@code valueJson} are null unless they were converted from a binary format.
+   */
+  MetadataColumns(RecordMetadata record, @Nullable String keyJson, @Nullable String valueJson) {
+    this.valueJson = valueJson;
     this.record = record;
     this.keyJson = keyJson;
   }
@@ -46,7 +50,9 @@ public final class MetadataColumns {
     RecordField field = requireNonNull(column.recordField());
     DataType type = column.type();
     return switch (field.kind()) {
-      case KEY -> appendBytes(getKey(type), type, format, builder);
+      case KEY -> appendBytes(selectData(record.getRawKey(), keyJson, type), type, format, builder);
+      case VALUE ->
+          appendBytes(selectData(record.getRawValue(), valueJson, type), type, format, builder);
       case TIMESTAMP -> appendTimestamp(type, builder);
       case PARTITION -> appendNumber(record.getPartition(), builder);
       case OFFSET -> appendNumber(record.getOffset(), builder);
@@ -56,12 +62,13 @@ public final class MetadataColumns {
     };
   }
 
-  private @Nullable ByteBuffer getKey(DataType type) {
-    if (keyJson == null || type.kind() == TypeKind.BYTEA) {
-      return record.getRawKey();
+  private static @Nullable ByteBuffer selectData(
+      @Nullable ByteBuffer raw, @Nullable String json, DataType type) {
+    if (json == null || type.kind() == TypeKind.BYTEA) {
+      return raw;
     }
-    String text = JsonText.unquoteValue(keyJson);
-    return text == null ? null : wrapText(JsonRecordSplitter.isDocumentType(type) ? keyJson : text);
+    String text = JsonText.unquoteValue(json);
+    return text == null ? null : wrapText(JsonRecordSplitter.isDocumentType(type) ? json : text);
   }
 
   private boolean appendTimestamp(DataType type, VectorBuilder builder) {

@@ -18,5 +18,8 @@ public interface RecordMetadata {
   /** Returns the key as the producer sent it, without a schema id from a header. */
   @Nullable ByteBuffer getRawKey();
 
+  /** Like {@link #getRawKey}, for the value. */
+  @Nullable ByteBuffer getRawValue();
+
   List<Header> listHeaders();
 }

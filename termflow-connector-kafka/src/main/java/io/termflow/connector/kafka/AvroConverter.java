@@ -3,7 +3,9 @@ package io.termflow.connector.kafka;
 import io.termflow.core.type.DataType;
 import io.termflow.formats.JsonConverter;
 import io.termflow.formats.MemberHistory;
+import io.termflow.formats.MetadataColumns;
 import io.termflow.formats.TypeFamily;
+import io.termflow.protocol.model.RecordField;
 import io.termflow.protocol.model.Relation;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class AvroConverter implements JsonConverter, AvroTranscoder.Columns {
   private final Relation.Table table;
   private final boolean isDebezium;
+  private final boolean storesAllFields;
   private final Function<SchemaId, Schema> schemas;
   private final MemberHistory memberHistory;
 
@@ -33,6 +36,9 @@ final class AvroConverter implements JsonConverter, AvroTranscoder.Columns {
     this.schemas = schemas;
     this.memberHistory = memberHistory;
     isDebezium = Objects.requireNonNull(table.kafka()).isDebezium();
+    storesAllFields =
+        MetadataColumns.needsDecoding(table.columns(), RecordField.Kind.KEY)
+            || MetadataColumns.needsDecoding(table.columns(), RecordField.Kind.VALUE);
   }
 
   @Override
@@ -113,6 +119,11 @@ final class AvroConverter implements JsonConverter, AvroTranscoder.Columns {
   @Override
   public String resolveAlias(String field) {
     return memberHistory.resolveAlias(field);
+  }
+
+  @Override
+  public boolean isStored(String field) {
+    return storesAllFields || findType(field) != null;
   }
 
   @Override

@@ -30,6 +30,11 @@ record ConsumedRecord(ConsumerRecord<ByteBuffer, ByteBuffer> record) implements 
   }
 
   @Override
+  public @Nullable ByteBuffer getRawValue() {
+    return removePrefix(record.value(), record.serializedValueSize());
+  }
+
+  @Override
   public List<Header> listHeaders() {
     return Arrays.stream(record.headers().toArray())
         .map(

@@ -178,6 +178,8 @@ public record KafkaSource(
   public enum Format {
     JSON,
     CSV,
-    AVRO
+    AVRO,
+    /** The value has no members. */
+    BYTES
   }
 }

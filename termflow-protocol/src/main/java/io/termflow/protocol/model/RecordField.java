@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 public record RecordField(Kind kind, @Nullable String headerName) {
   public enum Kind {
     KEY,
+    VALUE,
     TIMESTAMP,
     PARTITION,
     OFFSET,

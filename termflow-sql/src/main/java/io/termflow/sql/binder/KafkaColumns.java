@@ -43,7 +43,7 @@ final class KafkaColumns {
                             + quoteName(metadataName)
                             + " for column "
                             + quoteName(columnName)
-                            + ": expected key, timestamp, partition, offset, headers or header.NAME"));
+                            + ": expected key, value, timestamp, partition, offset, headers or header.NAME"));
     List<DataType> validTypes =
         switch (kind) {
           case TIMESTAMP -> List.of(DataType.TIMESTAMPTZ, DataType.BIGINT);
@@ -72,7 +72,13 @@ final class KafkaColumns {
     KafkaSource source = table.kafka();
     for (int position : table.listVisiblePositions()) {
       ColumnDefinition column = table.columns().get(position);
-      if (column.isMember()) {
+      if (column.isMember() && source != null && source.format() == KafkaSource.Format.BYTES) {
+        throw createError(
+            SqlState.INVALID_TABLE_DEFINITION,
+            "column "
+                + quoteName(column.name())
+                + " needs METADATA FROM, because a value in format bytes has no members");
+      } else if (column.isMember()) {
         continue;
       }
       String construct = "METADATA column " + quoteName(column.name());

@@ -147,7 +147,8 @@ final class KafkaOptions {
     String topic = KafkaOptionFormat.TOPIC.takeValue(options::takeText);
     String servers = KafkaOptionFormat.BOOTSTRAP_SERVERS.takeValue(options::takeText);
     String connection = KafkaOptionFormat.CONNECTION.takeValue(options::takeText);
-    String format = takeMatching(options, "format", "(?i)json|csv|avro", "json, csv or avro");
+    String format =
+        takeMatching(options, "format", "(?i)json|csv|avro|bytes", "json, csv, avro or bytes");
     boolean isCsv = "csv".equalsIgnoreCase(format);
     String delimiter =
         isCsv
