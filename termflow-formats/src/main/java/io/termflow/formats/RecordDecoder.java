@@ -77,7 +77,9 @@ public final class RecordDecoder {
     for (int column = 0; column < columns.size(); column++) {
       valueFormats[column] =
           ValueFormat.create(columns.get(column).type(), ZoneId.of(source.timeZone()));
-      isNotNull[column] = columns.get(column).isNotNull();
+      // A generated column is NULL until GeneratedColumns replaces it.
+      isNotNull[column] =
+          columns.get(column).isNotNull() && columns.get(column).generation() == null;
       isMetadata[column] = columns.get(column).recordField() != null;
       isArray[column] = types[column].kind().isArray();
     }

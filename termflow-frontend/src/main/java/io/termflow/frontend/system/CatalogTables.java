@@ -318,7 +318,7 @@ final class CatalogTables {
         definition.defaultValue() != null,
         false,
         "",
-        "");
+        definition.generation() == null ? "" : "s");
   }
 
   private static List<?> describeStandardColumn(RelationColumn column) {

@@ -180,6 +180,7 @@ public sealed interface Relation {
    *
    * @param missingValue of an added column, the literal for the rows that were written without it
    * @param recordField in a Kafka table, what fills the column instead of a member of the value
+   * @param generation of a generated column, its expression on the table's other columns
    */
   record ColumnDefinition(
       String name,
@@ -189,7 +190,8 @@ public sealed interface Relation {
       @Added @Nullable Expression missingValue,
       @Added boolean isDropped,
       @Added @Nullable String comment,
-      @Added @Nullable RecordField recordField) {
+      @Added @Nullable RecordField recordField,
+      @Added @Nullable Expression generation) {
     /** The only volatile default. No evaluator accepts it; a write draws the value for each row. */
     public static final Expression RANDOM_UUID =
         new Expression.Call("gen_random_uuid", List.of(), DataType.UUID);
@@ -199,7 +201,7 @@ public sealed interface Relation {
       this(name, type, isNotNull, defaultValue, null, false, null);
     }
 
-    /** A column that no part of a Kafka record fills. */
+    /** A column without METADATA FROM and GENERATED. */
     public ColumnDefinition(
         String name,
         DataType type,
@@ -208,31 +210,60 @@ public sealed interface Relation {
         @Nullable Expression missingValue,
         boolean isDropped,
         @Nullable String comment) {
-      this(name, type, isNotNull, defaultValue, missingValue, isDropped, comment, null);
+      this(name, type, isNotNull, defaultValue, missingValue, isDropped, comment, null, null);
     }
 
     /** Returns whether a Kafka table fills this column from a member or CSV field of the value. */
     public boolean isMember() {
-      return !isDropped && recordField == null;
+      return !isDropped && recordField == null && generation == null;
     }
 
     public boolean isFilledBy(RecordField.Kind kind) {
       return recordField != null && recordField.kind() == kind;
     }
 
+    public ColumnDefinition withGeneration(Expression expression) {
+      return new ColumnDefinition(
+          name,
+          type,
+          isNotNull,
+          defaultValue,
+          missingValue,
+          isDropped,
+          comment,
+          recordField,
+          expression);
+    }
+
     public ColumnDefinition withRecordField(@Nullable RecordField field) {
       return new ColumnDefinition(
-          name, type, isNotNull, defaultValue, missingValue, isDropped, comment, field);
+          name, type, isNotNull, defaultValue, missingValue, isDropped, comment, field, generation);
     }
 
     public ColumnDefinition withName(String newName) {
       return new ColumnDefinition(
-          newName, type, isNotNull, defaultValue, missingValue, isDropped, comment, recordField);
+          newName,
+          type,
+          isNotNull,
+          defaultValue,
+          missingValue,
+          isDropped,
+          comment,
+          recordField,
+          generation);
     }
 
     public ColumnDefinition withComment(@Nullable String newComment) {
       return new ColumnDefinition(
-          name, type, isNotNull, defaultValue, missingValue, isDropped, newComment, recordField);
+          name,
+          type,
+          isNotNull,
+          defaultValue,
+          missingValue,
+          isDropped,
+          newComment,
+          recordField,
+          generation);
     }
 
     private static List<ColumnDefinition> copyComments(
@@ -244,7 +275,7 @@ public sealed interface Relation {
 
     public ColumnDefinition withMissingValue(Expression value) {
       return new ColumnDefinition(
-          name, type, isNotNull, defaultValue, value, isDropped, comment, recordField);
+          name, type, isNotNull, defaultValue, value, isDropped, comment, recordField, generation);
     }
 
     /**

@@ -171,11 +171,13 @@ columnConstraint
     : ('CONSTRAINT' identifier)?
       ( not='NOT'? 'NULL' | 'DEFAULT' operand | key='PRIMARY' 'KEY' | 'COLLATE' qualifiedName
       | 'METADATA' 'FROM' metadata=STRING
+      | 'GENERATED' ('ALWAYS' 'AS' ('(' expression ')' 'STORED'? | IDENTIFIER {refuse("GENERATED ... AS IDENTITY");})
+                    | 'BY' {refuse("GENERATED ... AS IDENTITY");})
       | otherConstraint )
     ;
 
 otherConstraint
-    : ('UNIQUE' | 'CHECK' | 'REFERENCES' | 'FOREIGN' 'KEY' {refuse("FOREIGN KEY");} | 'GENERATED' | 'LIKE')
+    : ('UNIQUE' | 'CHECK' | 'REFERENCES' | 'FOREIGN' 'KEY' {refuse("FOREIGN KEY");} | 'LIKE')
       {refuse(getPreviousWord() + " in CREATE TABLE");}
     ;
 
@@ -383,7 +385,7 @@ label : identifier | reserved ;
 
 nonReserved
     : 'ADMIN' | 'CONNECTION' | 'DATABASE' | 'GRANTED' | 'OPTION' | 'OWNED' | 'OWNER' | 'PRIVILEGES' | 'REASSIGN' | 'REVOKE'
-    | 'EXTENSION' | 'METADATA'
+    | 'ALWAYS' | 'EXTENSION' | 'METADATA' | 'STORED'
     | 'ADD' | 'CLOSE' | 'COMMENT' | 'CONCURRENTLY' | 'INDEX' | 'RELEASE' | 'RENAME' | 'RESUME' | 'SAVEPOINT' | 'SINK' | 'SOURCE' | 'UNLISTEN'
     | 'ABORT' | 'ALTER' | 'AT' | 'BEGIN' | 'BETWEEN' | 'BY' | 'CALL' | 'CASCADE' | 'CHAIN' | 'CHAR'
     | 'CHARACTER' | 'CHARACTERISTICS' | 'COMMIT' | 'COMMITTED' | 'CONFLICT' | 'COPY' | 'CSV' | 'CUBE'

@@ -103,7 +103,8 @@ public sealed interface StatementNode
       boolean isNotNull,
       @Nullable ExpressionNode defaultValue,
       @Nullable String collation,
-      @Nullable String metadataName) {}
+      @Nullable String metadataName,
+      @Nullable ExpressionNode generation) {}
 
   /** An option with no value, one value, or a list of column names in which "*" stands for all. */
   record Option(String name, List<String> values) {}

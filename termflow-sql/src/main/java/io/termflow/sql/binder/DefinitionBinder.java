@@ -92,14 +92,17 @@ final class DefinitionBinder {
     options.checkAllTaken();
     return new BoundStatement.CreateTable(
         KafkaColumns.checkColumns(
-                new Relation.Table(
-                    0,
-                    name,
-                    columns,
-                    create.primaryKey().stream().map(names::indexOf).toList(),
-                    partitionCount,
-                    retentionMillis,
-                    kafka))
+                KafkaColumns.bindGeneratedColumns(
+                    new Relation.Table(
+                        0,
+                        name,
+                        columns,
+                        create.primaryKey().stream().map(names::indexOf).toList(),
+                        partitionCount,
+                        retentionMillis,
+                        kafka),
+                    create.columns(),
+                    context))
             .withAccess(access),
         create.isIfNotExists());
   }

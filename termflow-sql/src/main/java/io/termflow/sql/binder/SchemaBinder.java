@@ -175,7 +175,19 @@ final class SchemaBinder {
         column.withMissingValue(
             Objects.requireNonNullElse(
                 column.defaultValue(), Expressions.createNull(column.type()))));
-    return KafkaColumns.checkColumns(table.withSchema(table.name(), columns));
+    Relation.Table altered =
+        KafkaColumns.checkColumns(
+            KafkaColumns.bindGeneratedColumns(
+                table.withSchema(table.name(), columns), List.of(add.column()), context));
+    if (add.column().generation() != null
+        && !Objects.requireNonNull(table.kafka()).isEnabled(KafkaSource.ALLOW_MISSING_VALUES)) {
+      throw createError(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "generated "
+              + describeColumn(table, column.name())
+              + " would be NULL in the rows that the table has already read; compute it in a view, or set allow_missing_values = true");
+    }
+    return altered;
   }
 
   private Relation dropColumn(
@@ -192,6 +204,11 @@ final class SchemaBinder {
               + (table.primaryKey().contains(position) ? "primary key " : "only ")
               + description);
     }
+    KafkaColumns.checkNotRead(
+        table,
+        position,
+        SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+        "the statement drops " + description);
     for (Relation view : context.getCatalog().listRelations()) {
       if (ViewDefinition.usesColumn(view, original, position, context.getCatalog())) {
         // Nothing can finish the replacement of a view that no longer exists.

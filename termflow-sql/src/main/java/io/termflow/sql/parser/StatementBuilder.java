@@ -382,17 +382,21 @@ final class StatementBuilder {
     ExpressionNode defaultValue = null;
     String collation = null;
     String metadataName = null;
+    ExpressionNode generation = null;
     for (ColumnConstraintContext constraint : context.columnConstraint()) {
       if (constraint.key != null) {
         keys.add(List.of(name));
       } else if (constraint.qualifiedName() != null) {
         collation = buildQualifiedName(constraint.qualifiedName()).getName();
-      } else if (constraint.metadata != null && metadataName == null) {
+      } else if (constraint.expression() != null && generation == null && metadataName == null) {
+        generation = expressions.buildExpression(constraint.expression());
+      } else if (constraint.metadata != null && metadataName == null && generation == null) {
         metadataName = constraint.metadata.getText();
       } else if (constraint.operand() != null && defaultValue == null) {
         defaultValue = expressions.buildExpression(constraint.operand());
       } else if (constraint.operand() == null
           && constraint.metadata == null
+          && constraint.expression() == null
           && (isNotNull == null || isNotNull == (constraint.not != null))) {
         isNotNull = constraint.not != null;
       } else {
@@ -406,6 +410,7 @@ final class StatementBuilder {
         isNotNull != null && isNotNull,
         defaultValue,
         collation,
-        metadataName);
+        metadataName,
+        generation);
   }
 }
