@@ -106,7 +106,7 @@ final class KafkaConnection {
 
   /** Returns null for a text format. */
   @Nullable SchemaRegistry getSchemaRegistry() {
-    if (schemaRegistry == null && source.format() == KafkaSource.Format.AVRO) {
+    if (schemaRegistry == null && source.format().needsRegistry()) {
       schemaRegistry = createSchemaRegistry();
     }
     return schemaRegistry;

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
@@ -98,6 +99,37 @@ public final class KafkaService implements Connection.Handler {
                       IntStream.range(0, topic.partitions().size()).boxed().toList(),
                       start));
         });
+  }
+
+  /**
+   * Fails unless {@code endpoint} has the topic that {@code table} reads; offsets apply to no
+   * other.
+   */
+  public static void checkSameTopic(
+      ConnectorContext cluster, Relation.Table table, KafkaSource.Endpoint endpoint) {
+    KafkaSource source = Objects.requireNonNull(table.kafka());
+    String topicId =
+        callBrokers(
+            cluster,
+            source.withReaders(endpoint, source.readerCount()),
+            (connection, admin) -> connection.describeTopic(admin).join().topicId().toString());
+    // A table that the statement's transaction creates has no log yet.
+    boolean isCommitted =
+        cluster.callCoordinator(new GetKafkaTables()).tables().stream()
+            .anyMatch(committed -> committed.id() == table.id());
+    Set<String> producers =
+        isCommitted ? PartitionWriter.listProducers(cluster, table).keySet() : Set.of();
+    if (!TopicIdentity.isKnownTopic(source, topicId, producers)) {
+      throw new TermflowException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "topic \""
+              + source.topic()
+              + "\" has the id "
+              + topicId
+              + " at the new brokers, which does not identify the topic of table \""
+              + table.name()
+              + "\"; its offsets could skip or repeat records there, so create another table for these brokers");
+    }
   }
 
   /** Fails if {@code altered} adds a column for which the table has ignored values of its topic. */
@@ -239,6 +271,8 @@ public final class KafkaService implements Connection.Handler {
       }
     }
     assignedTables = assigned;
+    // A reader that cannot reach its brokers starts no session, which would find the new ones.
+    readers.forEach((id, reader) -> reader.setTable(Objects.requireNonNull(assigned.get(id))));
     assigned.forEach(
         (id, table) ->
             readers.computeIfAbsent(

@@ -52,6 +52,18 @@ public final class TopicIdentity {
                 storedIds.getLast(), storedIds.size() == 1 ? source.startOffsets() : List.of()));
   }
 
+  /**
+   * Returns whether {@code reportedId} proves that a topic is one for which the table has offsets.
+   */
+  static boolean isKnownTopic(KafkaSource source, String reportedId, Set<String> producers) {
+    List<String> storedIds = listStoredIds(producers);
+    return !reportedId.equals(UNKNOWN)
+        && (storedIds.isEmpty()
+            ? reportedId.equals(source.topicId())
+            : storedIds.contains(reportedId)
+                || producers.contains(ALIAS_PRODUCER_PREFIX + reportedId));
+  }
+
   static String chooseStoredId(String reportedId, Set<String> producers) {
     List<String> storedIds = listStoredIds(producers);
     if (reportedId.equals(UNKNOWN)) {

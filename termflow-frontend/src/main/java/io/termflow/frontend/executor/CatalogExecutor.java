@@ -40,6 +40,7 @@ import io.termflow.protocol.message.CatalogMessage.Epochs;
 import io.termflow.protocol.message.CatalogMessage.HoldChannels;
 import io.termflow.protocol.message.CatalogMessage.MoveState;
 import io.termflow.protocol.message.CatalogMessage.ReplacePlainView;
+import io.termflow.protocol.message.CatalogMessage.SetInputSettings;
 import io.termflow.protocol.message.CatalogMessage.SetParallelism;
 import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
 import io.termflow.protocol.model.InputBinding;
@@ -177,6 +178,22 @@ final class CatalogExecutor {
     }
     createRelation(create.table().withKafka(kafka), 0, create.isIfNotExists());
     return Result.fromTag("CREATE TABLE");
+  }
+
+  Result setInputSettings(BoundStatement.SetInputSettings alter) {
+    session.checkWritable("ALTER TABLE");
+    if (alter.endpoint() instanceof KafkaSource.Endpoint endpoint) {
+      KafkaService.checkSameTopic(
+          new GatewayContext(cluster, execution.cancellation), alter.table(), endpoint);
+    }
+    return applyChange(
+        "ALTER TABLE",
+        new SetInputSettings(
+            alter.table().id(),
+            alter.settings(),
+            alter.removedNames(),
+            alter.endpoint(),
+            alter.readerCount()));
   }
 
   Result createView(BoundStatement.CreateView create) {

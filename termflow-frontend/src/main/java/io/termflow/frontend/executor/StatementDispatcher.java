@@ -69,11 +69,7 @@ public final class StatementDispatcher implements StatementExecutor {
               .applyChange(
                   "ALTER TABLE", new SetPartitionCount(alter.table().id(), alter.partitionCount()));
       case BoundStatement.SetInputSettings alter ->
-          new CatalogExecutor(execution)
-              .applyChange(
-                  "ALTER TABLE",
-                  new CatalogMessage.SetInputSettings(
-                      alter.table().id(), alter.settings(), alter.removedNames()));
+          new CatalogExecutor(execution).setInputSettings(alter);
       case BoundStatement.CreateSink create -> new SinkExecutor(execution).createSink(create);
       case BoundStatement.CreateSource create -> new SourceExecutor(execution).createSource(create);
       case BoundStatement.CreateSourceTable create ->

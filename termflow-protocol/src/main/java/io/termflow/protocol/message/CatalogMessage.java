@@ -214,12 +214,22 @@ public sealed interface CatalogMessage extends Message {
     KafkaSource applyTo(KafkaSource source);
   }
 
+  /** A null {@code endpoint} and a {@code readerCount} of 0 keep the current ones. */
   @StoredName("SetInputSettings")
-  record SetInputSettings(long tableId, Map<String, String> settings, List<String> removedNames)
+  record SetInputSettings(
+      long tableId,
+      Map<String, String> settings,
+      List<String> removedNames,
+      @Added KafkaSource.@Nullable Endpoint endpoint,
+      @Added int readerCount)
       implements InputChange {
     @Override
     public KafkaSource applyTo(KafkaSource source) {
-      return source.withSettings(settings, removedNames);
+      return source
+          .withSettings(settings, removedNames)
+          .withReaders(
+              endpoint == null ? source.getEndpoint() : endpoint,
+              readerCount == 0 ? source.readerCount() : readerCount);
     }
   }
 
