@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Remembers the members of a topic's rows, in the formats whose rows list every field of their
- * source: Avro and Debezium. A column would otherwise become NULL without an error when the source
- * renames its field, or when the table adds it after the source has filled it.
+ * source: Avro, Protobuf and Debezium. A column would otherwise become NULL without an error when
+ * the source renames its field, or when the table adds it after the source has filled it.
  */
 public final class MemberHistory {
   private static final int MAX_MEMBER_COUNT = 4096;

@@ -137,9 +137,11 @@ final class PollFilter {
 
   private @Nullable String findMissingSchema(
       SchemaRegistry schemas, ConsumerRecord<ByteBuffer, ByteBuffer> record) {
-    String problem = schemas.findMissingSchema(record.value(), false);
+    String problem = schemas.findMissingSchema(record.value(), false, source.format());
     boolean needsKey = record.value() == null ? hasKey : decodesKeys || source.isDebezium();
-    return problem == null && needsKey ? schemas.findMissingSchema(record.key(), true) : problem;
+    return problem == null && needsKey
+        ? schemas.findMissingSchema(record.key(), true, source.format())
+        : problem;
   }
 
   /** A producer registers a schema before it sends a record, so a backlog does not wait. */

@@ -209,11 +209,12 @@ public record KafkaSource(
     JSON,
     CSV,
     AVRO,
+    PROTOBUF,
     /** The value has no members. */
     BYTES;
 
     public boolean needsRegistry() {
-      return this == AVRO;
+      return this == AVRO || this == PROTOBUF;
     }
   }
 }

@@ -214,7 +214,11 @@ final class KafkaOptions {
     String servers = KafkaOptionFormat.BOOTSTRAP_SERVERS.takeValue(options::takeText);
     String connection = KafkaOptionFormat.CONNECTION.takeValue(options::takeText);
     String format =
-        takeMatching(options, "format", "(?i)json|csv|avro|bytes", "json, csv, avro or bytes");
+        takeMatching(
+            options,
+            "format",
+            "(?i)json|csv|avro|protobuf|bytes",
+            "json, csv, avro, protobuf or bytes");
     boolean isCsv = "csv".equalsIgnoreCase(format);
     String delimiter =
         isCsv
@@ -238,6 +242,9 @@ final class KafkaOptions {
           "a Kafka table with envelope " + envelope + " needs a primary key");
     }
     var recordFormat = KafkaSource.Format.valueOf(format.toUpperCase(Locale.ROOT));
+    if (recordFormat == KafkaSource.Format.PROTOBUF && "debezium".equalsIgnoreCase(envelope)) {
+      throw TermflowException.createUnsupported("envelope debezium in format protobuf");
+    }
     String registryUrl = takeRegistryUrl(options, recordFormat, connection, null);
     KafkaSource source =
         new KafkaSource(
@@ -266,10 +273,10 @@ final class KafkaOptions {
         .parseFieldAliases()
         .forEach(
             (field, name) -> {
-              if (!source.isDebezium() && source.format() != KafkaSource.Format.AVRO) {
+              if (!source.isDebezium() && !source.format().needsRegistry()) {
                 throw new TermflowException(
                     SqlState.INVALID_PARAMETER_VALUE,
-                    "option \"field_aliases\" needs format avro or envelope debezium");
+                    "option \"field_aliases\" needs format avro or protobuf, or envelope debezium");
               } else if (columns.stream()
                   .noneMatch(column -> column.isMember() && column.name().equals(name))) {
                 throw new TermflowException(
