@@ -112,6 +112,7 @@ attempts. Its figures are those of the code at that time. [docs/](../docs) descr
 - [Kafka positions are producer sequences of the log](kafka-exactly-once.md)
 - [Debezium events are merged by their source positions, in the log](debezium-merge.md)
 - [Parsing Kafka records](kafka-record-parsing.md)
+- [Kafka records as devices send them](kafka-device-input.md)
 
 ## Operation
 
