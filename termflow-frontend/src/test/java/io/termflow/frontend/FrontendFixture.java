@@ -9,13 +9,12 @@ import io.termflow.frontend.wire.SqlServer;
 import io.termflow.logclient.EncodedBatches;
 import io.termflow.logclient.LogClient;
 import io.termflow.protocol.catalog.RelationCatalog;
+import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.message.CatalogMessage.CatalogChange;
 import io.termflow.protocol.message.CatalogMessage.CatalogChanged;
-import io.termflow.protocol.message.CatalogMessage.CatalogSnapshot;
 import io.termflow.protocol.message.CatalogMessage.ChangeCatalog;
 import io.termflow.protocol.message.CatalogMessage.CreateRelation;
 import io.termflow.protocol.message.CatalogMessage.Epochs;
-import io.termflow.protocol.message.CatalogMessage.GetCatalog;
 import io.termflow.protocol.message.CatalogMessage.GetEpochs;
 import io.termflow.protocol.message.CatalogMessage.PublishDefinitions;
 import io.termflow.protocol.message.LogMessage.InsertEncodedRows;
@@ -122,8 +121,9 @@ final class FrontendFixture implements AutoCloseable {
     return switch (request) {
       case GetLeader _ -> new LeaderStatus(true, 1, List.of());
       case GetEpochs _ -> new Epochs(catalog.getVersion(), List.of(), List.of());
-      case GetCatalog _ ->
-          new CatalogSnapshot(
+      case CatalogMessage.GetCatalogUpdate _ ->
+          CatalogMessage.CatalogUpdate.createComplete(
+              new CatalogMessage.CatalogCursor(1, catalog.getVersion()),
               catalog.getVersion(),
               catalog.listRelations(),
               catalog.getAccess().listEntries(),

@@ -46,7 +46,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -472,14 +471,20 @@ public final class ClusterState {
     }
     catalog.checkSchemas(request.expectedSchemas());
     sources.checkReferences(request.change());
-    Map<Long, Relation.View> oldViews = catalog.getViewsById();
-    Set<Long> subscribedIds =
-        oldViews.keySet().stream().filter(retainedEpochs::hasHistory).collect(Collectors.toSet());
-    long relationId = applyCatalogChange(request.change(), wallMicros);
-    if (request.tracksViewNames()) {
-      formerNames.handleChange(oldViews, subscribedIds, catalog);
+    ChangedViews changedViews = new ChangedViews(catalog, retainedEpochs::hasHistory);
+    long relationId;
+    catalog.addListener(changedViews);
+    try {
+      relationId = applyCatalogChange(request.change(), wallMicros);
+    } finally {
+      catalog.removeListener(changedViews);
     }
-    changeTasks.handleCatalogChange(oldViews);
+    if (request.tracksViewNames()) {
+      formerNames.handleChange(changedViews, catalog);
+    } else {
+      formerNames.handleUntrackedChange();
+    }
+    changeTasks.handleCatalogChange(changedViews.getOldViews());
     nodes.getLogLayout().updateTables(catalog);
     recentResponses.put(request.requestId(), new CatalogChanged(catalog.getVersion(), relationId));
     if (recentResponses.size() > MAX_RECENT_COUNT) {
@@ -653,7 +658,7 @@ public final class ClusterState {
     change.droppedIds().stream()
         .filter(id -> !replacementIds.containsKey(id))
         .forEach(id -> removeView(id, wallMicros));
-    resets.retainViews(newNames.keySet());
+    resets.retainViews(newNames::containsKey);
     resets.renameViews(newNames);
     for (long replacedId : replacementIds.keySet()) {
       inheritParallelism(change.replacements(), replacedId, wallMicros);
@@ -751,8 +756,7 @@ public final class ClusterState {
 
   private void removeViews(Set<Long> relationIds, long wallMicros) {
     relationIds.forEach(id -> removeView(id, wallMicros));
-    resets.retainViews(
-        catalog.listRelations().stream().map(Relation::name).collect(Collectors.toSet()));
+    resets.retainViews(name -> catalog.findRelation(name) != null);
   }
 
   public static String describeParallelismChange(int parallelism) {

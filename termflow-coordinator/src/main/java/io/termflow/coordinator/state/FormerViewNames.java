@@ -5,8 +5,6 @@ import io.termflow.protocol.model.Predecessor;
 import io.termflow.protocol.model.Relation;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 
 /**
  * The names under which a subscriber can know a view that no longer has them. A subscriber resumes
@@ -25,36 +23,36 @@ final class FormerViewNames {
 
   private long rangeCount;
 
-  /**
-   * Follows a change of {@code catalog}.
-   *
-   * @param oldViews the materialized views before the change, by id
-   * @param subscribedIds those of them that have had a subscriber
-   */
-  void handleChange(
-      Map<Long, Relation.View> oldViews, Set<Long> subscribedIds, RelationCatalog catalog) {
-    Map<Long, Relation.View> newViews = catalog.getViewsById();
-    for (Relation.View oldView : oldViews.values()) {
-      Relation.View view = newViews.get(oldView.id());
+  /** Whether {@link #rangeCount} covers the range of every view. Not in a snapshot. */
+  private boolean isRangeCountCurrent;
+
+  /** Follows a change of an earlier release, which tracks no names. */
+  void handleUntrackedChange() {
+    isRangeCountCurrent = false;
+  }
+
+  /** Follows a change of {@code catalog}. */
+  void handleChange(ChangedViews changes, RelationCatalog catalog) {
+    for (Relation.View oldView : changes.getOldViews()) {
+      Relation view = catalog.findRelationById(oldView.id());
       // The first subscription of a renamed view can have been bound to its old name.
       if (view == null
-          ? subscribedIds.contains(oldView.id())
+          ? changes.wasSubscribed(oldView.id())
           : !oldView.isReplacement() && !view.name().equals(oldView.name())) {
         firstViewIds.putLast(oldView.name(), oldView.getFirstViewId());
       }
     }
-    for (Relation.View view : newViews.values()) {
-      Relation.View oldView = oldViews.get(view.id());
+    for (Relation.View view :
+        isRangeCountCurrent ? changes.listNewViews() : catalog.getViewsById().values()) {
       // A frontend chooses the range of a new view.
-      rangeCount = Math.max(rangeCount, view.getEpochOffset() / Predecessor.EPOCHS_PER_RANGE);
+      rangeCount = Math.max(rangeCount, view.getEpochRange());
       Long formerId = firstViewIds.get(view.name());
-      if (formerId != null
-          && formerId != view.getFirstViewId()
-          && (oldView == null || !oldView.name().equals(view.name()))) {
+      if (formerId != null && formerId != view.getFirstViewId() && changes.hasNewName(view)) {
         catalog.setEpochOffset(view.id(), ++rangeCount * Predecessor.EPOCHS_PER_RANGE);
         firstViewIds.putLast(view.name(), view.getFirstViewId());
       }
     }
+    isRangeCountCurrent = true;
     while (firstViewIds.size() > MAX_NAME_COUNT) {
       firstViewIds.pollFirstEntry();
     }

@@ -17,12 +17,10 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -199,23 +197,19 @@ final class IdleViews {
    * An option takes effect with a barrier or its commit, so any change of a view's definition ends
    * its idleness.
    */
-  void checkDefinitions() {
-    resumeViews(
-        view ->
-            !Objects.equals(
-                view.definition,
-                context.state().getCatalog().getView(view.supervisor.getViewId())));
+  void checkDefinition(ViewSupervisor supervisor) {
+    IdleView view = views.get(supervisor);
+    long viewId = supervisor.getViewId();
+    if (view != null && !view.definition.equals(context.state().getCatalog().getView(viewId))) {
+      services.expediteEpochs(viewId);
+    }
   }
 
   /** Ends the idleness of the views that a change of the workers concerns. */
   void checkViews() {
-    resumeViews(view -> !canBeIdle(view.supervisor));
-  }
-
-  private void resumeViews(Predicate<IdleView> condition) {
     groups.values().stream()
         .flatMap(group -> group.views.stream())
-        .filter(condition)
+        .filter(view -> !canBeIdle(view.supervisor))
         .toList()
         .forEach(view -> services.expediteEpochs(view.supervisor.getViewId()));
   }
@@ -341,9 +335,7 @@ final class IdleViews {
               group.isCommitting = false;
               for (IdleView view : dueViews) {
                 if (view.driver.isActive()) {
-                  view.supervisor
-                      .getMeter()
-                      .recordIdleEpoch(context.clock().getMillis(), pollMicros);
+                  view.supervisor.handleIdleCommit(pollMicros);
                   services.handleViewChange(view.supervisor.getViewId());
                 }
               }
@@ -358,7 +350,8 @@ final class IdleViews {
       return false;
     }
     view.driver.announceToStandbys();
-    return true;
+    view.driver.refreshHolders();
+    return views.containsKey(view.supervisor);
   }
 
   private static CommittedEpoch getCommittedEpoch(ViewSupervisor supervisor) {

@@ -25,6 +25,9 @@ final class LoadMeter {
   /** The cost of a few rows is extrapolated to at most this many times as many. */
   private static final int MAX_EXTRAPOLATION_FACTOR = 100;
 
+  /** The load of an idle task decays to zero, so that it stops changing its worker's sum. */
+  private static final double MIN_IDLE_BUSY_FRACTION = 1e-4;
+
   private final double[] busyFractions;
   private final DemandMeter demand = new DemandMeter();
   private SteadyRowRate rowRate = new SteadyRowRate();
@@ -119,12 +122,19 @@ final class LoadMeter {
     }
   }
 
-  /** Records that the view had no new input at the wall time {@code checkedMicros}. */
-  void recordIdleEpoch(long nowMillis, long checkedMicros) {
+  /**
+   * Records that the view had no new input at the wall time {@code checkedMicros}. Returns whether
+   * that has changed a busy fraction.
+   */
+  boolean recordIdleEpoch(long nowMillis, long checkedMicros) {
     double elapsedMillis = (double) (nowMillis - lastEpochMillis);
-    double remainder = Math.exp(-elapsedMillis / SMOOTHING_MILLIS);
+    boolean hasChanged = false;
     for (int taskIndex = 0; taskIndex < busyFractions.length; taskIndex++) {
-      busyFractions[taskIndex] *= remainder;
+      if (busyFractions[taskIndex] > 0) {
+        double fraction = busyFractions[taskIndex] * Math.exp(-elapsedMillis / SMOOTHING_MILLIS);
+        busyFractions[taskIndex] = fraction < MIN_IDLE_BUSY_FRACTION ? 0 : fraction;
+        hasChanged = true;
+      }
     }
     rowRate.recordEpoch(0, (long) elapsedMillis, false);
     latencyMillis = 0;
@@ -132,6 +142,7 @@ final class LoadMeter {
     recentMaxBusyFraction = 0;
     lastEpochMillis = nowMillis;
     freshMicros = Math.max(freshMicros, checkedMicros);
+    return hasChanged;
   }
 
   /** Returns the measured load of the task, or its equal share at another {@code taskCount}. */

@@ -227,6 +227,7 @@ final class ViewSupervisor {
   void synchronizeWithRecord(boolean isNewTerm) {
     ViewRecord view = getView();
     services.expediteEpochs(viewId);
+    services.invalidateLoad(this);
     if (view.term() != loggedTerm) {
       loggedTerm = view.term();
       ResetStatus reset = context.state().findResetInProgress(viewId);
@@ -241,7 +242,7 @@ final class ViewSupervisor {
       stopDriver();
     }
     if (!isProposing) {
-      plannedMembers = view.members();
+      setPlannedMembers(view.members());
     }
     if (view.state() == ViewState.SUSPENDED) {
       fenceOldMembers(view.term() + 1, List.of());
@@ -269,6 +270,7 @@ final class ViewSupervisor {
       unfencedMembers = driver.getMembers();
       previousMemberIds = unfencedMembers.stream().map(Member::nodeId).toList();
       driver = null;
+      services.addUnplacedView(this);
     }
   }
 
@@ -396,7 +398,7 @@ final class ViewSupervisor {
             && parallelism == view.parallelism()
             && isFixed == view.isParallelismFixed();
     if (plannedMembers.isEmpty() || isUnchanged) {
-      plannedMembers = view.members();
+      setPlannedMembers(view.members());
       return;
     }
     LOGGER.info("view {} prepares a move: {}", getName(), cause);
@@ -426,6 +428,7 @@ final class ViewSupervisor {
       lastActivityMillis = context.clock().getMillis();
     }
     demand.handleCommit();
+    services.invalidateLoad(this);
     unusedEpoch = move == null ? getView().getCommittedEpoch() : 0;
     if (move != null && findActiveDriver() != null) {
       move.handleCommit(requireNonNull(getView().committed()));
@@ -433,10 +436,17 @@ final class ViewSupervisor {
         // The cause of the move persists, and starts another.
         move.dropStandbys();
         move = null;
-        plannedMembers = getView().members();
+        setPlannedMembers(getView().members());
       } else if (move.isPrepared()) {
         handleEvent(new TermEvent.ResetRequired(move.getPlacement().cause()));
       }
+    }
+  }
+
+  /** Follows an idle epoch, for which the log had no new input at {@code checkedMicros}. */
+  void handleIdleCommit(long checkedMicros) {
+    if (meter.recordIdleEpoch(context.clock().getMillis(), checkedMicros)) {
+      services.invalidateLoad(this);
     }
   }
 
@@ -448,6 +458,7 @@ final class ViewSupervisor {
   private void handleTermEnd(TermAction.EndTerm end) {
     ViewRecord view = getView();
     long nowMillis = context.clock().getMillis();
+    services.addUnplacedView(this);
     services.expediteEpochs(viewId);
     resetCause = truncateText(end.cause());
     if (view.state() == ViewState.RUNNING
@@ -462,6 +473,7 @@ final class ViewSupervisor {
     }
     if (end.failure() != null) {
       handleTaskFailure(view, end.failure());
+      services.invalidateLoad(this);
     }
     services.schedulePlacement();
   }
@@ -555,7 +567,7 @@ final class ViewSupervisor {
 
   private void suspendForCapacity(ViewRecord view, SqlState sqlState, String cause) {
     // Other views can be placed in the memory that this one leaves.
-    plannedMembers = List.of();
+    setPlannedMembers(List.of());
     suspendView(
         view,
         sqlState,
@@ -611,11 +623,11 @@ final class ViewSupervisor {
   private void planMembers(ViewRecord view, Placer placer, int parallelism, boolean isFixed) {
     forEachPlannedTask(placer::removeTask);
 
-    plannedMembers =
+    setPlannedMembers(
         placer.chooseMembers(
             taskCount -> createRequest(view, taskCount),
             parallelism,
-            isFixed ? parallelism : ParallelismPolicy.MAX_AUTOMATIC_PARALLELISM);
+            isFixed ? parallelism : ParallelismPolicy.MAX_AUTOMATIC_PARALLELISM));
     forEachPlannedTask(placer::addTask);
   }
 
@@ -733,6 +745,16 @@ final class ViewSupervisor {
                 services.schedulePlacement();
               }
             });
+  }
+
+  private void setPlannedMembers(List<Member> members) {
+    plannedMembers = members;
+    services.invalidateLoad(this);
+  }
+
+  /** Returns whether the load includes a memory demand, which expires without an event. */
+  boolean hasExpiringLoad() {
+    return demand.isFailureRecent(context.clock().getMillis());
   }
 
   /** Visits the worker and load of each task that the view has or is about to have. */

@@ -76,7 +76,7 @@ final class CutPlannerTest implements CutPlanner.Views {
                 CompletableFuture.completedFuture(
                     Collections.nCopies(((List<?>) arguments[0]).size(), end)));
     planner = new CutPlanner(context, log, this);
-    planner.synchronizeWithCatalog();
+    planner.synchronizeViews(state.getViews().stream().map(ViewRecord::viewId).toList());
   }
 
   @Test

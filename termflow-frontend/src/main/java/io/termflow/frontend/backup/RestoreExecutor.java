@@ -39,7 +39,6 @@ import io.termflow.protocol.model.AccessEntry;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.InputBinding;
 import io.termflow.protocol.model.PartitionRange;
-import io.termflow.protocol.model.Predecessor;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.RelationAccess;
 import io.termflow.protocol.model.SqlRole;
@@ -58,7 +57,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -331,8 +329,7 @@ final class RestoreExecutor {
     CatalogVersion catalog = getCatalog();
     Relation.View view =
         ((Relation.View) saved.mapIds(this::getNewId))
-            .withPredecessor(
-                Predecessor.createInitial(catalog.getRelations(), ThreadLocalRandom.current()));
+            .withPredecessor(catalog.createInitialPredecessor());
     if (ViewDefinition.hasUncertainZone(view)
         && ViewDefinition.markUncertainZone(
                 view,
@@ -461,8 +458,7 @@ final class RestoreExecutor {
       view =
           materialized
               .withSchema(view.name(), view.columns(), saved.indexes())
-              .withPredecessor(
-                  Predecessor.createInitial(catalog.getRelations(), ThreadLocalRandom.current()))
+              .withPredecessor(catalog.createInitialPredecessor())
               .withStateLimit(saved.stateLimitBytes())
               .withFreshness(saved.freshnessMillis())
               .withErrorPolicy(saved.skipsFailingRows());

@@ -3,16 +3,15 @@ package io.termflow.frontend.cluster;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.frontend.privilege.Authority;
-import io.termflow.protocol.message.CatalogMessage.CatalogSnapshot;
 import io.termflow.protocol.model.AccessCatalog;
 import io.termflow.protocol.model.Acl;
 import io.termflow.protocol.model.ChangeLog;
+import io.termflow.protocol.model.Predecessor;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.Schema;
 import io.termflow.protocol.model.SqlRole;
 import io.termflow.sql.ast.QualifiedName;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,10 +31,8 @@ public final class CatalogVersion {
   /** Null unless this is a transaction block's variant of that catalog. */
   private final @Nullable CatalogVersion committed;
 
-  private final List<Relation> relations;
+  private final RelationIndex relations;
   private final List<ChangeLog> changeLogs;
-  private final Map<String, Relation> relationsByName = new HashMap<>();
-  private final Map<Long, Relation> relationsById = new HashMap<>();
 
   private final AccessCatalog access;
   private final Map<String, Authority> authorities = new ConcurrentHashMap<>();
@@ -42,12 +40,12 @@ public final class CatalogVersion {
 
   public CatalogVersion(
       long version, List<Relation> relations, AccessCatalog access, List<ChangeLog> changeLogs) {
-    this(version, relations, access, changeLogs, null);
+    this(version, new RelationIndex.Listed(relations), access, changeLogs, null);
   }
 
-  private CatalogVersion(
+  CatalogVersion(
       long version,
-      List<Relation> relations,
+      RelationIndex relations,
       AccessCatalog access,
       List<ChangeLog> changeLogs,
       @Nullable CatalogVersion committed) {
@@ -56,30 +54,6 @@ public final class CatalogVersion {
     this.access = access;
     this.version = version;
     this.relations = relations;
-    for (Relation relation : relations) {
-      relationsByName.put(relation.name(), relation);
-      relationsById.put(relation.id(), relation);
-    }
-  }
-
-  /**
-   * Shares the plans of materialized views with this version, which a prepared statement can
-   * retain. The plan of a view id never changes.
-   */
-  CatalogVersion createSuccessor(CatalogSnapshot snapshot) {
-    List<Relation> shared = new ArrayList<>(snapshot.relations().size());
-    for (Relation relation : snapshot.relations()) {
-      shared.add(
-          relation instanceof Relation.View view
-                  && relationsById.get(view.id()) instanceof Relation.View previous
-              ? view.withPlan(previous.plan())
-              : relation);
-    }
-    return new CatalogVersion(
-        snapshot.version(),
-        List.copyOf(shared),
-        AccessCatalog.create(snapshot.accessEntries()),
-        snapshot.changeLogs());
   }
 
   /** Returns this version as one transaction block sees it. */
@@ -90,7 +64,11 @@ public final class CatalogVersion {
   public CatalogVersion createProvisional(
       List<Relation> visibleRelations, AccessCatalog visibleAccess, List<ChangeLog> visibleLogs) {
     return new CatalogVersion(
-        version, visibleRelations, visibleAccess, visibleLogs, getCommitted());
+        version,
+        new RelationIndex.Listed(visibleRelations),
+        visibleAccess,
+        visibleLogs,
+        getCommitted());
   }
 
   /** Returns this version without the changes of a transaction block. */
@@ -109,7 +87,12 @@ public final class CatalogVersion {
   }
 
   public List<Relation> getRelations() {
-    return relations;
+    return relations.getRelations();
+  }
+
+  /** Returns the predecessor that gives a new view its epoch numbers. */
+  public Predecessor createInitialPredecessor() {
+    return Predecessor.createInitial(relations.listEpochRanges(), ThreadLocalRandom.current());
   }
 
   public AccessCatalog getAccess() {
@@ -137,7 +120,7 @@ public final class CatalogVersion {
 
   /** Returns the view whose changes {@code log} stores. */
   public Relation.View getViewOf(ChangeLog log) {
-    for (Relation relation : relations) {
+    for (Relation relation : getRelations()) {
       if (relation instanceof Relation.View view && view.getFirstViewId() == log.firstViewId()) {
         return view;
       }
@@ -169,16 +152,16 @@ public final class CatalogVersion {
   }
 
   public @Nullable Relation findRelation(String schema, String localName) {
-    Relation relation = relationsByName.get(Schema.qualifyName(schema, localName));
+    Relation relation = relations.findByName(Schema.qualifyName(schema, localName));
     return relation != null && relation.getSchemaName().equals(schema) ? relation : null;
   }
 
   public @Nullable Relation findRelation(String name) {
-    return relationsByName.get(name);
+    return relations.findByName(name);
   }
 
   public @Nullable Relation findRelation(long relationId) {
-    return relationsById.get(relationId);
+    return relations.findById(relationId);
   }
 
   /**
@@ -188,10 +171,10 @@ public final class CatalogVersion {
   public List<Relation> listWithOrphanedReplacements(List<Relation> dropped) {
     Map<Long, Relation> droppedById = new LinkedHashMap<>();
     dropped.forEach(relation -> droppedById.put(relation.id(), relation));
-    for (Relation relation : relations) {
+    for (Relation relation : getRelations()) {
       if (relation.isReplacement()
           && relation.listDependencyIds().stream().anyMatch(droppedById::containsKey)) {
-        Relation replaced = relation.findReplaced(relations);
+        Relation replaced = relation.findReplaced(getRelations());
         if (replaced == null || droppedById.containsKey(replaced.id())) {
           droppedById.putIfAbsent(relation.id(), relation);
         }
@@ -205,7 +188,7 @@ public final class CatalogVersion {
   }
 
   public Relation.@Nullable View findViewOrSuccessor(Relation.View view) {
-    for (Relation relation : relations) {
+    for (Relation relation : getRelations()) {
       if (relation instanceof Relation.View other
           && other.getFirstViewId() == view.getFirstViewId()) {
         return other;
@@ -224,7 +207,7 @@ public final class CatalogVersion {
     Set<Long> ids = new HashSet<>(view.listDependencyIds());
     List<Relation> upstream = new ArrayList<>();
     // Each view is listed after its inputs.
-    for (Relation relation : relations.reversed()) {
+    for (Relation relation : getRelations().reversed()) {
       if (ids.contains(relation.id())) {
         upstream.add(relation);
         ids.addAll(relation.listDependencyIds());
@@ -234,7 +217,7 @@ public final class CatalogVersion {
   }
 
   public Relation getRelation(long relationId) {
-    Relation relation = relationsById.get(relationId);
+    Relation relation = relations.findById(relationId);
     if (relation == null) {
       throw new TermflowException(
           SqlState.UNDEFINED_TABLE, "relation with id " + relationId + " does not exist");
@@ -251,7 +234,8 @@ public final class CatalogVersion {
     Relation relation =
         Stream.of(
                 searchPath.stream().map(schema -> findRelation(schema, name)),
-                Stream.ofNullable(parsed.getQualifier() == null ? null : relationsByName.get(name)),
+                Stream.ofNullable(
+                    parsed.getQualifier() == null ? null : relations.findByName(name)),
                 (parsed.getQualifier() == null
                         ? searchPath.stream()
                         : Stream.of(parsed.getQualifier()))

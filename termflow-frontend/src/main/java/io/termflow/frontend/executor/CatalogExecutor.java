@@ -45,7 +45,6 @@ import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
 import io.termflow.protocol.model.InputBinding;
 import io.termflow.protocol.model.KafkaSource;
 import io.termflow.protocol.model.PartitionRange;
-import io.termflow.protocol.model.Predecessor;
 import io.termflow.protocol.model.Relation;
 import io.termflow.sql.ast.QualifiedName;
 import io.termflow.sql.binder.BoundStatement;
@@ -54,7 +53,6 @@ import io.termflow.sql.planner.QueryPlan;
 import io.termflow.sql.planner.ViewReadPlan;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -203,10 +201,7 @@ final class CatalogExecutor {
       return Result.fromTag(CREATE_VIEW);
     }
     List<String> unboundedStates = Planner.findUnboundedState(plan, this::getRelation);
-    view =
-        view.withPredecessor(
-            Predecessor.createInitial(
-                execution.plan.catalog().getRelations(), ThreadLocalRandom.current()));
+    view = view.withPredecessor(execution.plan.catalog().createInitialPredecessor());
     CatalogChanged created = createRelation(view, create.parallelism(), create.isIfNotExists());
     if (created != null) {
       retainChanges(create);
@@ -224,7 +219,6 @@ final class CatalogExecutor {
         PendingRowCheck.checkView(session, create.name());
       } else {
         Relation.View createdView = view.withId(created.relationId());
-        session.services.catalogCache().addCreatedRelation(created.version(), createdView);
         awaitNewView(createdView, created.version(), create.allowsRemovedRows());
       }
     } else if (!awaitExistingRelation(create.name())) {

@@ -42,6 +42,39 @@ public sealed interface CatalogMessage extends Message {
       List<ChangeLog> changeLogs)
       implements CatalogMessage {}
 
+  /** Identifies a state of the catalog to the leader that has issued it. */
+  record CatalogCursor(long journalId, long sequence) {}
+
+  /** {@code cursor} is that of the last update that the sender has applied. */
+  record GetCatalogUpdate(@Nullable CatalogCursor cursor)
+      implements CatalogMessage, Request<CatalogUpdate> {}
+
+  /**
+   * @param isComplete whether the update replaces the receiver's catalog
+   * @param relations the created and altered relations, or all if {@code isComplete}
+   * @param accessEntries null if none has changed, otherwise all
+   * @param changeLogs null if none has changed, otherwise all
+   */
+  record CatalogUpdate(
+      CatalogCursor cursor,
+      long version,
+      boolean isComplete,
+      List<Relation> relations,
+      List<Long> droppedIds,
+      @Nullable List<AccessEntry> accessEntries,
+      @Nullable List<ChangeLog> changeLogs)
+      implements CatalogMessage {
+    public static CatalogUpdate createComplete(
+        CatalogCursor cursor,
+        long version,
+        List<Relation> relations,
+        List<AccessEntry> accessEntries,
+        List<ChangeLog> changeLogs) {
+      return new CatalogUpdate(
+          cursor, version, true, relations, List.of(), accessEntries, changeLogs);
+    }
+  }
+
   /**
    * Applies a change. Repeating a recent {@code requestId} changes nothing and gives the original
    * response, so the request can be retried.

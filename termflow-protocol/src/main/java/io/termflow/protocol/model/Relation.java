@@ -844,6 +844,11 @@ public sealed interface Relation {
       return predecessor == null ? 0 : predecessor.lastEpoch();
     }
 
+    /** Returns the index of the range of epoch numbers that contains {@link #getEpochOffset}. */
+    public long getEpochRange() {
+      return getEpochOffset() / Predecessor.EPOCHS_PER_RANGE;
+    }
+
     /** Returns an id that a replacement preserves. */
     public long getFirstViewId() {
       return predecessor == null ? id : predecessor.firstViewId();
