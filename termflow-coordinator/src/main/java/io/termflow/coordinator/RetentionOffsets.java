@@ -66,7 +66,7 @@ final class RetentionOffsets {
               : Long.MAX_VALUE);
       tables.put(table.id(), new TableRetention(table, offsets, offsets.clone()));
     }
-    for (ViewRecord view : state.getViews()) {
+    for (ViewRecord view : views.listViewsForRetention()) {
       // A view with failing rows keeps committing, but its dependents stay at its last good epoch.
       boolean isActive =
           isCommittingOrWaiting(view)

@@ -127,6 +127,14 @@ public final class ClusterState {
     return Collections.unmodifiableCollection(views.values());
   }
 
+  /** Returns the views that retain superseded epochs, in the order of their ids. */
+  public List<ViewRecord> listViewsWithHistory() {
+    return retainedEpochs.listHistoryViewIds().stream()
+        .map(views::get)
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
   public @Nullable ViewRecord findView(long viewId) {
     return views.get(viewId);
   }

@@ -137,6 +137,10 @@ public final class RetainedEpochs {
     return histories.containsKey(viewId);
   }
 
+  List<Long> listHistoryViewIds() {
+    return List.copyOf(histories.keySet());
+  }
+
   public boolean hasSubscriber(long viewId) {
     return hasHistory(viewId) && !unsubscribedViewIds.contains(viewId);
   }

@@ -13,11 +13,11 @@ import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -26,15 +26,18 @@ import java.util.stream.IntStream;
 
 /**
  * Commits the epochs of views without new input, with no message to their workers. Views with the
- * same committed offsets form a group, which takes one request to the log and one record per epoch.
+ * same committed offsets form a group, which takes one request to the log per epoch.
  *
  * <p>Such an epoch is exact whatever the log has received meanwhile: it has the previous one's
  * offsets, and a later time only if the rows do not depend on that. The log's answer decides only
  * when the tasks get barriers again.
  */
 final class IdleViews {
-  /** Bounds the time for which one record occupies the coordinators. Larger groups take turns. */
-  private static final int MAX_VIEWS_PER_RECORD = 10_000;
+  /**
+   * Bounds the time for which one record occupies the coordinators. Reads are answered between the
+   * records of a larger group.
+   */
+  private static final int MAX_VIEWS_PER_RECORD = 2500;
 
   private static final class IdleView {
     final ViewSupervisor supervisor;
@@ -49,6 +52,7 @@ final class IdleViews {
 
     long nextEpochMillis;
     long nextCheckMillis;
+    boolean isRemoved;
 
     IdleView(ViewSupervisor supervisor, TermDriver driver, Group group, Relation.View definition) {
       this.supervisor = supervisor;
@@ -63,7 +67,7 @@ final class IdleViews {
     /** With the start offset 0. */
     final List<PartitionRange> ends;
 
-    final SequencedSet<IdleView> views = new LinkedHashSet<>();
+    final Set<IdleView> views = new LinkedHashSet<>();
     long pollMillis;
     long offerMillis;
 
@@ -167,14 +171,20 @@ final class IdleViews {
     }
   }
 
+  /** Returns whether the view is idle, and stays so until an event ends that. */
+  boolean isIdleIndefinitely(ViewSupervisor supervisor) {
+    return views.get(supervisor) instanceof IdleView view && !view.usesTime;
+  }
+
   /** Returns the view to its timer, if it is idle. */
   void removeView(ViewSupervisor supervisor) {
     IdleView view = views.remove(supervisor);
     if (view == null) {
       return;
     }
+    view.isRemoved = true;
     view.group.views.remove(view);
-
+    services.handleIdlenessEnd(supervisor);
     if (!view.usesTime) {
       schedule.restoreView(supervisor);
     }
@@ -249,7 +259,8 @@ final class IdleViews {
                   && ends.containsAll(group.ends)
                   && !isPollOverdue(group)) {
                 group.isConfirmed = true;
-                commitEpochs(group, timeMicros, pollMicros);
+                commitEpochs(
+                    group, List.copyOf(group.views).iterator(), timeMicros, pollMicros, false);
               } else {
                 resumeGroup(group);
               }
@@ -301,13 +312,22 @@ final class IdleViews {
     }
   }
 
-  private void commitEpochs(Group group, long timeMicros, long pollMicros) {
+  /**
+   * Commits the next record for {@code candidates}, the group's views at its poll, and then the
+   * remaining ones.
+   */
+  private void commitEpochs(
+      Group group,
+      Iterator<IdleView> candidates,
+      long timeMicros,
+      long pollMicros,
+      boolean isUrgent) {
     long nowMillis = context.clock().getMillis();
     List<IdleView> dueViews = new ArrayList<>();
-    int count = Math.min(group.views.size(), MAX_VIEWS_PER_RECORD);
-    for (IdleView view : group.views.stream().limit(count).toList()) {
-      if (count < group.views.size()) {
-        group.views.addLast(view);
+    while (!isStopped && candidates.hasNext() && dueViews.size() < MAX_VIEWS_PER_RECORD) {
+      IdleView view = candidates.next();
+      if (view.isRemoved) {
+        continue;
       }
       if (!view.driver.canBecomeIdle() || (nowMillis >= view.nextCheckMillis && !checkView(view))) {
         services.expediteEpochs(view.supervisor.getViewId());
@@ -330,7 +350,7 @@ final class IdleViews {
         .proposeChange(
             new Change.CommitIdleEpochs(
                 timeMicros, dueViews.stream().map(view -> view.supervisor.getViewId()).toList()),
-            false,
+            isUrgent,
             _ -> {
               group.isCommitting = false;
               for (IdleView view : dueViews) {
@@ -339,6 +359,7 @@ final class IdleViews {
                   services.handleViewChange(view.supervisor.getViewId());
                 }
               }
+              commitEpochs(group, candidates, timeMicros, pollMicros, true);
             });
   }
 
@@ -351,7 +372,7 @@ final class IdleViews {
     }
     view.driver.announceToStandbys();
     view.driver.refreshHolders();
-    return views.containsKey(view.supervisor);
+    return !view.isRemoved;
   }
 
   private static CommittedEpoch getCommittedEpoch(ViewSupervisor supervisor) {

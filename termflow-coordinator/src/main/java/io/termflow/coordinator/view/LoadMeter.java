@@ -53,9 +53,10 @@ final class LoadMeter {
    * Returns whether most of many views commit so slowly that their epochs have become longer. The
    * machines are then saturated, and a task's busy time is mostly its wait for a processor.
    */
-  static boolean isClusterSaturated(List<LoadMeter> meters) {
+  static boolean isClusterSaturated(List<LoadMeter> meters, int dormantViewCount) {
     long slowCount = meters.stream().filter(LoadMeter::isSlow).count();
-    return slowCount > Math.max(MAX_ISOLATED_SLOW_VIEW_COUNT, meters.size() / 2);
+    return slowCount
+        > Math.max(MAX_ISOLATED_SLOW_VIEW_COUNT, (meters.size() + dormantViewCount) / 2);
   }
 
   /** Returns the meter of the next term, which continues the load, idle time and staleness. */
@@ -173,6 +174,11 @@ final class LoadMeter {
 
   double getTotalBusyFraction() {
     return Arrays.stream(busyFractions).sum();
+  }
+
+  /** Returns whether idle epochs have removed all traces of the view's last input. */
+  boolean hasNoLoad() {
+    return getTotalBusyFraction() == 0 && latencyMillis == 0 && !hasBacklog;
   }
 
   /** See {@link DemandMeter}. */

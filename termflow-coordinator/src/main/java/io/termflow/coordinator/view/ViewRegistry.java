@@ -93,6 +93,8 @@ public final class ViewRegistry implements Membership.Listener, RelationCatalog.
     /** The view's tasks have no open epoch, and know that none may follow. */
     void offerIdleView(long viewId);
 
+    void handleIdlenessEnd(ViewSupervisor supervisor);
+
     /** Places all views that need it, after the events that are pending. */
     void schedulePlacement();
 
@@ -131,6 +133,7 @@ public final class ViewRegistry implements Membership.Listener, RelationCatalog.
   /** The relations of the catalog change that is being applied, and their previous inputs. */
   private final Set<Long> changedIds = new TreeSet<>();
 
+  private final DormantViews dormantViews = new DormantViews();
   private final WorkerLoads workerLoads = new WorkerLoads();
   private final Services services = new RegistryServices();
   private final Map<String, Long> availableDiskBytes = new HashMap<>();
@@ -167,8 +170,8 @@ public final class ViewRegistry implements Membership.Listener, RelationCatalog.
             waitingDrivers,
             this::getTypicalLatencyMillis);
     idleRepair = new IdleCheckpointRepair(context, services);
-    warmUps = new WarmUpScheduler(context, supervisors.values());
-    mover = new TaskMover(context, supervisors, this::createPlacer);
+    warmUps = new WarmUpScheduler(context, dormantViews);
+    mover = new TaskMover(context, supervisors, dormantViews, this::createPlacer);
     PlannedViews plannedViews = new PlannedViews();
     cuts = new CutPlanner(context, log, plannedViews);
     freshness = new ViewFreshness(context.state(), cuts, supervisors);
@@ -181,6 +184,11 @@ public final class ViewRegistry implements Membership.Listener, RelationCatalog.
             cuts.listCandidateEpochs(viewId).stream(),
             requireNonNull(supervisors.get(viewId)).listRetainedEpochs().stream())
         .toList();
+  }
+
+  /** Returns views whose offsets cover those of all views; it omits idle views that repeat them. */
+  public List<ViewRecord> listViewsForRetention() {
+    return dormantViews.listRepresentativeViews().stream().map(ViewSupervisor::getView).toList();
   }
 
   /** Returns live workers for all copies of a checkpoint that has none. */
@@ -206,6 +214,7 @@ public final class ViewRegistry implements Membership.Listener, RelationCatalog.
     ViewSupervisor supervisor = new ViewSupervisor(context, services, view);
     supervisors.put(view.viewId(), supervisor);
     unplacedViews.put(view.viewId(), supervisor);
+    dormantViews.activateView(supervisor);
     schedule.addView(supervisor);
     return supervisor;
   }
@@ -312,6 +321,7 @@ public final class ViewRegistry implements Membership.Listener, RelationCatalog.
     supervisor.stopDriver();
     unplacedViews.remove(viewId);
     workerLoads.removeView(supervisor);
+    dormantViews.removeView(supervisor);
 
     // Any worker may hold copies of the view's checkpoints.
     for (NodeRecord worker : context.state().getNodes().listWorkers()) {
@@ -525,8 +535,10 @@ public final class ViewRegistry implements Membership.Listener, RelationCatalog.
       context.brokenLinks().removeExpiredLinks(nowMillis);
       invalidateHolders();
       refreshHolders(schedule.getViews());
+      dormantViews.deactivateViews(
+          view -> idleViews.isIdleIndefinitely(view) && mover.canIgnoreIdleView(view));
       mover.startMoves();
-      idleRepair.startCopies();
+      idleRepair.startCopies(dormantViews.getActiveViews());
       warmUps.startWarmUps();
       services.schedulePlacement();
     }
@@ -683,6 +695,11 @@ public final class ViewRegistry implements Membership.Listener, RelationCatalog.
     @Override
     public void offerIdleView(long viewId) {
       idleViews.offerView(requireNonNull(supervisors.get(viewId)));
+    }
+
+    @Override
+    public void handleIdlenessEnd(ViewSupervisor supervisor) {
+      mover.handleActivation(supervisor.getViewId(), dormantViews.activateView(supervisor));
     }
 
     @Override

@@ -18,6 +18,7 @@ import io.termflow.coordinator.state.RetainedEpochs.PinnedEpoch;
 import io.termflow.coordinator.state.ViewInputs;
 import io.termflow.coordinator.state.ViewRecord;
 import io.termflow.core.SqlState;
+import io.termflow.protocol.catalog.RelationCatalog;
 import io.termflow.protocol.message.CatalogMessage.MoveState;
 import io.termflow.protocol.message.MembershipMessage.ResetStatus;
 import io.termflow.protocol.message.TaskMessage.FenceView;
@@ -789,6 +790,10 @@ final class ViewSupervisor {
 
   private long getClientEpoch(ViewRecord view) {
     return context.state().getClientEpoch(viewId, view.getCommittedEpoch());
+  }
+
+  List<Long> listInputIds() {
+    return RelationCatalog.listInputIds(context.state().getCatalog().getView(viewId));
   }
 
   String getName() {

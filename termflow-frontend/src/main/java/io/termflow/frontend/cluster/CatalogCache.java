@@ -1,6 +1,5 @@
 package io.termflow.frontend.cluster;
 
-
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.protocol.message.CatalogMessage.CatalogUpdate;
