@@ -1,6 +1,5 @@
 package io.termflow.coordinator;
 
-import java.util.random.RandomGenerator;
 import io.termflow.protocol.catalog.RelationCatalog;
 import io.termflow.protocol.message.CatalogMessage.CatalogCursor;
 import io.termflow.protocol.message.CatalogMessage.CatalogUpdate;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**

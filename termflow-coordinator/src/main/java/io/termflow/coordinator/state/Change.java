@@ -104,12 +104,13 @@ public sealed interface Change {
   record SuspendView(long viewId, long term, SqlState sqlState, String error) implements Change {}
 
   /**
-   * Each of the views whose current term has committed gets one more epoch, with the same input and
-   * state. The leader names only views whose rows at {@code timeMicros} are those of their
-   * committed epoch.
+   * Each of the views whose current term has committed gets one more epoch, with the same state.
+   * Its end offsets rise to at least {@code ends}. The leader names only views whose rows at those
+   * offsets and {@code timeMicros} are those of their committed epoch.
    */
   @StoredName("CommitIdleEpochs")
-  record CommitIdleEpochs(long timeMicros, List<Long> viewIds) implements Change {}
+  record CommitIdleEpochs(long timeMicros, List<Long> viewIds, @Added List<PartitionRange> ends)
+      implements Change {}
 
   /**
    * Requires that {@code term} is current, the next {@linkplain CommittedEpoch#getTaskEpoch task

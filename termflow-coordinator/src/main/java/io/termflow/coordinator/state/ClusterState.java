@@ -345,13 +345,16 @@ public final class ClusterState {
   }
 
   private boolean commitIdleEpochs(Change.CommitIdleEpochs commit, long wallMicros) {
+    IdleOffsets offsets = new IdleOffsets(commit.ends());
     for (long viewId : commit.viewIds()) {
       ViewRecord view = views.get(viewId);
       if (view != null
           && view.state() == ViewState.RUNNING
           && retainedEpochs.findFailure(viewId) == null) {
+        CommittedEpoch previous = requireNonNull(view.committed());
         CommittedEpoch epoch =
-            requireNonNull(view.committed()).createIdleSuccessor(commit.timeMicros());
+            previous.createIdleSuccessor(
+                commit.timeMicros(), offsets.advanceOffsets(previous.offsets()));
         // No holder has confirmed its copies since.
         views.put(viewId, view.withHolders(epoch, view.holderIndex()));
         retainedEpochs.handleCommit(view, null, epoch.timeMicros(), wallMicros);

@@ -38,6 +38,7 @@ final class LoadMeter {
   private long freshMicros;
   private long latencyMillis;
   private boolean hasBacklog;
+  private boolean hasFetchedRows;
   private long peakLatencyMillis;
   private long minRowLimit;
   private long pauseMillis;
@@ -95,7 +96,8 @@ final class LoadMeter {
     long rowCount =
         epoch.acknowledgements().stream().mapToLong(Acknowledge::rowCount).max().orElse(0);
     rowRate.recordEpoch(rowCount, (long) elapsedMillis, epoch.hasBacklog());
-    if (rowCount > 0) {
+    hasFetchedRows = rowCount > 0;
+    if (hasFetchedRows) {
       minRowLimit =
           Math.min(
               rowCount * MAX_EXTRAPOLATION_FACTOR,
@@ -189,6 +191,11 @@ final class LoadMeter {
   /** Returns whether commits take so long that the epochs have become longer. */
   boolean isSlow() {
     return 2 * latencyMillis > CoordinatorTiming.MIN_EPOCH_INTERVAL.getMillis();
+  }
+
+  /** Returns whether a row has passed the view's filters in the last epoch on its tasks. */
+  boolean hasFetchedRows() {
+    return hasFetchedRows;
   }
 
   /** Returns whether the last epoch left input unread. */

@@ -115,6 +115,10 @@ final class TermController {
     return phase == Phase.RUNNING && hasTermCommitted && openEpochs.isEmpty() && !isEpochDue;
   }
 
+  boolean hasOpenEpoch() {
+    return !openEpochs.isEmpty();
+  }
+
   /** Later epochs have at least this time. */
   void advanceTime(long timeMicros) {
     latestTimeMicros = Math.max(latestTimeMicros, timeMicros);
@@ -164,6 +168,7 @@ final class TermController {
         isEpochDue = true;
         checkProgress(activeMillis, actions);
       }
+      case TermEvent.ProgressCheckDue _ -> checkProgress(activeMillis, actions);
       case TermEvent.TaskAcknowledged(Acknowledge acknowledgement) ->
           collectAcknowledgement(acknowledgement, activeMillis, actions);
       case TermEvent.TaskAdvanced(TaskId task) -> {

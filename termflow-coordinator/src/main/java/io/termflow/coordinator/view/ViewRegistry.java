@@ -186,11 +186,6 @@ public final class ViewRegistry implements Membership.Listener, RelationCatalog.
         .toList();
   }
 
-  /** Returns views whose offsets cover those of all views; it omits idle views that repeat them. */
-  public List<ViewRecord> listViewsForRetention() {
-    return dormantViews.listRepresentativeViews().stream().map(ViewSupervisor::getView).toList();
-  }
-
   /** Returns live workers for all copies of a checkpoint that has none. */
   public List<NodeRecord> selectHolders(long key) {
     return services.getHolderSelector().selectHolders(key, List.of());
@@ -516,8 +511,8 @@ public final class ViewRegistry implements Membership.Listener, RelationCatalog.
     long nowMillis = context.clock().getMillis();
     while (schedule.pollDueView() instanceof ViewSupervisor supervisor) {
       supervisor.setOverloaded(progressMonitor.isOverloadGeneral());
-      if (!cuts.isPacingView(supervisor.getViewId()) && idleViews.needsEpoch(supervisor)) {
-        supervisor.handleEvent(new TermEvent.EpochDue());
+      if (!cuts.isPacingView(supervisor.getViewId())) {
+        idleViews.handleTimer(supervisor);
       }
       if (supervisor.needsPlacement()) {
         services.schedulePlacement();
@@ -689,7 +684,7 @@ public final class ViewRegistry implements Membership.Listener, RelationCatalog.
 
     @Override
     public boolean isQuiet(long viewId) {
-      return idleViews.isQuiet(requireNonNull(supervisors.get(viewId)));
+      return idleViews.isCandidate(requireNonNull(supervisors.get(viewId)));
     }
 
     @Override

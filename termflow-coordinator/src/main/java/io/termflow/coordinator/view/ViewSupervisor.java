@@ -18,7 +18,6 @@ import io.termflow.coordinator.state.RetainedEpochs.PinnedEpoch;
 import io.termflow.coordinator.state.ViewInputs;
 import io.termflow.coordinator.state.ViewRecord;
 import io.termflow.core.SqlState;
-import io.termflow.protocol.catalog.RelationCatalog;
 import io.termflow.protocol.message.CatalogMessage.MoveState;
 import io.termflow.protocol.message.MembershipMessage.ResetStatus;
 import io.termflow.protocol.message.TaskMessage.FenceView;
@@ -63,6 +62,9 @@ final class ViewSupervisor {
   private @Nullable TermDriver driver;
   private LoadMeter meter;
   private Freshness freshness = Freshness.DEFAULT;
+  private @Nullable List<ScanKey> scanKeys;
+
+  /** Omits the tables of which every scan has key columns. */
   private List<PartitionRange> committedOffsets = List.of();
 
   /** When the view last committed new input, or was expedited. */
@@ -213,7 +215,7 @@ final class ViewSupervisor {
 
   void handleEvent(TermEvent event) {
     if (driver != null) {
-      if (event instanceof TermEvent.EpochDue) {
+      if (event instanceof TermEvent.EpochDue || event instanceof TermEvent.ProgressCheckDue) {
         driver.checkForLoss();
       }
       driver.handleEvent(event);
@@ -423,8 +425,13 @@ final class ViewSupervisor {
   }
 
   void handleCommit() {
-    List<PartitionRange> offsets = requireNonNull(getView().committed()).listRelationOffsets();
-    if (!offsets.equals(committedOffsets)) {
+    List<PartitionRange> allOffsets = requireNonNull(getView().committed()).listRelationOffsets();
+    List<PartitionRange> offsets =
+        getScanKeys().stream().allMatch(key -> key.columns().isEmpty())
+            ? allOffsets
+            : allOffsets.stream().filter(range -> hasUnfilteredScan(range.relationId())).toList();
+    if (!offsets.equals(committedOffsets)
+        || (offsets.size() < allOffsets.size() && (meter.hasFetchedRows() || meter.hasBacklog()))) {
       committedOffsets = offsets;
       lastActivityMillis = context.clock().getMillis();
     }
@@ -442,6 +449,18 @@ final class ViewSupervisor {
         handleEvent(new TermEvent.ResetRequired(move.getPlacement().cause()));
       }
     }
+  }
+
+  private boolean hasUnfilteredScan(long tableId) {
+    return getScanKeys().stream()
+        .anyMatch(key -> key.relationId() == tableId && key.columns().isEmpty());
+  }
+
+  List<ScanKey> getScanKeys() {
+    if (scanKeys == null) {
+      scanKeys = ScanKey.listKeys(context.state().getCatalog(), viewId);
+    }
+    return scanKeys;
   }
 
   /** Follows an idle epoch, for which the log had no new input at {@code checkedMicros}. */
@@ -790,10 +809,6 @@ final class ViewSupervisor {
 
   private long getClientEpoch(ViewRecord view) {
     return context.state().getClientEpoch(viewId, view.getCommittedEpoch());
-  }
-
-  List<Long> listInputIds() {
-    return RelationCatalog.listInputIds(context.state().getCatalog().getView(viewId));
   }
 
   String getName() {

@@ -11,6 +11,7 @@ import io.termflow.coordinator.placement.BrokenLinks;
 import io.termflow.coordinator.state.Change;
 import io.termflow.coordinator.state.ClusterState;
 import io.termflow.coordinator.state.Member;
+import io.termflow.coordinator.state.ViewRecord;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.plan.ScanSpec;

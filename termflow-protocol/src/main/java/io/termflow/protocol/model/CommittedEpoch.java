@@ -51,15 +51,15 @@ public record CommittedEpoch(
   }
 
   /**
-   * Returns the next epoch, with the same input and state, and at least the time {@code
+   * Returns the next epoch, with the same state, {@code newOffsets}, and at least the time {@code
    * minTimeMicros}.
    */
-  public CommittedEpoch createIdleSuccessor(long minTimeMicros) {
+  public CommittedEpoch createIdleSuccessor(long minTimeMicros, List<PartitionRange> newOffsets) {
     return new CommittedEpoch(
         term,
         epoch + 1,
         Math.max(timeMicros, minTimeMicros),
-        offsets,
+        newOffsets,
         checkpoints,
         owners,
         idleEpochCount + 1);

@@ -13,6 +13,7 @@ import io.termflow.logclient.DecodingList;
 import io.termflow.logclient.LogClient;
 import io.termflow.protocol.message.LogMessage.PartitionData;
 import io.termflow.protocol.message.LogMessage.PartitionRead;
+import io.termflow.protocol.message.TaskMessage.Barrier;
 import io.termflow.protocol.message.TaskMessage.Deploy;
 import io.termflow.protocol.model.EpochInput;
 import io.termflow.protocol.model.PartitionRange;
@@ -204,6 +205,17 @@ final class SourceReader {
       case RestoreMode.WarmUp warmUp -> partition.rewindOffsets(warmUp.offsets(), true);
       case RestoreMode.FromState restore ->
           partition.rewindOffsets(restore.epoch().offsets(), false);
+    }
+  }
+
+  /** See {@link Barrier#skippedOffsets}. Call it between epochs. */
+  void skipRows(List<PartitionRange> offsets) {
+    for (Partition partition : partitions) {
+      if (partition.findRange(offsets) instanceof PartitionRange range
+          && range.endOffset() > partition.offset) {
+        partition.offset = range.endOffset();
+        partition.minOffset = range.endOffset();
+      }
     }
   }
 

@@ -495,6 +495,7 @@ final class Task implements Scheduler.Job {
     }
     evaluator.attachProgram(state.getProgram());
     rowLimit.raiseLimit(barrier.minRowLimit());
+    sources.skipRows(barrier.skippedOffsets());
     sources.beginEpoch(barrier.input(), rowLimit.beginEpoch(services.loop().getMonotonicMillis()));
     viewSources.beginEpoch(barrier);
     channels.beginEpoch(barrier.epoch());
