@@ -39,6 +39,7 @@ attempts. Its figures are those of the code at that time. [docs/](../docs) descr
 - [When a restarted member counts as alive](member-readiness.md)
 - [One coordinator leader for 1,000 workers and 3,000 views](coordinator-scale.md)
 - [Idle views commit without their workers](idle-views.md)
+- [Ten thousand views: work that follows change](many-views.md)
 - [The fixed cost of epochs and reads](fixed-cost.md)
 - [A fixed epoch interval, or one per view](epoch-interval.md)
 - [The cluster's time](cluster-time.md)
