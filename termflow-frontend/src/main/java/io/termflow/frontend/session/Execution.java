@@ -53,6 +53,9 @@ public final class Execution {
   /** Whether other executions can share {@link #plan}, whose text is then short. */
   public final boolean isPlanShared;
 
+  /** Set if the catalog and the epochs are not confirmed yet. The statement must then run in it. */
+  @Nullable OptimisticRead optimisticRead;
+
   private @Nullable Epochs epochs;
   private @Nullable Boolean isStaged;
 
@@ -141,6 +144,10 @@ public final class Execution {
   public long loadEpochs() {
     epochs = cluster.getEpochs(views.viewIds(), cancellation);
     return epochs.catalogVersion();
+  }
+
+  void setEpochs(Epochs newEpochs) {
+    epochs = newEpochs;
   }
 
   /** Returns the epoch to read, and pins it in a transaction. */

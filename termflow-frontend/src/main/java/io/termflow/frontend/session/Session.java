@@ -413,7 +413,7 @@ public final class Session implements AutoCloseable {
   public Execution bindQuery(String sql, MemoryPool.Reservation memory) {
     PreparedStatement query =
         new PreparedStatement(services.statementCache().parseStatements(sql).getFirst(), List.of());
-    return binder.createExecution(query, List.of(), memory);
+    return binder.createExecution(query, List.of(), memory, /* allowsOptimisticRead= */ false);
   }
 
   /** Repeats a statement that a concurrent catalog change has failed before it had any effect. */
@@ -422,12 +422,19 @@ public final class Session implements AutoCloseable {
     StatementNode node = requireNonNull(statement.parsed.node);
     WriteId writeId = pendingWriteId.peekId();
     boolean allowsEvaluation = true;
-    while (true) {
-      Execution bound = memory.runStep(() -> binder.createExecution(statement, parameters, memory));
+    for (int attempt = 0; ; attempt++) {
+      // Otherwise continuous catalog changes could repeat the statement forever.
+      boolean allowsOptimisticRead = attempt == 0;
+      Execution bound =
+          memory.runStep(
+              () -> binder.createExecution(statement, parameters, memory, allowsOptimisticRead));
+      OptimisticRead optimisticRead = bound.optimisticRead;
       if (hasUncheckedBegin()) {
         batch.releaseResponses();
       }
-      authorizeStatement(bound);
+      if (optimisticRead == null) {
+        authorizeStatement(bound);
+      }
       if (statement.hasReturning()) {
         checkResultType(
             statement,
@@ -446,7 +453,14 @@ public final class Session implements AutoCloseable {
       }
       StagedDefinitions.Position start = transaction.getDefinitions().getPosition();
       try {
-        Result result = executor.executeStatement(execution);
+        Result result =
+            optimisticRead == null
+                ? executor.executeStatement(execution)
+                : optimisticRead.runQuery(
+                    () -> {
+                      authorizeStatement(execution);
+                      return executor.executeStatement(execution);
+                    });
         commitPoints.finishStatement(execution);
         if (statement.parsed.definitionDigest != 0) {
           transaction.recordDefinition(statement.parsed.definitionDigest);
@@ -498,7 +512,9 @@ public final class Session implements AutoCloseable {
     }
   }
 
-  /** The binding has just validated the plan's catalog. */
+  /**
+   * The binding has just validated the plan's catalog, or an {@link OptimisticRead} is going to.
+   */
   private void authorizeStatement(Execution execution) {
     CatalogVersion catalog = execution.plan.catalog();
     Authority authority = Privileges.getAuthority(settings, catalog);
