@@ -215,8 +215,11 @@ public final class VersionedResultStore implements ResultStore {
     private @Nullable IndexScan indexScan;
     private @Nullable ResultCursor rows;
 
-    /** A result that was loaded from a checkpoint has no task that would build its index. */
-    private boolean buildsIndex;
+    /**
+     * The scan's index while it is incomplete. The cursor scans the table until then, and helps to
+     * build it, because a result that was loaded from a checkpoint has no task that would.
+     */
+    private @Nullable OrderedIndex incompleteIndex;
 
     private boolean isClosed;
 
@@ -228,8 +231,11 @@ public final class VersionedResultStore implements ResultStore {
       filter = new ScanFilter(result, scan);
       if (selectedRows == null && !scan.index().isEmpty()) {
         OrderedIndex index = indexes.obtainIndex(scan.index());
-        buildsIndex = !index.isUsable();
-        indexScan = buildsIndex ? null : new IndexScan(result, index, version, scan, filter);
+        if (index.isUsable()) {
+          indexScan = new IndexScan(result, index, version, scan, filter);
+        } else {
+          incompleteIndex = index;
+        }
       }
       rows = indexScan == null ? openRows(selectedRows) : null;
       cursorCountsByVersion.merge(version, 1, Integer::sum);
@@ -239,20 +245,37 @@ public final class VersionedResultStore implements ResultStore {
     @Override
     public @Nullable Batch readBatch() {
       Checks.checkState(!isClosed, "the result cursor is closed");
-      buildsIndex = buildsIndex && runIndexStep();
-      if (rows == null) {
-        if (requireNonNull(indexScan).runStep()) {
+      if (incompleteIndex != null) {
+        advanceIndex(incompleteIndex);
+      }
+      if (indexScan != null) {
+        if (indexScan.runStep()) {
           return NO_ROWS;
         }
         int[] candidateRows = indexScan.getRows();
-        rows =
-            indexScan.areRowsFiltered()
-                ? new ResultCursor(
-                    result, version, scan, slice, candidateRows, (_, _, count) -> count)
-                : openRows(candidateRows);
+        if (rows == null) {
+          rows =
+              indexScan.areRowsFiltered()
+                  ? new ResultCursor(
+                      result, version, scan, slice, candidateRows, (_, _, count) -> count)
+                  : openRows(candidateRows);
+        } else if (candidateRows != null) {
+          rows.restrictToRows(candidateRows);
+        }
         indexScan = null;
       }
-      return rows.readBatch();
+      return requireNonNull(rows).readBatch();
+    }
+
+    private void advanceIndex(OrderedIndex index) {
+      if (index.isUsable()) {
+        incompleteIndex = null;
+        if (requireNonNull(rows).isScanningTable()) {
+          indexScan = new IndexScan(result, index, version, scan, filter);
+        }
+      } else if (!runIndexStep()) {
+        incompleteIndex = null;
+      }
     }
 
     @Override
