@@ -101,6 +101,7 @@ attempts. Its figures are those of the code at that time. [docs/](../docs) descr
 - [Subscribers share their epochs, and memory limits the connections](shared-subscriptions.md)
 - [Frontend threads and reads](frontend-threads-and-reads.md)
 - [Ordered indexes on views](indexes-on-views.md)
+- [Reading while the epoch is being confirmed](optimistic-reads.md)
 - [Epoch leases and the result cache](epoch-leases-and-result-cache.md)
 - [COPY by column, and pipelined INSERTs](copy-and-pipelined-inserts.md)
 - [Writes inside transaction blocks](writes-inside-transaction-blocks.md)

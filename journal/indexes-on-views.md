@@ -54,7 +54,7 @@ One psycopg connection took 0.9 to 1.6 ms for a lookup, a range, a top 100 or a 
 The workers used 0.25 cores before and 0.32 after: 3.5 µs per change, with the standbys, and one index's column changing each time.
 
 **Kills.** With 4 million rows and seven kills 12 s apart, no read failed or was wrong. The longest read took 14 to 112 ms in six of them, and 4.2 s in one.
-Its cause was not found. A standby that had not yet built its index would explain it, because 32 clients then scan.
+A [later run](optimistic-reads.md#the-kill-that-delayed-indexed-reads-by-42-s) repeated it with a standby that had not yet built its index, so that 32 clients scanned.
 
 **The lookup path.** Thousands of lookups per second in 1 million rows:
 
@@ -75,7 +75,7 @@ So the limit is the latency of the confirmation: a read waits for the round in f
 
 ## Not done
 
-- Reading the last known epoch while its confirmation is in flight, and confirming with fewer thread switches.
+- Confirming with fewer thread switches. Reads [now overlap](optimistic-reads.md) with their confirmation.
 - The build inserts row by row. A sort would be faster, above all for a spilled index.
 - Keys are not compressed: two indexes on 128-byte keys made a view of 500,000 rows four times as large.
 - A pinned epoch that has left the task is loaded from its checkpoint without indexes.
