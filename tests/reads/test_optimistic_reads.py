@@ -47,7 +47,8 @@ def test_reads_follow_catalog_changes_of_another_frontend(start_cluster):
     cluster = start_cluster(workers=1, frontends=2)
     query = "SELECT 100 / speed FROM vehicles WHERE vehicle_id = 1"
     with cluster.connect(0) as owner, cluster.connect(1) as reader:
-        owner.execute("CREATE TABLE vehicles (vehicle_id int PRIMARY KEY, speed int); INSERT INTO vehicles VALUES (1, 50)")
+        owner.execute("CREATE TABLE vehicles (vehicle_id int PRIMARY KEY, speed int)")
+        owner.execute("INSERT INTO vehicles VALUES (1, 50)")
         owner.execute("CREATE ROLE dispatcher")
         reader.execute("SET ROLE dispatcher")
         with pytest.raises(psycopg.errors.InsufficientPrivilege):
@@ -71,7 +72,8 @@ def test_reads_follow_catalog_changes_of_another_frontend(start_cluster):
             read_value(reader, query)
 
         owner.execute("ALTER TABLE vehicles RENAME TO old_vehicles")
-        owner.execute("CREATE TABLE vehicles (vehicle_id int PRIMARY KEY, speed int); INSERT INTO vehicles VALUES (1, 25)")
+        owner.execute("CREATE TABLE vehicles (vehicle_id int PRIMARY KEY, speed int)")
+        owner.execute("INSERT INTO vehicles VALUES (1, 25)")
         assert read_value(reader, query) == 4
 
 
@@ -79,7 +81,8 @@ def test_read_without_confirmation_returns_nothing(start_cluster):
     cluster = start_cluster(workers=1)
     query = "SELECT speed FROM vehicles WHERE vehicle_id = 1"
     with cluster.connect() as connection:
-        connection.execute("CREATE TABLE vehicles (vehicle_id int PRIMARY KEY, speed int); INSERT INTO vehicles VALUES (1, 50)")
+        connection.execute("CREATE TABLE vehicles (vehicle_id int PRIMARY KEY, speed int)")
+        connection.execute("INSERT INTO vehicles VALUES (1, 50)")
         assert read_value(connection, query) == 50
         cluster.signal_node("coordinator-0", signal.SIGSTOP)
         try:
