@@ -95,5 +95,6 @@ The machine's load average was 125 to 230 during the tests.
 - `test_reads_never_go_backwards_across_frontends` also passed with the validation removed, probably because few of its reads were within 20 ms of each other. So no test has been seen to
   detect a missing comparison of the epochs. Repeat that mutation on an idle machine, or script the coordinator. The other two tests of its file do fail without the validation.
 - `history/audit_under_faults` failed with seven commit gaps of 2.3 to 4.2 s (`P4_COMMIT_GAP`), and reported no wrong read. It was not repeated, and not run on the old build.
-- The three long cases of `SimulationTest` did not finish. `ClockFaultTest`, `CheckpointLossTest` and the end-to-end tests of other features were not run.
+- The three long cases of `SimulationTest` did not finish. `ClockFaultTest`, `CheckpointLossTest`, `DiskFormatTest`, `FormattingTest` and `ModuleDependencyTest` gave no result, and the end-to-end tests of other features were not run.
 - A frontend with five or more processors, which fetches rows on other loops than the one that confirms, was not run.
+- `test_optimistic_reads.py` passed once. Three of its setup statements were then split in two, and it was not run again.
