@@ -9,6 +9,7 @@ attempts. Its figures are those of the code at that time. [docs/](../docs) descr
 - [What seven engines taught us about scoped recovery](prior-art-study.md)
 - [The 25 bugs of other engines, and their tests here](prior-art-bugs.md)
 - [Tasks, epochs and the worker's thread](task-model.md)
+- [Byte credits for a worker's input](byte-credits.md)
 - [The coordinator: one loop, one log, one controller per term](coordinator-terms-and-commits.md)
 - [Checkpoints as chains of chunks](checkpoint-chains.md)
 - [Standbys, rollback and the parts of a recovery](standby-and-rollback.md)

@@ -34,5 +34,7 @@ dependents whose input is unavailable.
 
 ## Tests
 
-`worker_loss_exhausts_other_workers_heaps.py`, `ViewInputMemoryTest`. `dependents_are_exact_with_divided_parts.py`
+`worker_loss_exhausts_other_workers_heaps.py`, `CreditPoolTest`. `dependents_are_exact_with_divided_parts.py`
 checks the results of divided parts; it also passes without the fix.
+
+[Byte credits](byte-credits.md) have since replaced this admission.

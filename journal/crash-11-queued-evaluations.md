@@ -20,3 +20,5 @@ over 256 KiB, unless it fits [a reserve](hang-45-input-of-unrelated-views.md). V
 **Limits.** Large values that an earlier operator computes or takes from its state, or that arrive through an exchange, are not counted.
 
 **Tests.** `slow_calls_on_stored_value_end_worker.py` and `slow_calls_on_view_value_end_worker.py` in `reproductions/guards`.
+
+[Byte credits](byte-credits.md) have since replaced this admission.

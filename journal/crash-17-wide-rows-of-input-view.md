@@ -19,3 +19,5 @@ again with an admission of half the memory for active parts, so a worker reads a
 **Cost.** The start of such a part is read once more, and its readers take turns.
 
 **Test.** `reproductions/recovery/wide_rows_of_input_view_exhaust_heap.py`.
+
+[Byte credits](byte-credits.md) have since replaced this admission.

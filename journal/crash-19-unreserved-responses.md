@@ -16,4 +16,6 @@ Bytes are counted for only a second after the task's last progress, and any resp
 
 **Limits.** Only the memory budget limits consecutive large responses of small rows. The input of stalled tasks is not counted.
 
-**Tests.** `reproductions/guards/large_rows_of_many_views_end_worker.py` and `ResponseAdmissionTest`.
+**Tests.** `reproductions/guards/large_rows_of_many_views_end_worker.py` and `CreditPoolTest`.
+
+[Byte credits](byte-credits.md) have since replaced this admission.

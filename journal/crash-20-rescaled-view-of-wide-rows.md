@@ -1,4 +1,4 @@
-# CRASH-20: rescaling a view with very wide rows ends the workers of its dependents (open)
+# CRASH-20: rescaling a view with very wide rows ends the workers of its dependents
 
 Found by an independent tester of the fix of CRASH-17, whose remainder it is.
 
@@ -8,12 +8,14 @@ Found by an independent tester of the fix of CRASH-17, whose remainder it is.
 it at any size. Three heap dumps each had a part of 91 MB. Each division also lowered the admission, until the reads no longer waited.
 In addition, every restored or loaded state retained its last chunk, here 8 MB.
 
-**Partial fix.** The last division makes 16 slices, each with one row of every run of adjacent rows. After one oversized part, every part of that task takes
+**First attempt.** The last division makes 16 slices, each with one row of every run of adjacent rows. After one oversized part, every part of that task takes
 the largest admission. `CheckpointChain` releases a chunk that it has applied. The script then passed 5 of 5 runs, with at most 200 MB live.
 
-**Remainder.** By the code, the first read of each dependent is still admitted by the mean size of a slice, and receives a whole row of both epochs before it is
+**What it left.** By the code, the first read of each dependent is still admitted by the mean size of a slice, and receives a whole row of both epochs before it is
 found too large. Many more dependents or wider rows can still exhaust the heap.
 
-**Cost.** A worker reads at most two such parts at once. The script's `FLUSH` took 16 to 29 s on a busy machine. `RowSlice`, which is sent but not stored, has a new field.
+**Its cost.** A worker reads at most two such parts at once. The script's `FLUSH` took 16 to 29 s on a busy machine. `RowSlice`, which is sent but not stored, has a new field.
 
-**Tests.** `WideRowChangesTest`. `reproductions/guards/rescaled_view_of_wide_rows_ends_workers.py` stays an intermittent expected failure.
+**Fix.** [Byte credits](byte-credits.md). A part keeps no page that exceeds its credit, and it holds that credit until the operators have consumed it.
+
+**Tests.** `WideRowChangesTest` and `reproductions/guards/rescaled_view_of_wide_rows_ends_workers.py`.

@@ -1,4 +1,4 @@
-# CRASH-26: one large `INSERT` ends small workers with many join views (open)
+# CRASH-26: one large `INSERT` ends small workers with many join views
 
 An independent tester of the core found it.
 
@@ -6,6 +6,6 @@ An independent tester of the core found it.
 
 **Cause.** `OutboundChannel.CREDIT_WINDOW` is 4 MiB per channel and exchange, whatever the heap, and the queued and unconfirmed data of channels has no reservation.
 
-**What remains.** No fix was tried. Channel data has to be reserved, with a window that follows from the worker's memory and its channel count. Until then, raise `--memory`.
+**Fix.** [Byte credits](byte-credits.md). Both ends of a channel are charged to their workers' pools, and the window follows the free bytes.
 
-**Test.** `reproductions/guards/join_channels_exhaust_worker_heap.py`, an intermittent expected failure.
+**Tests.** `ChannelCreditTest` and `reproductions/guards/join_channels_exhaust_worker_heap.py`.

@@ -8,14 +8,17 @@ waited until long calls ended.
 **Cause.** The limit of [CRASH-11](crash-11-queued-evaluations.md) applies before an evaluation shows whether it is long.
 The reserves distinguished input only by relation and row size.
 
-**Fix.** `ExpressionCosts.areLinear` tells from the plan whether a task's calls take only a few passes over its input. Regular expressions,
+**First fix.** `ExpressionCosts.areLinear` tells from the plan whether a task's calls take only a few passes over its input. Regular expressions,
 `repeat`, `lpad`, `rpad` and the powers and logarithms of numerics can take more. Linear tasks can always retain a twentieth of the heap,
 or one input of any size, whatever the other tasks retain. A wrong estimate can cause a wait, but does not raise the limit.
 
-**Cost.** Retained input can take 35% of the heap instead of 30%.
+**Its cost.** Retained input can take 35% of the heap instead of 30%.
 
-**Limits.** A view that has one of those calls itself still waits for large input behind slow views, even if its own call is fast.
-Only running the call shows that. A task with a long evaluation would have to release its input and repeat its epoch, which was not attempted.
-Removing the limit would let the slow views end the worker.
+**Second fix.** A view with one of those calls still waited, even if its own call was fast. [Byte credits](byte-credits.md) replaced the limit and its
+reserves. Any view gets a row that fits half of the pool's free bytes, and linear tasks have an overdraft of their own.
 
-**Tests.** `reproductions/guards/slow_views_block_input_of_same_table.py`. `slow_patterns_block_input_of_fast_pattern.py` is an expected failure.
+**Limits.** By the pool's rules, about 30 slow views on a value of 3 MB fill the pool of a 256 MB worker. A view that has one of those calls itself then waits
+for a similar value of the same table. Other tables wait only once the overdrafts total a quarter of the pool. A task with a long evaluation would have to release its input and repeat its epoch, which was not attempted.
+
+**Tests.** `slow_views_block_input_of_same_table.py` and `slow_patterns_block_input_of_fast_pattern.py` in `reproductions/guards`.
+`tests/memory/test_credit_isolation.py` has the open case.

@@ -15,3 +15,5 @@ A timeout of the wait was rejected, because it would admit every slow view too.
 **Limits.** See [HANG-44](hang-44-input-of-same-table.md).
 
 **Test.** `reproductions/guards/slow_view_blocks_input_of_other_view.py`.
+
+[Byte credits](byte-credits.md) have since replaced this admission.

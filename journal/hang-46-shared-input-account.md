@@ -13,3 +13,5 @@ refused, the second replaced the first, which was never repeated. Each reader al
 **Cost.** The 256 KiB that are never counted apply to each of the two readers.
 
 **Test.** `reproductions/guards/table_and_view_inputs_share_one_waiter.py`.
+
+[Byte credits](byte-credits.md) have since replaced this admission.

@@ -1,4 +1,4 @@
-# PROMISE-47: a large write waits behind the slow views of another table (open)
+# PROMISE-47: a large write waits behind the slow views of another table
 
 Found by an independent tester of the fix of CRASH-19, whose cost it is.
 
@@ -7,6 +7,6 @@ Before that fix the worker ran out of memory instead, so the fix stays.
 
 **Cause.** By the code, `ResponseAdmission` has one queue for all tables.
 
-No fix has been tried. A reserve for each table could help.
+**Fix.** [Byte credits](byte-credits.md). Small rows wait in no queue: the log divides them to fit the credit that the task has.
 
-**Test.** `reproductions/guards/large_responses_delay_other_table.py` is an intermittent expected failure.
+**Tests.** `reproductions/guards/large_responses_delay_other_table.py`.

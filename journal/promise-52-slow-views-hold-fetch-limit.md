@@ -1,4 +1,4 @@
-# PROMISE-52: slow views that hold the fetch limit delay the views of another table (open)
+# PROMISE-52: slow views that hold the fetch limit delay the views of another table
 
 An independent tester found it in the fix of [CRASH-21](crash-21-restarts-under-large-rows.md), whose cost it is.
 
@@ -9,4 +9,6 @@ response of over 256 KiB, and its next response is then larger.
 
 **Rejected.** Without the limit, this load ended one or both workers in 3 of 3 runs, which is worse.
 
-**Test.** `reproductions/guards/slow_views_limit_fetches_of_other_table.py` is an expected failure.
+**Fix.** [Byte credits](byte-credits.md). Each slow view borrows only a share of the free bytes, and every view has an exclusive credit.
+
+**Tests.** `reproductions/guards/slow_views_limit_fetches_of_other_table.py`.

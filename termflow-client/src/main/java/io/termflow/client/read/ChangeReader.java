@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +34,8 @@ import org.jspecify.annotations.Nullable;
  * one is retracted.
  *
  * <p>A part that is larger than its {@link PartMemory} allows yields no rows, and is divided. The
- * last division separates adjacent rows, and its parts are accepted at any size.
+ * last division separates adjacent rows, and its parts have no size limit. A part that exceeds its
+ * credit also yields no rows, and is read again once a larger credit is granted.
  *
  * <p>The parts add up to the exact difference, but a row may be both retracted and inserted. No row
  * is retracted more often than the older epoch contains it.
@@ -83,6 +83,9 @@ public final class ChangeReader {
    * not predict that of a part, so each takes the largest admission.
    */
   private boolean hasOversizedSlices;
+
+  /** The credit for the first of {@code slices} after it has exceeded a smaller one, or 0. */
+  private long requiredBytes;
 
   private boolean hasUnchangedRows;
   private boolean prefersUndoLog;
@@ -139,14 +142,6 @@ public final class ChangeReader {
    * the list.
    */
   public CompletableFuture<List<Batch>> readNextPart() {
-    return readNextPart(_ -> true);
-  }
-
-  /**
-   * Like {@link #readNextPart()}. If {@code canRetainPart} rejects its batches, the part yields no
-   * rows, and the next call reads it again.
-   */
-  public CompletableFuture<List<Batch>> readNextPart(Predicate<List<Batch>> canRetainPart) {
     int taskIndex = taskIndexes.element();
     hasUnchangedRows = false;
     if (slices.isEmpty()) {
@@ -154,7 +149,7 @@ public final class ChangeReader {
           Math.max(getStateBytes(step.from(), taskIndex), getStateBytes(step.to(), taskIndex));
       addSlices(RowSlice.ALL, prefersUndoLog ? 0 : stateBytes / SLICE_STATE_BYTES);
     }
-    PartRead read = new PartRead(taskIndex, slices.element(), canRetainPart);
+    PartRead read = new PartRead(taskIndex, slices.element());
     read.start();
     return read.result;
   }
@@ -199,7 +194,6 @@ public final class ChangeReader {
     final CompletableFuture<List<Batch>> result = new CompletableFuture<>();
     private final int taskIndex;
     private final RowSlice slice;
-    private final Predicate<List<Batch>> canRetainPart;
     private final List<Batch> batches = new ArrayList<>();
 
     /** The size of the slice's state in both epochs. */
@@ -207,9 +201,9 @@ public final class ChangeReader {
 
     private long receivedBytes;
     private boolean isTooLarge;
+    private boolean isOverCredit;
 
-    PartRead(int taskIndex, RowSlice slice, Predicate<List<Batch>> canRetainPart) {
-      this.canRetainPart = canRetainPart;
+    PartRead(int taskIndex, RowSlice slice) {
       this.taskIndex = taskIndex;
       this.slice = slice;
       expectedBytes =
@@ -230,7 +224,7 @@ public final class ChangeReader {
                     owner.nodeId(),
                     views.connector.apply(owner),
                     new ReadChanges(createRequest(from), createRequest(step.to())));
-        if (hasLargeChanges || hasOversizedSlices) {
+        if (hasLargeChanges || hasOversizedSlices || requiredBytes > 0) {
           runAfter(requestAdmission(), readChanges);
         } else {
           readChanges.run();
@@ -245,7 +239,9 @@ public final class ChangeReader {
     private CompletableFuture<?> requestAdmission() {
       long maxBytes = memory.getMaxPartBytes();
       return memory.awaitBytes(
-          hasOversizedSlices ? 2 * maxBytes : Math.min(expectedBytes, maxBytes));
+          Math.max(
+              requiredBytes,
+              hasOversizedSlices ? 2 * maxBytes : Math.min(expectedBytes, maxBytes)));
     }
 
     private void runAfter(CompletableFuture<?> admission, Runnable action) {
@@ -279,12 +275,20 @@ public final class ChangeReader {
         hasOversizedSlices = true;
         throw new TermflowException(SqlState.OUT_OF_MEMORY, "the part exceeds its size limit");
       }
-      memory.reserveBytes(byteCount);
+      if (!memory.tryReserveBytes(byteCount)) {
+        isOverCredit = true;
+        // Doubling bounds the repeated reads of a part whose size is still unknown.
+        requiredBytes = 2 * (receivedBytes + byteCount);
+        throw new TermflowException(SqlState.OUT_OF_MEMORY, "the part exceeds its credit");
+      }
       receivedBytes += byteCount;
     }
 
     private void failPart(TermflowException failure) {
-      if (!isTooLarge) {
+      if (isOverCredit && !isTooLarge) {
+        batches.clear();
+        completePart();
+      } else if (!isTooLarge) {
         result.completeExceptionally(failure);
       } else if (expectedBytes > memory.getMaxPartBytes() / MAX_EXPANSION_FACTOR) {
         divideSlice();
@@ -401,11 +405,7 @@ public final class ChangeReader {
       if (result.isDone()) {
         return;
       }
-      if (!canRetainPart.test(batches)) {
-        discardRows();
-        completePart();
-        return;
-      }
+      requiredBytes = 0;
       slices.remove();
       if (slices.isEmpty()) {
         taskIndexes.remove();

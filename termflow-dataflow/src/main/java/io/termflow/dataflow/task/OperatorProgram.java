@@ -235,11 +235,6 @@ final class OperatorProgram implements TaskProgram {
   }
 
   @Override
-  public boolean hasSlowExpressions() {
-    return drivers.stream().anyMatch(driver -> driver.output.evaluations.hasSlowExpressions());
-  }
-
-  @Override
   public boolean hasSuperlinearExpressions() {
     return drivers.stream()
         .anyMatch(driver -> driver.output.evaluations.hasSuperlinearExpressions());

@@ -120,10 +120,7 @@ public interface TaskProgram {
    */
   void recordFailingRows();
 
-  /** Returns whether any evaluation can move to the {@link BackgroundEvaluator}. */
-  boolean hasSlowExpressions();
-
-  /** Returns whether such an evaluation can take far longer than a few passes over its input. */
+  /** Returns whether an evaluation can take far longer than a few passes over its input. */
   boolean hasSuperlinearExpressions();
 
   /** From now on, {@code evaluator} takes over the evaluations that would prolong a step. */

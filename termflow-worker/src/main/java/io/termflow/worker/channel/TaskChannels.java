@@ -4,6 +4,7 @@ import io.termflow.core.Checks;
 import io.termflow.core.batch.Batch;
 import io.termflow.dataflow.task.TaskProgram;
 import io.termflow.protocol.message.ChannelMessage;
+import io.termflow.protocol.message.ChannelMessage.ChannelBarrier;
 import io.termflow.protocol.message.ChannelMessage.ChannelBatch;
 import io.termflow.protocol.message.ChannelMessage.ChannelData;
 import io.termflow.protocol.message.ChannelMessage.ChannelFeedback;
@@ -15,10 +16,14 @@ import io.termflow.protocol.message.TaskMessage.TaskId;
 import io.termflow.protocol.model.WorkerEndpoint;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.worker.runtime.CreditPool;
 import io.termflow.worker.runtime.Peers;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,21 +49,48 @@ public final class TaskChannels implements TaskProgram.ExchangeOutput {
     this.onReady = onReady;
   }
 
-  public void open(EventLoop loop, Peers peers, List<WorkerEndpoint> members, int exchangeCount) {
+  /**
+   * {@code isSuperlinear} is that of the task's {@link CreditPool.Stage}s, and {@code relationIds}
+   * are the sources of its plan.
+   */
+  public void open(
+      EventLoop loop,
+      Peers peers,
+      CreditPool credits,
+      List<WorkerEndpoint> members,
+      int exchangeCount,
+      boolean isSuperlinear,
+      Set<Long> relationIds) {
+    ChannelLimits limits = ChannelLimits.fromTaskCount(members.size());
+    Supplier<List<CreditPool.Account>> accountFactory =
+        () ->
+            IntStream.rangeClosed(1, exchangeCount)
+                .mapToObj(index -> new CreditPool.Stage(index, isSuperlinear))
+                .map(
+                    stage -> {
+                      CreditPool.Account account =
+                          credits.openAccount(stage, limits.exclusiveCost());
+                      account.setRelationIds(relationIds);
+                      return account;
+                    })
+                .toList();
     for (int exchange = 0; exchange < exchangeCount; exchange++) {
       awaitedSources.add(new BitSet());
     }
     for (int other = 0; exchangeCount > 0 && other < members.size(); other++) {
       inbound.add(
           new InboundChannel(
-              new ChannelId(task.viewId(), task.term(), other, task.taskIndex()), exchangeCount));
+              new ChannelId(task.viewId(), task.term(), other, task.taskIndex()),
+              limits,
+              accountFactory.get()));
       outbound.add(
           new OutboundChannel(
               loop,
               peers,
               members.get(other),
               new ChannelId(task.viewId(), task.term(), task.taskIndex(), other),
-              exchangeCount,
+              limits,
+              accountFactory.get(),
               onReady));
       outbound.getLast().open();
     }
@@ -81,10 +113,10 @@ public final class TaskChannels implements TaskProgram.ExchangeOutput {
           continue;
         }
         Checks.checkState(data.epoch() == epoch, "channel data belongs to another epoch");
-        inbound.get(source).consumeData(exchange);
+        inbound.get(source).removeData(exchange);
         if (data instanceof ChannelBatch batch) {
           program.addInput(firstInputIndex + exchange, batch.batch());
-        } else {
+        } else if (data instanceof ChannelBarrier) {
           sources.clear(source);
           if (sources.isEmpty()) {
             program.finishInput(firstInputIndex + exchange);
@@ -96,10 +128,46 @@ public final class TaskChannels implements TaskProgram.ExchangeOutput {
     return false;
   }
 
+  /**
+   * Returns the credit of the batches that the operators have consumed. The program must have no
+   * step to run and no evaluation in progress, so that only a blocked exchange can retain input.
+   * Exchanges are numbered inputs first, so that input came from the sources or an earlier
+   * exchange.
+   *
+   * @return whether no exchange is blocked, in which case the sources' input is consumed too
+   */
+  public boolean releaseConsumedInput() {
+    for (int exchange = awaitedSources.size() - 1; exchange >= 0; exchange--) {
+      releaseExchange(exchange);
+      if (!hasCapacity(exchange)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns the credit of all batches of the completed epoch. */
+  public void finishEpoch() {
+    for (int exchange = 0; exchange < awaitedSources.size(); exchange++) {
+      releaseExchange(exchange);
+    }
+  }
+
+  private void releaseExchange(int exchangeIndex) {
+    for (InboundChannel channel : inbound) {
+      channel.releaseRemovedData(exchangeIndex);
+    }
+  }
+
+  /** Returns whether an indivisible batch waits for the credit of this worker. */
+  public boolean isAwaitingCredit() {
+    return inbound.stream().anyMatch(InboundChannel::isAwaitingCredit);
+  }
+
   @Override
   public boolean hasCapacity(int exchangeIndex) {
     for (OutboundChannel channel : outbound) {
-      if (!channel.hasCredit(exchangeIndex)) {
+      if (!channel.hasCapacity(exchangeIndex)) {
         return false;
       }
     }
@@ -129,7 +197,7 @@ public final class TaskChannels implements TaskProgram.ExchangeOutput {
   public void close() {
     isClosed = true;
     outbound.forEach(OutboundChannel::close);
-    inbound.forEach(InboundChannel::discardData);
+    inbound.forEach(InboundChannel::close);
   }
 
   ChannelFeedback acceptChannel(Connection connection, ChannelId channel) {

@@ -28,8 +28,10 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -98,13 +100,17 @@ final class Task implements Scheduler.Job {
     evaluator.attachProgram(state.getProgram());
     RestoreMode mode = state.getRestoreMode(deployment);
     timeline = new RecoveryTimeline(services.loop(), deployment, mode);
+    boolean isSuperlinear = state.getProgram().hasSuperlinearExpressions();
+    Set<Long> relationIds =
+        deployment.plan().sources().stream()
+            .map(source -> source.relationId())
+            .collect(Collectors.toUnmodifiableSet());
     sources =
         new SourceReader(
             services,
             deployment,
             mode,
-            evaluator.openInputAccount(),
-            state.getProgram().hasSuperlinearExpressions(),
+            isSuperlinear,
             evaluator::isEvaluating,
             wake,
             error -> handleLogFailure(mode, error));
@@ -112,16 +118,10 @@ final class Task implements Scheduler.Job {
         new ViewSourceReader(
             services,
             deployment,
-            evaluator.openInputAccount(),
+            isSuperlinear,
+            relationIds,
             wake,
-            error -> failTask(FailureKind.QUERY, error, null),
-            () ->
-                failTask(
-                    FailureKind.CAPACITY,
-                    new TermflowException(
-                        SqlState.OUT_OF_MEMORY,
-                        "a stalled task keeps rows of its input views in memory that other views need"),
-                    null));
+            error -> failTask(FailureKind.QUERY, error, null));
     checkpoints =
         state.obtainWriter(
             deployment,
@@ -146,8 +146,11 @@ final class Task implements Scheduler.Job {
     channels.open(
         services.loop(),
         services.peers(),
+        services.memory().getCredits(),
         deployment.members(),
-        state.getProgram().getExchangeCount());
+        state.getProgram().getExchangeCount(),
+        isSuperlinear,
+        relationIds);
     memory =
         new TaskMemory(
             services.loop(),
@@ -197,6 +200,7 @@ final class Task implements Scheduler.Job {
     return !restorer.isFinished()
         || sources.isFetching()
         || viewSources.isFetching()
+        || channels.isAwaitingCredit()
         || checkpoints.isWriting();
   }
 
@@ -456,11 +460,18 @@ final class Task implements Scheduler.Job {
     if (program.runStep()) {
       return true;
     }
-    evaluator.releaseProcessedInput();
+    if (!evaluator.isEvaluating() && channels.releaseConsumedInput()) {
+      releaseSourceInput();
+    }
     return channels.feedProgram(program, deployment.plan().sources().size())
         || viewSources.feedProgram(program)
         || sources.feedProgram(program, viewSources.isFinished())
         || program.isEpochComplete();
+  }
+
+  private void releaseSourceInput() {
+    sources.releaseConsumedInput();
+    viewSources.releaseConsumedInput();
   }
 
   /**
@@ -513,7 +524,8 @@ final class Task implements Scheduler.Job {
 
   private void finishEpoch(Barrier barrier) {
     runningBarrier = null;
-    evaluator.releaseProcessedInput();
+    channels.finishEpoch();
+    releaseSourceInput();
     TaskProgram program = state.getProgram();
     StateDelta delta = program.takeDelta();
     state.createSavepoint(committedEpoch);

@@ -68,7 +68,6 @@ final class WarmUpRun implements Scheduler.Job, TaskProgram.ExchangeOutput {
             services,
             input,
             new RestoreMode.WarmUp(requireNonNull(input.restoredEpoch()).offsets()),
-            evaluator.openInputAccount(),
             program.hasSuperlinearExpressions(),
             evaluator::isEvaluating,
             this::wakeJob,
@@ -135,10 +134,13 @@ final class WarmUpRun implements Scheduler.Job, TaskProgram.ExchangeOutput {
       if (program.runStep()) {
         return true;
       }
-      evaluator.releaseProcessedInput();
+      if (!evaluator.isEvaluating()) {
+        sources.releaseConsumedInput();
+      }
       return sources.feedProgram(program, true) || program.isEpochComplete();
     }
     isInEpoch = false;
+    sources.releaseConsumedInput();
     StateDelta delta = program.takeDelta();
     if (epoch == EPOCH_COUNT
         || busyMicros > MAX_BUSY_MICROS / 2

@@ -54,7 +54,9 @@ class WideRowChangesTest {
         }
 
         @Override
-        public void reserveBytes(long byteCount) {}
+        public boolean tryReserveBytes(long byteCount) {
+          return true;
+        }
       };
 
   @Test

@@ -1,0 +1,90 @@
+# Byte credits for a worker's input
+
+## Problem
+
+A fetch had no byte limit, so a worker learned the size of its input only when it had arrived. Four
+admission queues then decided what to discard: for fetches, large responses, the input of slow
+expressions, and input views. Each had a timeout that let it exceed its limit to avoid a deadlock, and
+channels had no limit but 4 MiB each. The timeouts and the channels ended workers
+([CRASH-20](crash-20-rescaled-view-of-wide-rows.md), [CRASH-21](crash-21-restarts-under-large-rows.md),
+[CRASH-26](crash-26-unreserved-channel-data.md)). The shared queues delayed unrelated views
+([HANG-44](hang-44-input-of-same-table.md), [PROMISE-47](promise-47-large-responses-share-a-queue.md),
+[PROMISE-52](promise-52-slow-views-hold-fetch-limit.md)).
+
+## Design
+
+A worker has one `CreditPool`, without timers. An input holds credit from before its request until the
+task's program has no step left, no evaluation in progress, and no blocked exchange after that input.
+
+- **Exclusive credit.** 256 KiB per input. The log (`BlockScanner`) and the channels (`SendQueue`) divide
+  their data to fit any credit, so a view of small rows needs nothing from the pool.
+- **Borrowing.** The pool is a third of the heap. An input borrows an eighth of its free bytes, or half
+  for what cannot be divided. With `n` backlogged inputs, about `8 / (n + 8)` of the pool stays free.
+- **The log** gets a credit with each `PartitionRead`. If the first row exceeds it, the response has only
+  that row's size. A reader asks for a multiple of its recent responses, and for no more than it
+  consumes in a second (`FetchSize`), so idle and slow views borrow nothing.
+- **A channel** asks for a window with a `ChannelDemand`, which is queued with its data. The window ends
+  at the epoch's barrier, because granted credit cannot be revoked. An exchange that exceeds its
+  exclusive credit therefore pays one round trip per epoch. The sender is charged for what it keeps.
+- **An input view** is read in parts, each within a credit. `ReadResult` does not carry that credit.
+  Pages have at most 2 MiB and one batch, and the reader drops a page that exceeds its credit on arrival
+  and reads the part again with a larger one.
+
+## The deadlock on a large row
+
+A row that crosses an exchange holds credit on one worker while it waits for credit on another.
+
+| Option | Result |
+|---|---|
+| Wait for the pool | Deadlocks in `model/credits.pml` |
+| Let one row per worker exceed the pool | Deadlocks: each worker's row waits for the other worker |
+| Exceed the pool after a timeout, as before | Has no bound (CRASH-21) |
+| Fail the view | A valid row would stop a view because of other views' load |
+| Spill the row | Not built. The operators need the row in memory, so the wait only moves |
+| Let one row per worker and stage exceed the pool (chosen) | No deadlock. The excess is one row per stage |
+
+Stage 0 is the sources, and stage `e + 1` is exchange `e`. The model also deadlocks if credit is granted
+for an epoch that the receiver has not begun, or if a blocked exchange delays the release of later stages.
+
+An evaluation can hold an overdraft for hours. Plans with superlinear expressions therefore have
+overdrafts apart from those of other plans.
+
+That was not enough: 36 slow views of one table held the pool and their stage's overdraft, and a fast
+pattern on another table never got its large row ([HANG-45](hang-45-input-of-unrelated-views.md) again).
+
+| Option | Result, by the pool's rules |
+|---|---|
+| Limit a relation's share of the pool | Views of the same table wait sooner, and a row above half of the remainder still waits |
+| One overdraft per stage and relation | The excess grows with the number of tables |
+| The same, while all overdrafts total under a quarter of the pool (chosen) | The excess grows by at most that quarter and one row |
+
+A stage without a holder still always grants, so the model's argument holds; it does not model the further
+holders. A fetch counts for the table of its large row. Input views and exchanges count for the set of the plan's sources.
+
+## Measurements
+
+Single runs of `termflow-bench --scenario catch-up` with 30 views and 3 workers, on four cores that other
+work also used. All but the last precede the rate limit of `FetchSize`.
+
+| Load | Code | Workers' cores | Staleness, p50 and p99 | Catch-up, median view |
+|---|---|---|---|---|
+| 100,000 events/s | `9ed61b1f` | 0.39 | 0.17 s, 0.33 s | 19.3 times the input rate |
+| | Credits | 0.35 | 0.15 s, 0.33 s | 18.1 |
+| 300,000 events/s, parallelism 2 | `9ed61b1f` | 0.65 | 0.21 s, 0.63 s | 5.5 |
+| | Credits | 0.58 | 0.28 s, 3.5 s | 10.9 |
+| | Credits, under less other load | 0.63 | 0.19 s, 0.35 s | 12.2 |
+
+The cause of the p99 of 3.5 s was not isolated.
+
+With 90 slow views in the script of PROMISE-52, no worker ended, but the healthy views fell 15 s behind.
+The guess that slow views held the pool led to the rate limit of `FetchSize`, which changed nothing there.
+In that run the heap was 40% full, and a worker's loop got 5% of a core on the overloaded machine.
+
+## Limits
+
+- Credit cannot be taken back from a running evaluation. Once long evaluations on large rows hold the
+  pool, another view of the same relation with a superlinear expression waits for them if its row exceeds half of the free
+  bytes ([HANG-44](hang-44-input-of-same-table.md)). So do views of other relations once overdrafts total a quarter of the pool.
+- A part of an input view is not divided to fit the available credit, so it waits like a large row, even if its rows are small.
+- Credit counts input, not what operators make of it: the decoded copy of the current batch, a join's
+  output, or a checkpoint's chunks. See [CRASH-50](crash-50-expanded-arrays.md).
