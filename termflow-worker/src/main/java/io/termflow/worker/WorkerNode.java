@@ -246,7 +246,7 @@ public final class WorkerNode {
         case RequestIndex(long viewId, List<SortKey> keys) ->
             CompletableFuture.completedFuture(new IndexStatus(tasks.requestIndex(viewId, keys)));
         case ReadChanges read -> results.readChanges(connection, read);
-        case ReadNextPage(long cursorId) -> results.readNextPage(connection, cursorId);
+        case ReadNextPage read -> results.readNextPage(connection, read);
         case GetTaskActivity query ->
             CompletableFuture.completedFuture(tasks.describeActivity(query.task()));
         case StatusMessage.ProfileTask query ->

@@ -190,7 +190,7 @@ public final class ChangeReader {
         : epoch.checkpoints().get(taskIndex).stateBytes();
   }
 
-  private final class PartRead {
+  private final class PartRead implements MemoryAccount {
     final CompletableFuture<List<Batch>> result = new CompletableFuture<>();
     private final int taskIndex;
     private final RowSlice slice;
@@ -219,11 +219,14 @@ public final class ChangeReader {
               : views.epochClient.findLiveWorker(step.to().owners().get(taskIndex));
       if (from != null && owner != null && !views.silentNodeIds.contains(owner.nodeId())) {
         Runnable readChanges =
-            () ->
-                requestPage(
-                    owner.nodeId(),
-                    views.connector.apply(owner),
-                    new ReadChanges(createRequest(from), createRequest(step.to())));
+            () -> {
+              long creditBytes = acquirePageCredit();
+              requestPage(
+                  owner.nodeId(),
+                  views.connector.apply(owner),
+                  new ReadChanges(
+                      createRequest(from, creditBytes), createRequest(step.to(), creditBytes)));
+            };
         if (hasLargeChanges || hasOversizedSlices || requiredBytes > 0) {
           runAfter(requestAdmission(), readChanges);
         } else {
@@ -264,32 +267,58 @@ public final class ChangeReader {
     }
 
     /** The reads of a part that has ended can still release their rows. */
-    private void reserveBytes(long byteCount) {
+    @Override
+    public void reserveBytes(long byteCount) {
       if (result.isDone()) {
         return;
       }
-      if (byteCount > 0
-          && receivedBytes + byteCount > 2 * memory.getMaxPartBytes()
-          && slice.hasWholeRuns()) {
-        isTooLarge = true;
-        hasOversizedSlices = true;
-        throw new TermflowException(SqlState.OUT_OF_MEMORY, "the part exceeds its size limit");
-      }
-      if (!memory.tryReserveBytes(byteCount)) {
-        isOverCredit = true;
-        // Doubling bounds the repeated reads of a part whose size is still unknown.
-        requiredBytes = 2 * (receivedBytes + byteCount);
-        throw new TermflowException(SqlState.OUT_OF_MEMORY, "the part exceeds its credit");
+      if (exceedsSizeLimit(byteCount) || !memory.tryReserveBytes(byteCount)) {
+        recordRefusedPage(byteCount);
+        throw new TermflowException(
+            SqlState.OUT_OF_MEMORY, "the part exceeds its size limit or its credit");
       }
       receivedBytes += byteCount;
     }
 
+    @Override
+    public long acquirePageCredit() {
+      return result.isDone() ? 0 : memory.acquirePageCredit();
+    }
+
+    @Override
+    public void recordRefusedPage(long byteCount) {
+      if (result.isDone()) {
+        return;
+      }
+      if (exceedsSizeLimit(byteCount)) {
+        isTooLarge = true;
+        hasOversizedSlices = true;
+      } else {
+        isOverCredit = true;
+        // Doubling bounds the repeated reads of a part whose size is still unknown.
+        requiredBytes = Math.max(requiredBytes, 2 * (receivedBytes + byteCount));
+      }
+    }
+
+    private boolean exceedsSizeLimit(long addedBytes) {
+      return addedBytes > 0
+          && receivedBytes + addedBytes > 2 * memory.getMaxPartBytes()
+          && slice.hasWholeRuns();
+    }
+
     private void failPart(TermflowException failure) {
-      if (isOverCredit && !isTooLarge) {
+      if (isTooLarge || isOverCredit) {
+        repeatPart();
+      } else {
+        result.completeExceptionally(failure);
+      }
+    }
+
+    /** Ends this read without rows. The next one has a smaller slice or a larger credit. */
+    private void repeatPart() {
+      if (!isTooLarge) {
         batches.clear();
         completePart();
-      } else if (!isTooLarge) {
-        result.completeExceptionally(failure);
       } else if (expectedBytes > memory.getMaxPartBytes() / MAX_EXPANSION_FACTOR) {
         divideSlice();
       } else if (!result.isDone()) {
@@ -312,8 +341,8 @@ public final class ChangeReader {
       reserveBytes(-receivedBytes);
     }
 
-    private ReadResult createRequest(CommittedEpoch epoch) {
-      return ViewReader.createRequest(describeRead(epoch), taskIndex);
+    private ReadResult createRequest(CommittedEpoch epoch, long creditBytes) {
+      return ViewReader.createRequest(describeRead(epoch), taskIndex, creditBytes);
     }
 
     private ViewReader.ViewRead describeRead(CommittedEpoch epoch) {
@@ -355,6 +384,11 @@ public final class ChangeReader {
     }
 
     private void handlePage(String nodeId, Connection connection, ResultPage page) {
+      if (page.requiredBytes() > 0) {
+        recordRefusedPage(page.requiredBytes());
+        repeatPart();
+        return;
+      }
       try {
         reserveBytes(page.batches().stream().mapToLong(Batch::estimateBytes).sum());
         batches.addAll(page.batches());
@@ -368,7 +402,7 @@ public final class ChangeReader {
       hasLargeChanges = true;
       CompletableFuture<?> admission = result.isDone() ? result : requestAdmission();
       if (admission.isDone() && !result.isDone()) {
-        requestPage(nodeId, connection, new ReadNextPage(page.cursorId()));
+        requestPage(nodeId, connection, new ReadNextPage(page.cursorId(), acquirePageCredit()));
       } else {
         // A part that waits keeps neither rows nor a cursor.
         connection.send(new CloseCursor(page.cursorId()));
@@ -395,7 +429,7 @@ public final class ChangeReader {
       if (epoch == null || taskIndex >= getTaskCount(epoch)) {
         return CompletableFuture.completedFuture(List.of());
       }
-      CompletableFuture<List<Batch>> rows = views.readView(describeRead(epoch), this::reserveBytes);
+      CompletableFuture<List<Batch>> rows = views.readView(describeRead(epoch), this);
       views.loop.observe(rows, _ -> {}, this::failPart);
       views.loop.observe(result, _ -> rows.cancel(false), rows::completeExceptionally);
       return rows;

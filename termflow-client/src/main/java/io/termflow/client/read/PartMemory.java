@@ -19,6 +19,11 @@ public interface PartMemory {
    */
   boolean tryReserveBytes(long byteCount);
 
+  /** Returns the size that the next page of the current part may have. It never waits. */
+  default long acquirePageCredit() {
+    return Long.MAX_VALUE;
+  }
+
   /** Returns a memory that charges {@code account}, and neither delays nor divides a part. */
   static PartMemory fromAccount(MemoryAccount account) {
     return new PartMemory() {

@@ -6,10 +6,16 @@ import java.util.concurrent.CompletableFuture;
 
 /** The credit for the part of an input view that a task is reading. */
 final class PartCredit implements PartMemory {
+  /** Twice the usual size of a page. */
+  private static final long MAX_PAGE_CREDIT_BYTES = 4 << 20;
+
   private final CreditPool.Account account;
   private final long maxPartBytes;
   private long grantedBytes;
   private long receivedBytes;
+
+  /** The size of the recent parts, which predicts that of the next. */
+  private long recentPartBytes;
 
   PartCredit(CreditPool.Account account, long maxPartBytes) {
     this.account = account;
@@ -49,11 +55,25 @@ final class PartCredit implements PartMemory {
     return true;
   }
 
+  @Override
+  public long acquirePageCredit() {
+    long pageBytes =
+        Math.clamp(
+            2 * Math.max(receivedBytes, recentPartBytes),
+            CreditPool.EXCLUSIVE_BYTES,
+            MAX_PAGE_CREDIT_BYTES);
+    if (receivedBytes + pageBytes > grantedBytes) {
+      grantedBytes += account.acquireAvailableBytes(receivedBytes + pageBytes - grantedBytes);
+    }
+    return grantedBytes - receivedBytes;
+  }
+
   /** Ends the part. The account keeps {@code retainedBytes}, which the caller must release. */
   void finishPart(long retainedBytes) {
     account.setHeldBytes(account.getHeldBytes() - grantedBytes + retainedBytes);
     grantedBytes = 0;
     receivedBytes = 0;
+    recentPartBytes = Math.max(recentPartBytes / 2, retainedBytes);
   }
 
   private boolean tryGrowCredit(long byteCount) {
