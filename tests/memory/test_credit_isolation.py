@@ -25,7 +25,16 @@ SLOW_QUERIES = {
             "SELECT body ~ '^pallet' FROM reports WHERE id = 2",
             True,
             id="regex-same-table",
-            marks=pytest.mark.open_bug("HANG-44"),
+        ),
+        pytest.param(
+            "regex",
+            "SELECT body ~ '^pallet' FROM reports WHERE id = 1",
+            True,
+            id="regex-same-row",
+            marks=[
+                pytest.mark.open_bug("HANG-300"),
+                pytest.mark.on_request("the light view can get its credit before the slow views"),
+            ],
         ),
     ],
 )

@@ -218,6 +218,11 @@ final class OperatorProgram implements TaskProgram {
   }
 
   @Override
+  public long getMaxDeltaValueBytes() {
+    return phase == Phase.CHECKPOINTING ? state.getMaxDeltaValueBytes() : 0;
+  }
+
+  @Override
   public @Nullable StateDelta pollPartialDelta() {
     return state.pollPartialDelta();
   }

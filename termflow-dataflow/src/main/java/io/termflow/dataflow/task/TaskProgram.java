@@ -106,6 +106,12 @@ public interface TaskProgram {
   boolean isEpochComplete();
 
   /**
+   * Returns an upper bound for the size of one value in the delta that the next steps encode, or 0
+   * if they encode none.
+   */
+  long getMaxDeltaValueBytes();
+
+  /**
    * Returns the next 2 MiB or so of the running epoch's delta, or null if less is ready. Calling it
    * after each step keeps a large delta from accumulating in memory.
    */

@@ -70,7 +70,7 @@ public final class TaskChannels implements TaskProgram.ExchangeOutput {
                     stage -> {
                       CreditPool.Account account =
                           credits.openAccount(stage, limits.exclusiveCost());
-                      account.setRelationIds(relationIds);
+                      account.setOrigin(new CreditPool.Origin(relationIds));
                       return account;
                     })
                 .toList();

@@ -11,8 +11,8 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * The byte credits for the data that a worker's tasks receive. An input acquires credit before its
- * sender sends, and releases it when the operators have consumed the data.
+ * The byte credits for the data that a worker's tasks receive and send. An input acquires credit
+ * before its sender sends, and releases it when the operators have consumed the data.
  *
  * <p>Credit has three sources:
  *
@@ -22,8 +22,8 @@ import java.util.Set;
  *   <li>An account borrows at most a fixed share of the pool's free bytes, so some remain free.
  *   <li>Indivisible input that exceeds its share waits for an overdraft. A {@link Stage} without a
  *       holder always grants one, and a holder waits only for later stages, so waits form no cycle,
- *       even across workers. {@code model/credits.pml} checks that. Input of other relations than
- *       those of the stage's holders gets one too, while the total of all overdrafts is small.
+ *       even across workers. {@code model/credits.pml} checks that. Input of another {@link Origin}
+ *       than those of the stage's holders gets one too, while the total of all overdrafts is small.
  * </ol>
  */
 public final class CreditPool {
@@ -41,11 +41,21 @@ public final class CreditPool {
   /**
    * The inputs that queue for the same overdrafts.
    *
-   * @param index 0 for tables and input views, and {@code e + 1} for exchange {@code e}; rows move
-   *     only to higher indexes
+   * @param index 0 for tables and input views, and {@code e + 1} for exchange {@code e}, and the
+   *     maximum for checkpoints; rows move only to higher indexes
    * @param isSuperlinear whether the task can evaluate one row for an unbounded time
    */
   public record Stage(int index, boolean isSuperlinear) {}
+
+  /**
+   * Where indivisible input comes from. Many views receive the same large row, and together get one
+   * overdraft per stage. {@code partition} and {@code offset} are -1 except for a table's row.
+   */
+  public record Origin(Set<Long> relationIds, int partition, long offset) {
+    public Origin(Set<Long> relationIds) {
+      this(relationIds, -1, -1);
+    }
+  }
 
   private record Request(long byteCount, Runnable onGranted) {}
 
@@ -94,7 +104,7 @@ public final class CreditPool {
   public final class Account {
     private final Stage stage;
     private final long exclusiveBytes;
-    private Set<Long> relationIds = Set.of();
+    private Origin origin = new Origin(Set.of());
     private long heldBytes;
     private boolean hasOverdraft;
     private boolean isClosed;
@@ -104,9 +114,8 @@ public final class CreditPool {
       this.exclusiveBytes = exclusiveBytes;
     }
 
-    /** Sets the relations from which the account's indivisible input comes. */
-    public void setRelationIds(Set<Long> relationIds) {
-      this.relationIds = relationIds;
+    public void setOrigin(Origin origin) {
+      this.origin = origin;
     }
 
     public long getHeldBytes() {
@@ -205,20 +214,21 @@ public final class CreditPool {
       return true;
     }
 
-    /** All views of a relation receive its large row, so they count as one holder of a stage. */
+    /** Further rows of one relation leave half of {@code maxOverdrawnBytes} to other relations. */
     private boolean canOverdraw() {
-      boolean isStageOverdrawn = false;
+      long limitBytes = Long.MAX_VALUE;
       long overdrawnBytes = 0;
       for (Account holder : overdrawnAccounts) {
         if (holder.stage.equals(stage)) {
-          if (holder.relationIds.equals(relationIds)) {
+          if (holder.origin.equals(origin)) {
             return false;
           }
-          isStageOverdrawn = true;
+          boolean hasSameRelations = holder.origin.relationIds().equals(origin.relationIds());
+          limitBytes = Math.min(limitBytes, maxOverdrawnBytes / (hasSameRelations ? 2 : 1));
         }
         overdrawnBytes += holder.heldBytes;
       }
-      return !isStageOverdrawn || overdrawnBytes < maxOverdrawnBytes;
+      return overdrawnBytes < limitBytes;
     }
 
     /** The holder of an overdraft borrows nothing, so that it must release the overdraft. */

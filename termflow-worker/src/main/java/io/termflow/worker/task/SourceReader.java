@@ -418,11 +418,11 @@ final class SourceReader {
   /** Sends the fetch unless it must wait for the release of this task's earlier input. */
   private void acquireCredit(List<Read> reads) {
     long minReadBytes = 1;
-    long tableId = reads.getFirst().partition().tableId;
+    Partition widest = reads.getFirst().partition();
     for (Read read : reads) {
       if (read.partition().requiredBytes > minReadBytes) {
         minReadBytes = read.partition().requiredBytes;
-        tableId = read.partition().tableId;
+        widest = read.partition();
       }
     }
     long requiredBytes = minReadBytes;
@@ -440,7 +440,7 @@ final class SourceReader {
     account.releaseBytes(creditBytes);
     if (isEmpty) {
       isFetching = true;
-      account.setRelationIds(Set.of(tableId));
+      account.setOrigin(new CreditPool.Origin(Set.of(widest.tableId), widest.index, widest.offset));
       account.acquireBytes(requiredBytes, () -> sendFetch(reads, requiredBytes, requiredBytes));
     }
   }

@@ -60,6 +60,7 @@ final class Task implements Scheduler.Job {
   private final EpochRowLimit rowLimit = new EpochRowLimit();
   private final ViewSourceReader viewSources;
   private final CheckpointWriter checkpoints;
+  private final CheckpointCredit checkpointCredit;
   private final StateRestorer restorer;
   private final Deque<Barrier> openBarriers = new ArrayDeque<>();
   private final Queue<Barrier> waitingBarriers = new ArrayDeque<>();
@@ -134,6 +135,12 @@ final class Task implements Scheduler.Job {
                     new TermflowException(
                         error.getSqlState(), "cannot write a checkpoint: " + error.getMessage()),
                     null));
+    checkpointCredit =
+        new CheckpointCredit(
+            services.memory().getCredits(),
+            services.memory().getMaxUploadBytes(),
+            relationIds,
+            wake);
     restorer =
         new StateRestorer(
             services,
@@ -201,6 +208,7 @@ final class Task implements Scheduler.Job {
         || sources.isFetching()
         || viewSources.isFetching()
         || channels.isAwaitingCredit()
+        || checkpointCredit.isWaiting()
         || checkpoints.isWriting();
   }
 
@@ -215,7 +223,7 @@ final class Task implements Scheduler.Job {
       phase = TaskPhase.STOPPED;
     } else if (!restorer.isFinished()) {
       phase = TaskPhase.RESTORING;
-    } else if (checkpoints.isWriting()) {
+    } else if (checkpoints.isWriting() || checkpointCredit.isWaiting()) {
       phase = TaskPhase.WRITING_CHECKPOINT;
     } else if (runningBarrier == null) {
       phase = TaskPhase.IDLE;
@@ -418,6 +426,7 @@ final class Task implements Scheduler.Job {
     sources.close();
     viewSources.close();
     checkpoints.cancel();
+    checkpointCredit.close();
   }
 
   private boolean advanceTask() {
@@ -450,14 +459,11 @@ final class Task implements Scheduler.Job {
           null);
       return false;
     }
-    if (checkpoints.countPendingBytes() > services.memory().getMaxUploadBytes()) {
+    if (!checkpointCredit.admitStep(program.getMaxDeltaValueBytes())) {
       return false;
     }
-    StateDelta partialDelta = program.pollPartialDelta();
-    if (partialDelta != null) {
-      checkpoints.writeDelta(partialDelta, 0, _ -> services.scheduler().wakeJob(this));
-    }
     if (program.runStep()) {
+      writePartialDelta(program);
       return true;
     }
     if (!evaluator.isEvaluating() && channels.releaseConsumedInput()) {
@@ -467,6 +473,20 @@ final class Task implements Scheduler.Job {
         || viewSources.feedProgram(program)
         || sources.feedProgram(program, viewSources.isFinished())
         || program.isEpochComplete();
+  }
+
+  private void writePartialDelta(TaskProgram program) {
+    StateDelta delta = program.pollPartialDelta();
+    if (delta != null) {
+      checkpoints.writeDelta(
+          delta,
+          0,
+          _ -> {
+            checkpointCredit.setUploadBytes(checkpoints.countPendingBytes());
+            services.scheduler().wakeJob(this);
+          });
+      checkpointCredit.setUploadBytes(checkpoints.countPendingBytes());
+    }
   }
 
   private void releaseSourceInput() {
@@ -545,6 +565,7 @@ final class Task implements Scheduler.Job {
         delta,
         measureCheckpointBytes(program),
         checkpoint -> {
+          checkpointCredit.setUploadBytes(checkpoints.countPendingBytes());
           long deltaBytes = checkpoints.takeDurableBytes();
           Acknowledge acknowledgement =
               new Acknowledge(
@@ -576,5 +597,6 @@ final class Task implements Scheduler.Job {
             services.scheduler().wakeJob(this);
           }
         });
+    checkpointCredit.finishDelta(checkpoints.countPendingBytes());
   }
 }

@@ -83,7 +83,7 @@ final class ViewSourceReader {
             .memory()
             .getCredits()
             .openAccount(new CreditPool.Stage(0, isSuperlinear), CreditPool.EXCLUSIVE_BYTES);
-    account.setRelationIds(relationIds);
+    account.setOrigin(new CreditPool.Origin(relationIds));
     partCredit = new PartCredit(account, services.memory().getMaxPartBytes());
     netInput = new NetInput(services.memory().getBufferPool()::createSpace);
     this.services = services;

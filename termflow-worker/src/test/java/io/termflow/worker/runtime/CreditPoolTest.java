@@ -9,6 +9,7 @@ import io.termflow.core.budget.Budget;
 import io.termflow.protocol.model.Role;
 import io.termflow.simulation.SimulatedCluster;
 import io.termflow.worker.runtime.CreditPool.Account;
+import io.termflow.worker.runtime.CreditPool.Origin;
 import io.termflow.worker.runtime.CreditPool.Stage;
 import java.util.ArrayList;
 import java.util.List;
@@ -91,7 +92,7 @@ class CreditPoolTest {
     List<Account> accounts = new ArrayList<>();
     for (long relationId : new long[] {1, 1, 2, 2, 3, 4}) {
       Account account = pool.openAccount(SOURCES, EXCLUSIVE_BYTES);
-      account.setRelationIds(Set.of(relationId));
+      account.setOrigin(new Origin(Set.of(relationId)));
       account.acquireBytes(CAPACITY_BYTES / 10, () -> grantedNames.add("table " + relationId));
       accounts.add(account);
     }
@@ -100,6 +101,17 @@ class CreditPoolTest {
     accounts.get(4).close();
     cluster.runFor(1);
     assertEquals(List.of("table 1", "table 2", "table 3", "exchange", "table 4"), grantedNames);
+  }
+
+  @Test
+  void rowsOfOneTableGetOneOverdraftEachAndLeaveSomeToOtherTables() {
+    budget.createReservation("tasks").setReservedBytes(budget.getCapacityBytes());
+    for (long[] row : new long[][] {{1, 10}, {1, 10}, {1, 11}, {1, 12}, {2, 10}}) {
+      Account account = pool.openAccount(SOURCES, EXCLUSIVE_BYTES);
+      account.setOrigin(new Origin(Set.of(row[0]), 0, row[1]));
+      account.acquireBytes(CAPACITY_BYTES / 10, () -> grantedNames.add(row[0] + "@" + row[1]));
+    }
+    assertEquals(List.of("1@10", "1@11", "2@10"), grantedNames);
   }
 
   @Test
