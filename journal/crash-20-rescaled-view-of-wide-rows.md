@@ -16,6 +16,6 @@ found too large. Many more dependents or wider rows can still exhaust the heap.
 
 **Its cost.** A worker reads at most two such parts at once. The script's `FLUSH` took 16 to 29 s on a busy machine. `RowSlice`, which is sent but not stored, has a new field.
 
-**Fix.** [Byte credits](byte-credits.md). A part keeps no page that exceeds its credit, and it holds that credit until the operators have consumed it.
+**Fix.** [Byte credits](byte-credits.md). Each request for a page carries a credit, which the owner never exceeds. A part holds its credit until the operators have consumed it.
 
-**Tests.** `WideRowChangesTest` and `reproductions/guards/rescaled_view_of_wide_rows_ends_workers.py`.
+**Tests.** `WideRowChangesTest`, `tests/memory/test_input_credits.py` and `reproductions/guards/rescaled_view_of_wide_rows_ends_workers.py`.

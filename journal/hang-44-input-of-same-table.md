@@ -17,8 +17,7 @@ or one input of any size, whatever the other tasks retain. A wrong estimate can 
 **Second fix.** A view with one of those calls still waited, even if its own call was fast. [Byte credits](byte-credits.md) replaced the limit and its
 reserves. Any view gets a row that fits half of the pool's free bytes, and linear tasks have an overdraft of their own.
 
-**Limits.** By the pool's rules, about 30 slow views on a value of 3 MB fill the pool of a 256 MB worker. A view that has one of those calls itself then waits
-for a similar value of the same table. Other tables wait only once the overdrafts total a quarter of the pool. A task with a long evaluation would have to release its input and repeat its epoch, which was not attempted.
+Once the pool is exhausted, each row of a table has its own overdraft. A wait for the very row that the slow views hold is [HANG-300](hang-300-credit-of-slow-views.md).
 
 **Tests.** `slow_views_block_input_of_same_table.py` and `slow_patterns_block_input_of_fast_pattern.py` in `reproductions/guards`.
-`tests/memory/test_credit_isolation.py` has the open case.
+`tests/memory/test_credit_isolation.py` has more slow views than the pool admits.

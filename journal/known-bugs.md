@@ -175,13 +175,13 @@ the [known issues](../docs/known-issues.md) say what remains.
 | CRASH-17 | Fixed | [wide rows of an input view exhausted the heaps of workers](crash-17-wide-rows-of-input-view.md) |
 | CRASH-18 | Fixed | [the segment trees of many window views exhausted a worker's heap](crash-18-segment-trees.md) |
 | CRASH-19 | Fixed | [one write of large rows under many views ended a worker](crash-19-unreserved-responses.md) |
-| CRASH-20 | **Open** | [rescaling a view with very wide rows ends the workers of its dependents](crash-20-rescaled-view-of-wide-rows.md) |
-| CRASH-21 | **Open** | [restarts under 60 views of large rows end another worker](crash-21-restarts-under-large-rows.md) |
+| CRASH-20 | Fixed | [rescaling a view with very wide rows ends the workers of its dependents](crash-20-rescaled-view-of-wide-rows.md) |
+| CRASH-21 | Fixed | [restarts under 60 views of large rows end another worker](crash-21-restarts-under-large-rows.md) |
 | CRASH-22 | Fixed | [reading `termflow.kafka_errors` ended the frontend](crash-22-kafka-errors-exhaust-heap.md) |
 | CRASH-23 | Fixed | [decoded Kafka records ended the frontend](crash-23-decoded-kafka-records.md) |
 | CRASH-24 | Fixed | [the cached results of expensive calls exhausted a worker's heap](crash-24-cached-call-results.md) |
 | CRASH-25 | Fixed | [canceled dry runs ended the frontend](crash-25-canceled-dry-runs.md) |
-| CRASH-26 | **Open** | [one large `INSERT` ends small workers with many join views](crash-26-unreserved-channel-data.md) |
+| CRASH-26 | Fixed | [one large `INSERT` ends small workers with many join views](crash-26-unreserved-channel-data.md) |
 | CRASH-27 | Fixed | [a log server of a previous cluster stops the only coordinator of a new one](crash-27-leftover-log-server.md) |
 | CRASH-50 | **Open** | [views that split one large text end a small worker](crash-50-expanded-arrays.md) |
 
@@ -232,7 +232,7 @@ the [known issues](../docs/known-issues.md) say what remains.
 | HANG-41 | Fixed | [large write records left a moved partition sealed](hang-41-large-write-records-block-move.md) |
 | HANG-42 | Fixed | [a suspended dependent kept a view unreadable after an upgrade](hang-42-suspended-dependent-blocks-repair.md) |
 | HANG-43 | Fixed | [a firewall at a log leader stops all writes](hang-43-log-leader-behind-firewall.md) |
-| HANG-44 | **Open** | [slow views block similar input of a fast view](hang-44-input-of-same-table.md) |
+| HANG-44 | Fixed | [slow views block similar input of a fast view](hang-44-input-of-same-table.md) |
 | HANG-45 | Fixed | [slow views blocked the input of an unrelated view](hang-45-input-of-unrelated-views.md) |
 | HANG-46 | Fixed | [a view on a table and a view stopped committing after large input](hang-46-shared-input-account.md) |
 | HANG-47 | Fixed | [a request for the leadership did not reach a log follower](hang-47-leadership-request-is-lost.md) |
@@ -248,6 +248,7 @@ the [known issues](../docs/known-issues.md) say what remains.
 | HANG-57 | Fixed | [a coordinator's copy from before `add-coordinators` hides the other coordinators](hang-57-copy-from-before-growth.md) |
 | HANG-58 | Fixed | [an Avro reader of two schemas never advanced while one of two registry instances was frozen](hang-58-two-schemas-behind-round-robin.md) |
 | HANG-59 | Fixed | [an Avro reader of two schemas never advanced while every second registry request failed](hang-59-registry-bad-gateway.md) |
+| HANG-300 | **Open** | [slow views keep the credit that a fast view needs for a large row](hang-300-credit-of-slow-views.md) |
 
 ## Other promises
 
@@ -302,12 +303,12 @@ the [known issues](../docs/known-issues.md) say what remains.
 | PROMISE-44 | Fixed | [a short partition between the coordinators and all workers reset views](promise-44-short-outage-of-all-workers.md) |
 | PROMISE-45 | Fixed | [a script with FLUSH ignores a cancel request during its check](promise-45-speculation-ignores-cancel.md) |
 | PROMISE-46 | **Open** | [a firewall at both leaders delays views by over 2 s](promise-46-firewall-at-both-leaders.md) |
-| PROMISE-47 | **Open** | [a large write waits behind the slow views of another table](promise-47-large-responses-share-a-queue.md) |
+| PROMISE-47 | Fixed | [a large write waits behind the slow views of another table](promise-47-large-responses-share-a-queue.md) |
 | PROMISE-48 | Fixed | [the abandoned replacement of a dropped view prevented the drop of its input](promise-48-orphaned-replacement-blocks-drop.md) |
 | PROMISE-49 | Fixed | [a replacement failed on a row that its view skips](promise-49-replacement-ignores-skip-policy.md) |
 | PROMISE-50 | Fixed | [views on a table with added partitions reset after an outage](promise-50-added-partitions-reset-views.md) |
 | PROMISE-51 | Fixed | [some views of `6d0b823e` could not be bound after the upgrade](promise-51-second-release-views-cannot-be-bound.md) |
-| PROMISE-52 | **Open** | [slow views that hold the fetch limit delay the views of another table](promise-52-slow-views-hold-fetch-limit.md) |
+| PROMISE-52 | Fixed | [slow views that hold the fetch limit delay the views of another table](promise-52-slow-views-hold-fetch-limit.md) |
 | PROMISE-60 | **Open** | [a new view fails only after its batch's writes are stored (open)](promise-60-view-on-pending-writes.md) |
 | PROMISE-61 | **Open** | [a flushed row fails an earlier replacement of its batch (open)](promise-61-flushed-row-fails-replacement.md) |
 | PROMISE-62 | **Open** | [an early publication reports 40003, and renames what it drops](loss-60-drop-before-fenced-read.md) |
