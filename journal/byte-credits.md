@@ -26,9 +26,12 @@ task's program has no step left, no evaluation in progress, and no blocked excha
 - **A channel** asks for a window with a `ChannelDemand`, which is queued with its data. The window ends
   at the epoch's barrier, because granted credit cannot be revoked. An exchange that exceeds its
   exclusive credit therefore pays one round trip per epoch. The sender is charged for what it keeps.
-- **An input view** is read in parts, each within a credit. `ReadResult` does not carry that credit.
-  Pages have at most 2 MiB and one batch, and the reader drops a page that exceeds its credit on arrival
-  and reads the part again with a larger one.
+- **An input view** is read in parts. `ReadResult` and `ReadNextPage` carry the rest of the part's credit, and the owner ends a page
+  at half of it. If a batch exceeds it, the owner returns only the size and closes the cursor, and the reader repeats the part with
+  twice that credit. Keeping the batch for the next request was rejected: 40 dependents would make the owner hold 40 copies of a large row.
+  The first credit is twice the size of the recent parts, so a steady stream repeats nothing.
+- **A checkpoint** takes credit for the largest value in the task's state before it encodes a delta, and its uploads are charged until
+  they are durable (`CheckpointCredit`). A task whose uploads exceed its share waits for them, and for nothing else.
 
 ## The deadlock on a large row
 
@@ -57,13 +60,29 @@ pattern on another table never got its large row ([HANG-45](hang-45-input-of-unr
 | Limit a relation's share of the pool | Views of the same table wait sooner, and a row above half of the remainder still waits |
 | One overdraft per stage and relation | The excess grows with the number of tables |
 | The same, while all overdrafts total under a quarter of the pool (chosen) | The excess grows by at most that quarter and one row |
+| One per row of a table too, while all total under an eighth (chosen) | A fast view of the same table gets another row ([HANG-44](hang-44-input-of-same-table.md)). With the quarter as its limit, one table could use up the other relations' overdrafts |
 
 A stage without a holder still always grants, so the model's argument holds; it does not model the further
-holders. A fetch counts for the table of its large row. Input views and exchanges count for the set of the plan's sources.
+holders. Nor does it model checkpoints, which are a last stage whose holders wait for no credit.
+A fetch counts for its large row. Input views, exchanges and checkpoints count for the set of the plan's sources.
+
+## Why the first version was not merged
+
+The commits `d1fd67db` to `060a0c13` had the design without credit for pages and checkpoints. Its findings were examined on workers of 256 MB with 50 views
+and rows of 3 MB, in single runs on a saturated machine.
+
+| Finding | Result |
+|---|---|
+| Join views still ended the worker | Their checkpoints. Input credit had returned before the tasks encoded their deltas, one step each in turn, and each kept the section's buffer, its chunk and its upload. Arrays of bytes peaked at 153 MB. The first guess, the join's output, was not in the heap dumps |
+| A light view waited 8.8 s beside stalled joins, against 1.3 s | Not reproduced as a difference. With the value carried through two joins, it waited 6.8 s and then over 20 s with credits, and 9.8 s and over 20 s without. Its task reported no wait for input, so the probable cause is long steps ([HANG-15](hang-15-large-rows-and-sorted-reads.md)) |
+| A slow view blocked a fast one of the same table | Fixed for another row. The rest is [HANG-300](hang-300-credit-of-slow-views.md) |
+| `ReadResult` carried no credit | It does now |
+
+The planned size of a delta was rejected as its credit: it is extrapolated from earlier sections, so it misses the first large row.
 
 ## Measurements
 
-Single runs of `termflow-bench --scenario catch-up` with 30 views and 3 workers, on four cores that other
+Of the first version, single runs of `termflow-bench --scenario catch-up` with 30 views and 3 workers, on four cores that other
 work also used. All but the last precede the rate limit of `FetchSize`.
 
 | Load | Code | Workers' cores | Staleness, p50 and p99 | Catch-up, median view |
@@ -82,9 +101,9 @@ In that run the heap was 40% full, and a worker's loop got 5% of a core on the o
 
 ## Limits
 
-- Credit cannot be taken back from a running evaluation. Once long evaluations on large rows hold the
-  pool, another view of the same relation with a superlinear expression waits for them if its row exceeds half of the free
-  bytes ([HANG-44](hang-44-input-of-same-table.md)). So do views of other relations once overdrafts total a quarter of the pool.
+- Credit cannot be taken back from a running evaluation or a stalled join: [HANG-300](hang-300-credit-of-slow-views.md).
 - A part of an input view is not divided to fit the available credit, so it waits like a large row, even if its rows are small.
-- Credit counts input, not what operators make of it: the decoded copy of the current batch, a join's
-  output, or a checkpoint's chunks. See [CRASH-50](crash-50-expanded-arrays.md).
+- Credit counts input, not what operators make of it: the decoded copy of the current batch, or a join's
+  output. See [CRASH-50](crash-50-expanded-arrays.md).
+- A task whose state once had a large value takes credit for it in every checkpoint. A row that is wide only through many columns is charged after its encoding.
+- The two epochs of a part, and hedged attempts, are requested with the same remaining credit. A page that then does not fit is dropped on arrival.
