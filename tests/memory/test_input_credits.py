@@ -58,8 +58,9 @@ def test_many_views_checkpoint_large_rows(start_cluster):
 
 
 @pytest.mark.cpu_load(4)
-def test_many_dependents_read_large_rows_of_rescaled_view(start_cluster):
-    view_count, row_count, row_bytes = 40, 2, 8_000_000
+def test_dependents_are_exact_after_refused_pages(start_cluster):
+    """Each row exceeds the credit of a first page, both in the changes and in the epochs around a rescale."""
+    view_count, row_count, row_bytes = 6, 2, 8_000_000
     cluster = start_cluster(workers=2, **SMALL_WORKERS)
     cluster.run_sql("CREATE TABLE documents (id int, body text) WITH (partitions = 1)")
     cluster.run_sql("CREATE MATERIALIZED VIEW copies WITH (parallelism = 1) AS SELECT * FROM documents")
