@@ -14,4 +14,4 @@ By the pool's rules, the same holds for other large rows of that table once over
 | Reset the task that has held credit longest, and admit it again only to a part of the pool | The view loses its epoch, and the knowledge that it is slow must follow it to any worker |
 | Share one copy of a row among the tasks | All views would be admitted, and the values that they derive from it have no credit ([CRASH-11](crash-11-queued-evaluations.md)) |
 
-**Test.** The case `regex-same-row` in `tests/memory/test_credit_isolation.py`.
+**Test.** `test_slow_views_do_not_block_light_view_of_same_row` in `tests/memory/test_credit_isolation.py`.

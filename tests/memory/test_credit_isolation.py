@@ -26,16 +26,6 @@ SLOW_QUERIES = {
             True,
             id="regex-same-table",
         ),
-        pytest.param(
-            "regex",
-            "SELECT body ~ '^pallet' FROM reports WHERE id = 1",
-            True,
-            id="regex-same-row",
-            marks=[
-                pytest.mark.open_bug("HANG-300"),
-                pytest.mark.on_request("the light view can get its credit before the slow views"),
-            ],
-        ),
     ],
 )
 def test_slow_views_do_not_block_large_row_of_light_view(start_cluster, slow_kind, light_query, expected_value):
@@ -86,3 +76,18 @@ def test_slow_views_do_not_block_dependent_of_other_view(start_cluster, slow_rel
     is_current = wait_until(lambda: cluster.try_sql("TABLE light", 5) == [(40000,)], 25)
     cluster.kill_nodes(*cluster.list_nodes())
     assert is_current
+
+
+@pytest.mark.open_bug("HANG-300")
+@pytest.mark.on_request("the slow views must acquire their credit within a fixed time")
+def test_slow_views_do_not_block_light_view_of_same_row(start_cluster):
+    cluster = start_cluster(workers=1, **SMALL_WORKERS)
+    cluster.run_sql("CREATE TABLE reports (body text) WITH (partitions = 1)")
+    for index in range(VIEW_COUNT):
+        cluster.run_sql(f"CREATE MATERIALIZED VIEW slow_{index} AS {SLOW_QUERIES['regex'].format(index=index)}")
+    cluster.run_sql("INSERT INTO reports VALUES (repeat('pallet ok1', 300000))")
+    time.sleep(8)
+    cluster.try_sql("CREATE MATERIALIZED VIEW light AS SELECT body ~ '^pallet' FROM reports", 20)
+    rows = cluster.try_sql("TABLE light", 5)
+    cluster.kill_nodes(*cluster.list_nodes())
+    assert rows == [(True,)]
