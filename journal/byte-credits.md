@@ -73,7 +73,7 @@ and rows of 3 MB, in single runs on a saturated machine.
 
 | Finding | Result |
 |---|---|
-| Join views still ended the worker | Their checkpoints. Input credit had returned before the tasks encoded their deltas, one step each in turn, and each kept the section's buffer, its chunk and its upload. Arrays of bytes peaked at 153 MB. The first guess, the join's output, was not in the heap dumps |
+| Join views still ended the worker | Their checkpoints. Input credit had returned before the tasks encoded their deltas, one step each in turn, and each kept the section's buffer, its chunk and its upload. Arrays of bytes reached 153 MB, and the largest in a later heap dump belonged to `CheckpointChain`. With 50 views and two rows of 4 MB, the worker ended without `CheckpointCredit` and the earlier release of that buffer, and needs 18 s with them. The two changes were not measured apart. Three probes of stalled joins, the first guess, ended no worker |
 | A light view waited 8.8 s beside stalled joins, against 1.3 s | Not reproduced as a difference. With the value carried through two joins, it waited 6.8 s and then over 20 s with credits, and 9.8 s and over 20 s without. Its task reported no wait for input, so the probable cause is long steps ([HANG-15](hang-15-large-rows-and-sorted-reads.md)) |
 | A slow view blocked a fast one of the same table | Fixed for another row. The rest is [HANG-300](hang-300-credit-of-slow-views.md) |
 | `ReadResult` carried no credit | It does now |
@@ -107,3 +107,30 @@ In that run the heap was 40% full, and a worker's loop got 5% of a core on the o
   output. See [CRASH-50](crash-50-expanded-arrays.md).
 - A task whose state once had a large value takes credit for it in every checkpoint. A row that is wide only through many columns is charged after its encoding.
 - The two epochs of a part, and hedged attempts, are requested with the same remaining credit. A page that then does not fit is dropped on arrival.
+
+## Tests that ran
+
+Each ran once, on four cores of a machine with a load of 40 to 200, and with the present worker code.
+
+| Tests | Result |
+|---|---|
+| Unchanged but for their line `Expected failure`: `rescaled_view_of_wide_rows_ends_workers` (CRASH-20), `restarts_under_large_rows_end_worker` (CRASH-21), `join_channels_exhaust_worker_heap` (CRASH-26), `slow_patterns_block_input_of_fast_pattern` (HANG-44), `large_responses_delay_other_table` (PROMISE-47), `slow_views_limit_fetches_of_other_table` (PROMISE-52) | Pass |
+| In `guards`: `cached_call_results_end_worker`, `costly_backlog_after_cheap_rows_commits_nothing`, `lagging_dependent_repeats_unchanged_rows`, `large_rows_of_many_views_end_worker`, `long_calls_on_large_values_are_not_preempted`, `slow_calls_on_stored_value_end_worker`, `slow_calls_on_view_value_end_worker`, `slow_view_blocks_input_of_other_view`, `slow_views_block_input_of_same_table`, `table_and_view_inputs_share_one_waiter`, `time_slices_exhaust_worker_heap` | Pass |
+| In `recovery`: `dependents_are_exact_with_divided_parts`, `dimension_update_exhausts_heap`, `join_of_wide_rows_ends_workers`, `wide_rows_of_input_view_exhaust_heap`, `window_of_wide_rows_exhausts_heap` | Pass |
+| `guards/overloaded_dependent_commits_nothing`, and the test of HANG-300 | Fail as expected |
+| The other tests of `test_input_credits.py` and `test_credit_isolation.py` | Pass |
+| JUnit: the worker, the protocol, `dataflow.state`, `dataflow.task`, all of `testkit.simulation`, and the tests of scans, host caches, view reads, stored schemas and module dependencies | Pass |
+| `termflow-bench` with 30 views of parallelism 2 | 60 answers, none wrong. The cluster got 0.84 cores, so its times mean nothing |
+
+`ResponseAdmissionTest`, `ViewInputMemoryTest` and `FetchMemoryTest` are deleted with their classes. The tests of the pool, the channels and the fetches replace them.
+
+## Unfinished or untested
+
+- **Speed.** The present code has no valid benchmark, and the p99 of 3.5 s above is still unexplained. Compare the full load, a catch-up and dependent views
+  with the code before credits. The suspects are the round trip of a `ChannelDemand` in each epoch, and the repeated parts of input views.
+- The other scripts, the fault tests on real processes and `model/check credits` did not run. The model is unchanged since it last passed.
+- No test fails without the credit of pages for a certain reason. With 40 dependents on rows of 8 MB and a rescale, the code without it exceeded a timeout of 90 s
+  on a busier machine, and ended no worker. With it, that test took 75 s; it now has 6 dependents.
+- The new end-to-end tests have not been repeated, and no independent tester has tried the overdrafts by relation and row, or the credit of pages and checkpoints.
+- A frozen holder keeps the credit of the checkpoints that wait for it. The effect on other views with large values was not measured.
+- HANG-300, HANG-14, HANG-15 and CRASH-50 are open.
