@@ -28,6 +28,7 @@ final class LoadMeter {
   private final double[] busyFractions;
   private final DemandMeter demand = new DemandMeter();
   private SteadyRowRate rowRate = new SteadyRowRate();
+  private BacklogHistory backlog = new BacklogHistory();
   private long lastCommitMicros;
   private double recentMaxBusyFraction;
   private final long startMillis;
@@ -61,6 +62,7 @@ final class LoadMeter {
     Arrays.setAll(next.busyFractions, taskIndex -> getBusyFraction(taskIndex, taskCount));
     next.pauseMillis = pauseMillis;
     next.rowRate = rowRate;
+    next.backlog = backlog;
     next.minRowLimit = rowRate.estimateMissedRows(getIdleMillis(nowMillis));
     return next;
   }
@@ -106,15 +108,25 @@ final class LoadMeter {
           weight
               * (acknowledgement.busyMicros() / 1000.0 / elapsedMillis - busyFractions[taskIndex]);
     }
+    List<PartitionRange> unreadRanges = epoch.listUnreadRanges();
     demand.recordEpoch(
         new DemandMeter.Epoch(
             Math.max(epoch.startMicros(), lastCommitMicros),
             epoch.acknowledgements().stream().mapToLong(Acknowledge::busyMicros).sum(),
             epoch.commit().offsets().stream().mapToLong(PartitionRange::endOffset).sum(),
-            epoch.acknowledgements().stream().mapToLong(Acknowledge::backlogRowCount).sum()));
+            unreadRanges.stream()
+                .mapToLong(range -> Math.max(0, range.endOffset() - range.startOffset()))
+                .sum()));
     lastCommitMicros = wallMicros;
     hasBacklog = epoch.hasBacklog();
-    if (!hasBacklog && epoch.plan().freshMicros() != EpochPlan.UNCHANGED) {
+    if (hasBacklog) {
+      freshMicros =
+          Math.max(
+              freshMicros,
+              backlog.recordEpoch(
+                  epoch.plan().freshMicros(), epoch.commit().offsets(), unreadRanges));
+    } else if (epoch.plan().freshMicros() != EpochPlan.UNCHANGED) {
+      backlog.clear();
       freshMicros = epoch.plan().freshMicros();
     }
   }

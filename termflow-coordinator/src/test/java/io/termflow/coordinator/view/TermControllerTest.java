@@ -72,7 +72,7 @@ class TermControllerTest {
             0,
             0,
             false,
-            0,
+            List.of(),
             FailureReport.EMPTY));
   }
 

@@ -228,7 +228,8 @@ public sealed interface TaskMessage extends Message {
    * @param diskIntervalMillis the time that those take at the view's share of a congested disk, or
    *     0
    * @param hasBacklog whether the task ended the epoch before the end of its input
-   * @param backlogRowCount the rows, before filters, that the task left unread in its partitions
+   * @param unreadRanges the input of the barrier that the task left unread. An end offset is -1 if
+   *     the task has not asked the log for it
    */
   record Acknowledge(
       TaskId task,
@@ -241,7 +242,7 @@ public sealed interface TaskMessage extends Message {
       long deltaBytes,
       long diskIntervalMillis,
       boolean hasBacklog,
-      long backlogRowCount,
+      List<PartitionRange> unreadRanges,
       FailureReport failures)
       implements TaskMessage {}
 

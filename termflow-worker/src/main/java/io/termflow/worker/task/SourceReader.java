@@ -284,21 +284,17 @@ final class SourceReader {
     return offsets;
   }
 
-  boolean hasBacklog() {
+  /** An end offset is -1 if the epoch has not fetched from that partition. */
+  List<PartitionRange> listUnreadRanges() {
+    List<PartitionRange> ranges = new ArrayList<>();
     for (Partition partition : partitions) {
       if (!partition.hasReachedTarget()) {
-        return true;
+        ranges.add(
+            new PartitionRange(
+                partition.tableId, partition.index, partition.offset, partition.targetOffset));
       }
     }
-    return false;
-  }
-
-  long countBacklogRows() {
-    long rowCount = 0;
-    for (Partition partition : partitions) {
-      rowCount += Math.max(0, partition.targetOffset - partition.offset);
-    }
-    return rowCount;
+    return ranges;
   }
 
   long getFetchedRowCount() {

@@ -521,8 +521,8 @@ final class Task implements Scheduler.Job {
     List<PartitionRange> offsets = sources.getOffsets();
     viewSources.collectOffsets(offsets);
     long rowCount = sources.getRowCountWithinLimit();
-    boolean hasBacklog = sources.hasBacklog();
-    long backlogRowCount = sources.countBacklogRows();
+    List<PartitionRange> unreadRanges = sources.listUnreadRanges();
+    boolean hasBacklog = !unreadRanges.isEmpty();
     FailureReport failures = program.getFailureReport();
     long epochBusyMicros = busyMicros + evaluator.takeBusyMicros();
     busyMicros = 0;
@@ -548,7 +548,7 @@ final class Task implements Scheduler.Job {
                       .diskCongestion()
                       .computeIntervalMillis(deltaBytes, services.loop().getMonotonicMillis()),
                   hasBacklog,
-                  backlogRowCount,
+                  unreadRanges,
                   failures);
           timeline.recordAcknowledgement(acknowledgement);
           if (trace != null && span != null) {
