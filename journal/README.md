@@ -31,6 +31,7 @@ attempts. Its figures are those of the code at that time. [docs/](../docs) descr
 - [Narrow or wide placement](narrow-and-wide-placement.md)
 - [Automatic parallelism](automatic-parallelism.md)
 - [Raising parallelism and moving tasks under load](parallelism-under-load.md)
+- [Why `operations` does not keep up on workers that are 60% busy](saturated-workers.md)
 
 ## Consensus and the coordinator
 

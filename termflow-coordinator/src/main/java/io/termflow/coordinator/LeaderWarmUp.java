@@ -163,6 +163,7 @@ final class LeaderWarmUp {
                   0,
                   0,
                   0,
+                  0,
                   false,
                   List.of(),
                   FailureReport.EMPTY));

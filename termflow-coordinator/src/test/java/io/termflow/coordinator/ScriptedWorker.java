@@ -289,6 +289,7 @@ final class ScriptedWorker implements NodeSession.Listener {
             offsets,
             checkpoint,
             busyMicros,
+            busyMicros,
             script.rowCount,
             100,
             script.diskIntervalMillisByView.getOrDefault(id.viewId(), 0L),

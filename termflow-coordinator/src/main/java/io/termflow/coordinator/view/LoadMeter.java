@@ -14,6 +14,8 @@ final class LoadMeter {
 
   private static final double RECENT_SMOOTHING_MILLIS = 1500;
 
+  private static final double LOAD_SMOOTHING_MILLIS = 3000;
+
   /** The recent load of a steady task varies by less than this factor. */
   private static final double RECENT_LOAD_TOLERANCE = 1.5;
 
@@ -31,6 +33,7 @@ final class LoadMeter {
   private BacklogHistory backlog = new BacklogHistory();
   private long lastCommitMicros;
   private double recentMaxBusyFraction;
+  private double load;
   private final long startMillis;
   private long lastEpochMillis;
   private long freshMicros;
@@ -63,6 +66,7 @@ final class LoadMeter {
     next.pauseMillis = pauseMillis;
     next.rowRate = rowRate;
     next.backlog = backlog;
+    next.load = load;
     next.minRowLimit = rowRate.estimateMissedRows(getIdleMillis(nowMillis));
     return next;
   }
@@ -109,16 +113,26 @@ final class LoadMeter {
               * (acknowledgement.busyMicros() / 1000.0 / elapsedMillis - busyFractions[taskIndex]);
     }
     List<PartitionRange> unreadRanges = epoch.listUnreadRanges();
+    long occupiedMicros =
+        epoch.acknowledgements().stream().mapToLong(Acknowledge::occupiedMicros).sum();
     demand.recordEpoch(
         new DemandMeter.Epoch(
             Math.max(epoch.startMicros(), lastCommitMicros),
-            epoch.acknowledgements().stream().mapToLong(Acknowledge::busyMicros).sum(),
+            occupiedMicros,
             epoch.commit().offsets().stream().mapToLong(PartitionRange::endOffset).sum(),
             unreadRanges.stream()
                 .mapToLong(range -> Math.max(0, range.endOffset() - range.startOffset()))
                 .sum()));
-    lastCommitMicros = wallMicros;
     hasBacklog = epoch.hasBacklog();
+    // The first epoch of a term includes the restore.
+    if (lastCommitMicros != 0) {
+      updateLoad(
+          hasBacklog
+              ? Math.min(busyFractions.length, demand.getDemand())
+              : occupiedMicros / 1000.0 / elapsedMillis,
+          elapsedMillis);
+    }
+    lastCommitMicros = wallMicros;
     if (hasBacklog) {
       freshMicros =
           Math.max(
@@ -131,6 +145,10 @@ final class LoadMeter {
     }
   }
 
+  private void updateLoad(double latestLoad, double elapsedMillis) {
+    load += (1 - Math.exp(-elapsedMillis / LOAD_SMOOTHING_MILLIS)) * (latestLoad - load);
+  }
+
   /** Records that the view had no new input at the wall time {@code checkedMicros}. */
   void recordIdleEpoch(long nowMillis, long checkedMicros) {
     double elapsedMillis = (double) (nowMillis - lastEpochMillis);
@@ -138,6 +156,7 @@ final class LoadMeter {
     for (int taskIndex = 0; taskIndex < busyFractions.length; taskIndex++) {
       busyFractions[taskIndex] *= remainder;
     }
+    updateLoad(0, elapsedMillis);
     rowRate.recordEpoch(0, (long) elapsedMillis, false);
     latencyMillis = 0;
     peakLatencyMillis = 0;
@@ -146,8 +165,24 @@ final class LoadMeter {
     freshMicros = Math.max(freshMicros, checkedMicros);
   }
 
-  /** Returns the measured load of the task, or its equal share at another {@code taskCount}. */
-  double getBusyFraction(int taskIndex, int taskCount) {
+  /**
+   * Returns the fraction of a worker that the view's input needs, up to one per task. Unlike the
+   * busy time, it is high while the view falls behind with a small share of its workers, and low
+   * while it only catches up.
+   */
+  double getLoad() {
+    return load;
+  }
+
+  /** Returns the task's part of {@link #getLoad}, or an equal one at another {@code taskCount}. */
+  double getTaskLoad(int taskIndex, int taskCount) {
+    double totalBusyFraction = getTotalBusyFraction();
+    return totalBusyFraction == 0
+        ? 0
+        : Math.min(1, load * getBusyFraction(taskIndex, taskCount) / totalBusyFraction);
+  }
+
+  private double getBusyFraction(int taskIndex, int taskCount) {
     return taskCount == busyFractions.length
         ? busyFractions[taskIndex]
         : getTotalBusyFraction() / taskCount;

@@ -9,15 +9,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves tasks off workers that stay much busier than the average, or spill, while others have room.
+ * Moves tasks off workers that stay much busier than the average, or cannot keep up, or spill.
  *
  * <p>A move for load leaves both of its workers less busy than the source was, so moves end once
  * the load is even. Busy time is elapsed time, and can differ on the target; a view that has moved
- * therefore stays for {@link CoordinatorTiming#LOAD_MOVE_INTERVAL}.
+ * therefore stays for {@link CoordinatorTiming#LOAD_MOVE_INTERVAL}, unless its new worker is
+ * saturated.
  */
 final class OverloadRelief {
   /** Above this, a worker catches up too slowly after a delay. */
@@ -27,6 +29,11 @@ final class OverloadRelief {
   private static final double MAX_BUSY_FRACTION_WITH_SLOW_VIEW = 0.4;
 
   private static final double MAX_RATIO_TO_MEAN = 1.25;
+
+  /** A worker with a backlog and a higher load falls behind, or barely catches up. */
+  private static final double SATURATED_BUSY_FRACTION = 0.9;
+
+  private static final double MAX_SATURATED_RATIO_TO_MEAN = 1.15;
 
   /** A smaller difference between two workers is noise. */
   private static final double BUSY_FRACTION_MARGIN = 0.1;
@@ -44,46 +51,76 @@ final class OverloadRelief {
   record Move(ViewSupervisor supervisor, List<String> avoidedIds, String cause, double benefit) {}
 
   private final Map<String, Long> overloadStartMillis = new HashMap<>();
+  private final Map<String, Long> saturationStartMillis = new HashMap<>();
   private final Map<Long, Long> moveMillisByView = new HashMap<>();
+  private Set<String> backloggedWorkerIds = Set.of();
 
   /** Called once a second. A general overload inflates the busy times unevenly. */
   void observeWorkers(
       List<ViewSupervisor> runningViews, Placer placer, boolean isGeneralOverload, long nowMillis) {
-    Set<String> slowWorkerIds =
-        runningViews.stream()
-            .filter(supervisor -> supervisor.getMeter().isSlow())
-            .flatMap(supervisor -> supervisor.getView().getMemberIds().stream())
-            .collect(Collectors.toSet());
-    Set<String> overloadedIds =
-        placer.getTaskCounts().keySet().stream()
-            .filter(
-                nodeId ->
-                    !isGeneralOverload
-                        && (isSpilling(placer, nodeId)
-                            || (isBusy(placer, nodeId)
-                                && (placer.getBusyFraction(nodeId) > MAX_BUSY_FRACTION
-                                    || slowWorkerIds.contains(nodeId)
-                                    || overloadStartMillis.containsKey(nodeId)))))
-            .collect(Collectors.toSet());
-    overloadStartMillis.keySet().retainAll(overloadedIds);
-    overloadedIds.forEach(nodeId -> overloadStartMillis.putIfAbsent(nodeId, nowMillis));
+    Set<String> slowWorkerIds = findWorkerIds(runningViews, LoadMeter::isSlow);
+    backloggedWorkerIds = findWorkerIds(runningViews, LoadMeter::hasBacklog);
+    Set<String> workerIds = isGeneralOverload ? Set.of() : placer.getTaskCounts().keySet();
+    updateStartTimes(
+        overloadStartMillis,
+        workerIds,
+        nodeId ->
+            isSpilling(placer, nodeId)
+                || (isBusy(placer, nodeId)
+                    && (placer.getBusyFraction(nodeId) > MAX_BUSY_FRACTION
+                        || slowWorkerIds.contains(nodeId)
+                        || overloadStartMillis.containsKey(nodeId))),
+        nowMillis);
+    updateStartTimes(
+        saturationStartMillis,
+        workerIds,
+        nodeId -> hasRoom(placer) && isSaturated(placer, nodeId),
+        nowMillis);
     moveMillisByView
         .values()
         .removeIf(millis -> nowMillis - millis >= CoordinatorTiming.LOAD_MOVE_INTERVAL.getMillis());
+  }
+
+  private static Set<String> findWorkerIds(
+      List<ViewSupervisor> views, Predicate<LoadMeter> condition) {
+    return views.stream()
+        .filter(supervisor -> condition.test(supervisor.getMeter()))
+        .flatMap(supervisor -> supervisor.getView().getMemberIds().stream())
+        .collect(Collectors.toSet());
+  }
+
+  private static void updateStartTimes(
+      Map<String, Long> startMillis,
+      Set<String> workerIds,
+      Predicate<String> condition,
+      long nowMillis) {
+    Set<String> matchingIds = workerIds.stream().filter(condition).collect(Collectors.toSet());
+    startMillis.keySet().retainAll(matchingIds);
+    matchingIds.forEach(nodeId -> startMillis.putIfAbsent(nodeId, nowMillis));
+  }
+
+  private boolean isMoveDue(ViewSupervisor supervisor, String sourceId, long nowMillis) {
+    long termAgeMillis = supervisor.getMeter().getAgeMillis(nowMillis);
+    Long moveMillis = moveMillisByView.get(supervisor.getViewId());
+    return (nowMillis - overloadStartMillis.getOrDefault(sourceId, nowMillis)
+                >= CoordinatorTiming.OVERLOAD_PERSISTENCE.getMillis()
+            && termAgeMillis >= CoordinatorTiming.MIN_TERM_AGE.getMillis()
+            && moveMillis == null)
+        || (nowMillis - saturationStartMillis.getOrDefault(sourceId, nowMillis)
+                >= CoordinatorTiming.URGENT_OVERLOAD_PERSISTENCE.getMillis()
+            && termAgeMillis >= CoordinatorTiming.URGENT_SETTLING_PERIOD.getMillis()
+            && (moveMillis == null
+                || nowMillis - moveMillis >= CoordinatorTiming.MIN_TERM_AGE.getMillis()));
   }
 
   /** Returns the most useful move. {@code placer} must include the moves that have started. */
   @Nullable Move pollMove(List<ViewSupervisor> runningViews, Placer placer, long nowMillis) {
     List<Move> moves = new ArrayList<>();
     for (ViewSupervisor supervisor : runningViews) {
-      if (supervisor.isRunning()
-          && !moveMillisByView.containsKey(supervisor.getView().viewId())
-          && supervisor.getMeter().getAgeMillis(nowMillis)
-              >= CoordinatorTiming.MIN_TERM_AGE.getMillis()) {
+      if (supervisor.isRunning()) {
         supervisor.forEachPlannedTask(
             (nodeId, load) -> {
-              if (nowMillis - overloadStartMillis.getOrDefault(nodeId, nowMillis)
-                      >= CoordinatorTiming.OVERLOAD_PERSISTENCE.getMillis()
+              if (isMoveDue(supervisor, nodeId, nowMillis)
                   && planMove(supervisor, nodeId, load, placer) instanceof Move move) {
                 moves.add(move);
               }
@@ -97,7 +134,7 @@ final class OverloadRelief {
     return best;
   }
 
-  private static @Nullable Move planMove(
+  private @Nullable Move planMove(
       ViewSupervisor supervisor, String sourceId, TaskLoad load, Placer placer) {
     double freedMemory =
         placer.getMemoryUtilization(sourceId, load.stateBytes())
@@ -151,10 +188,22 @@ final class OverloadRelief {
     return placer.getMemoryUtilization(nodeId, 0) > 1;
   }
 
-  private static boolean isBusy(Placer placer, String nodeId) {
+  private static boolean hasRoom(Placer placer) {
+    return placer.getMeanBusyFraction() <= ClusterLoad.MAX_MEAN_BUSY_FRACTION;
+  }
+
+  private boolean isSaturated(Placer placer, String nodeId) {
+    return backloggedWorkerIds.contains(nodeId)
+        && placer.getBusyFraction(nodeId) > SATURATED_BUSY_FRACTION;
+  }
+
+  /** Without room, only a worker that falls behind much faster than the others loses tasks. */
+  private boolean isBusy(Placer placer, String nodeId) {
     double mean = placer.getMeanBusyFraction();
-    return mean <= ClusterLoad.MAX_MEAN_BUSY_FRACTION
-        && placer.getBusyFraction(nodeId)
-            > Math.max(MAX_BUSY_FRACTION_WITH_SLOW_VIEW, MAX_RATIO_TO_MEAN * mean);
+    double busyFraction = placer.getBusyFraction(nodeId);
+    return hasRoom(placer)
+        ? isSaturated(placer, nodeId)
+            || busyFraction > Math.max(MAX_BUSY_FRACTION_WITH_SLOW_VIEW, MAX_RATIO_TO_MEAN * mean)
+        : isSaturated(placer, nodeId) && busyFraction > MAX_SATURATED_RATIO_TO_MEAN * mean;
   }
 }

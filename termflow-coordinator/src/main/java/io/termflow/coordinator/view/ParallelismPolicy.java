@@ -48,6 +48,12 @@ final class ParallelismPolicy {
   /** A view that lags gets further tasks until each needs at most this much of a worker. */
   private static final double MAX_DEMAND_PER_TASK = 0.5;
 
+  /** On busier workers, the exchanges of further tasks would take time that other views need. */
+  private static final double MAX_SPARSE_WORKER_LOAD = 0.5;
+
+  /** The load for which a task is sized on such workers, instead of half of the limit. */
+  private static final double DENSE_TASK_LOAD = 0.28;
+
   /** Tasks are merged only into ones this far below the limits, so that no raise follows. */
   private static final int MERGE_MARGIN_FACTOR = 4;
 
@@ -64,7 +70,8 @@ final class ParallelismPolicy {
 
   /**
    * The measurements of a running view. {@code minWorkerBytes} is the memory for state of its
-   * smallest worker, and {@code demand} is that of {@link DemandMeter}.
+   * smallest worker, {@code demand} is that of {@link DemandMeter}, and {@code load} is {@link
+   * LoadMeter#getLoad}.
    */
   record Sample(
       long viewId,
@@ -78,7 +85,8 @@ final class ParallelismPolicy {
       long maxTaskBytes,
       long totalBytes,
       double demand,
-      long latencyMillis) {
+      long latencyMillis,
+      double load) {
     static Sample create(
         ViewSupervisor supervisor, NodeTable nodes, long nowMillis, long wallMicros) {
       ViewRecord view = supervisor.getView();
@@ -106,7 +114,8 @@ final class ParallelismPolicy {
           maxTaskBytes,
           view.getStateBytes(),
           meter.getDemand(),
-          meter.getLatencyMillis());
+          meter.getLatencyMillis(),
+          meter.getLoad());
     }
 
     boolean isLagging() {
@@ -120,7 +129,7 @@ final class ParallelismPolicy {
     }
 
     /** Returns the processing time per elapsed time that the tasks together are sized for. */
-    double getLoad() {
+    double getSizingLoad() {
       return isFallingBehind() ? Math.max(demand, totalBusyFraction) : totalBusyFraction;
     }
   }
@@ -199,7 +208,7 @@ final class ParallelismPolicy {
       return List.of();
     }
     double meanWorkerLoad =
-        samples.stream().mapToDouble(Sample::totalBusyFraction).sum() / Math.max(1, workerCount);
+        samples.stream().mapToDouble(Sample::load).sum() / Math.max(1, workerCount);
     // Without idle workers, more tasks only add overhead.
     boolean hasIdleTime = meanWorkerLoad <= ClusterLoad.MAX_MEAN_BUSY_FRACTION;
     double busyLimit =
@@ -221,9 +230,10 @@ final class ParallelismPolicy {
     }
     dueViews.sort(
         Comparator.comparing(Sample::isFallingBehind)
-            .thenComparingDouble(sample -> sample.getLoad() / sample.taskCount())
+            .thenComparingDouble(sample -> sample.getSizingLoad() / sample.taskCount())
             .reversed());
-    return chooseIncreases(dueViews, samples, workerCount, busyLimit);
+    double taskLoad = meanWorkerLoad > MAX_SPARSE_WORKER_LOAD ? DENSE_TASK_LOAD : busyLimit / 2;
+    return chooseIncreases(dueViews, samples, workerCount, taskLoad);
   }
 
   private boolean isDue(Sample sample, long nowMillis) {
@@ -237,7 +247,7 @@ final class ParallelismPolicy {
   }
 
   private static List<Decision> chooseIncreases(
-      List<Sample> dueViews, List<Sample> samples, int workerCount, double busyLimit) {
+      List<Sample> dueViews, List<Sample> samples, int workerCount, double taskLoad) {
     // The budget keeps the number of views that one worker's death resets small.
     int spareTaskCount =
         Math.max(4 * workerCount, 3 * samples.size())
@@ -248,7 +258,7 @@ final class ParallelismPolicy {
           Math.min(
               Math.min(workerCount, MAX_AUTOMATIC_PARALLELISM),
               sample.taskCount() + spareTaskCount);
-      int parallelism = Math.min(availableCount, computeRequiredCount(sample, busyLimit));
+      int parallelism = Math.min(availableCount, computeRequiredCount(sample, taskLoad));
       if (2 * parallelism >= 3 * sample.taskCount()) {
         spareTaskCount -= parallelism - sample.taskCount();
         decisions.add(
@@ -271,12 +281,12 @@ final class ParallelismPolicy {
         : "a task is busy " + Math.round(100 * sample.maxBusyFraction()) + "% of the time";
   }
 
-  /** Sizes tasks at half of the limits. Doubling keeps the partitions evenly divided. */
-  private static int computeRequiredCount(Sample sample, double busyLimit) {
+  /** Sizes tasks at {@code taskLoad}. Doubling keeps the partitions evenly divided. */
+  private static int computeRequiredCount(Sample sample, double taskLoad) {
     int count = 2 * sample.taskCount();
     while (sample.totalBytes() / count > MAX_TASK_BYTES / 2
-        || sample.getLoad() / count
-            > (2 * count <= MAX_PARALLELISM_FOR_LOAD ? busyLimit / 2 : MAX_DEMAND_PER_TASK)) {
+        || sample.getSizingLoad() / count
+            > (2 * count <= MAX_PARALLELISM_FOR_LOAD ? taskLoad : MAX_DEMAND_PER_TASK)) {
       count *= 2;
     }
     return count;

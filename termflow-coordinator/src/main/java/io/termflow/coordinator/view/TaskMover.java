@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.termflow.coordinator.context.LeaderContext;
 import io.termflow.coordinator.placement.Placer;
 import io.termflow.coordinator.state.Change;
+import io.termflow.coordinator.state.LeaderLoggers;
 import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.ViewRecord;
 import io.termflow.protocol.model.ViewState;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
 
 /**
  * Starts the resets that no failure causes, a few views at a time: to drain workers, to rebalance
@@ -26,8 +28,15 @@ import java.util.function.Supplier;
  * outgrown it.
  */
 final class TaskMover {
+  private static final Logger LOGGER = LeaderLoggers.getLogger(TaskMover.class);
+
   static final String REBALANCE_CAUSE = "rebalance";
   private static final int MAX_CONCURRENT_MOVES = 4;
+
+  /** Moves for load are urgent, so a larger cluster runs more of them. */
+  private static final int WORKERS_PER_LOAD_MOVE = 3;
+
+  private static final int MAX_CONCURRENT_LOAD_MOVES = 16;
   private static final double MAX_DEMAND_BESIDE_RESCALE = 0.5;
 
   private final LeaderContext context;
@@ -79,6 +88,7 @@ final class TaskMover {
     int workerCount = placer.getTaskCounts().size();
     boolean isGeneralOverload =
         new ClusterLoad(runningViews, placer, context.loop().getWallMicros()).isOverloaded();
+    logLoad(runningViews, placer, isGeneralOverload);
     overloadRelief.observeWorkers(runningViews, placer, isGeneralOverload, nowMillis);
     Set<String> joinedIds = joinedWorkers.pollTargetIds();
     boolean isRebalancing = context.state().isRebalancing() || !joinedIds.isEmpty();
@@ -95,12 +105,39 @@ final class TaskMover {
         rebalanceViews(runningViews, joinedIds);
       }
     } else if (joinedWorkers.isClusterStable()) {
-      relieveWorkers(runningViews, nowMillis);
+      relieveWorkers(runningViews, workerCount, nowMillis);
     }
   }
 
-  private void relieveWorkers(List<ViewSupervisor> runningViews, long nowMillis) {
-    while (moveStartMillis.size() < MAX_CONCURRENT_MOVES
+  /** Shows why raises and moves are withheld. */
+  private void logLoad(
+      List<ViewSupervisor> runningViews, Placer placer, boolean isGeneralOverload) {
+    if (LOGGER.isDebugEnabled()) {
+      LOGGER.debug(
+          "load: mean {}%, maximum {}%, slow views {}, views with a backlog {}, general overload {}, recovery {}, moves {}",
+          Math.round(100 * placer.getMeanBusyFraction()),
+          Math.round(
+              100
+                  * placer.getTaskCounts().keySet().stream()
+                      .mapToDouble(placer::getBusyFraction)
+                      .max()
+                      .orElse(0)),
+          runningViews.stream().filter(view -> view.getMeter().isSlow()).count(),
+          runningViews.stream().filter(view -> view.getMeter().hasBacklog()).count(),
+          isGeneralOverload,
+          isAnyViewRecovering(),
+          moveStartMillis.size());
+    }
+  }
+
+  private boolean canStartLoadMove(int workerCount) {
+    return moveStartMillis.size()
+        < Math.clamp(
+            workerCount / WORKERS_PER_LOAD_MOVE, MAX_CONCURRENT_MOVES, MAX_CONCURRENT_LOAD_MOVES);
+  }
+
+  private void relieveWorkers(List<ViewSupervisor> runningViews, int workerCount, long nowMillis) {
+    while (canStartLoadMove(workerCount)
         && overloadRelief.pollMove(runningViews, placerFactory.get(), nowMillis)
             instanceof OverloadRelief.Move move) {
       moveTasks(
@@ -261,18 +298,18 @@ final class TaskMover {
     boolean isRecovering = isAnyViewRecovering();
     parallelismPolicy
         .decideIncreases(samples, isRecovering || isGeneralOverload, workerCount, nowMillis)
-        .forEach(this::startRescale);
+        .forEach(decision -> startRescale(decision, workerCount));
     if (!isRecovering
         && moveStartMillis.isEmpty()
         && parallelismPolicy.decideReduction(samples, nowMillis)
             instanceof ParallelismPolicy.Decision decision) {
-      startRescale(decision);
+      startRescale(decision, workerCount);
     }
   }
 
-  private void startRescale(ParallelismPolicy.Decision decision) {
+  private void startRescale(ParallelismPolicy.Decision decision, int workerCount) {
     ViewSupervisor supervisor = requireNonNull(supervisors.get(decision.viewId()));
-    if (canMove(supervisor)) {
+    if (canStartLoadMove(workerCount) && supervisor.isRunning()) {
       // Preparing a new task beside a saturated one would slow both.
       boolean isSaturated =
           supervisor.getMeter().getDemand()

@@ -747,7 +747,7 @@ final class ViewSupervisor {
 
   private TaskLoad getTaskLoad(ViewRecord view, int taskIndex, int taskCount) {
     return new TaskLoad(
-        meter.getBusyFraction(taskIndex, taskCount),
+        meter.getTaskLoad(taskIndex, taskCount),
         demand.getTaskBytes(view, taskIndex, taskCount, context.clock().getMillis()));
   }
 

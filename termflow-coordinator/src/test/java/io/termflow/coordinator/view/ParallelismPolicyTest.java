@@ -38,7 +38,8 @@ class ParallelismPolicyTest {
         maxTaskBytes,
         totalBytes,
         totalBusyFraction,
-        50);
+        50,
+        totalBusyFraction);
   }
 
   private static Sample createSaturatedTask(long viewId, double busyFraction, double demand) {
@@ -54,7 +55,8 @@ class ParallelismPolicyTest {
         1000,
         1000,
         demand,
-        600);
+        600,
+        Math.min(1, demand));
   }
 
   /** Returns the raises that are due after {@code durationMillis} on 24 workers. */
@@ -106,7 +108,7 @@ class ParallelismPolicyTest {
   @Test
   void viewWhoseEpochsOverlapIsDividedBeforeItLags() {
     Sample sample =
-        new Sample(1, 1, true, WORKER_BYTES, 100_000, 900, 0.2, 0.2, 1000, 1000, 0.9, 400);
+        new Sample(1, 1, true, WORKER_BYTES, 100_000, 900, 0.2, 0.2, 1000, 1000, 0.9, 400, 0.9);
     assertEquals(8, findDecisionsAfter(List.of(sample), 2000).getFirst().parallelism());
   }
 

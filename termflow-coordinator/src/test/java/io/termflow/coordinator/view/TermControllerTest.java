@@ -71,6 +71,7 @@ class TermControllerTest {
             0,
             0,
             0,
+            0,
             false,
             List.of(),
             FailureReport.EMPTY));

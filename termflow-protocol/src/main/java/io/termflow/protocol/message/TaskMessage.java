@@ -223,6 +223,8 @@ public sealed interface TaskMessage extends Message {
    *
    * @param offsets of the partitions that this task reads
    * @param busyMicros processing time that the task spent on the epoch
+   * @param occupiedMicros that time plus the task's share of its worker's other work. The tasks of
+   *     a saturated worker together report all elapsed time
    * @param rowCount the rows that the task fetched from the log, up to its row limit
    * @param deltaBytes stored size of the chunks that the epoch added
    * @param diskIntervalMillis the time that those take at the view's share of a congested disk, or
@@ -238,6 +240,7 @@ public sealed interface TaskMessage extends Message {
       List<PartitionRange> offsets,
       Checkpoint checkpoint,
       long busyMicros,
+      long occupiedMicros,
       long rowCount,
       long deltaBytes,
       long diskIntervalMillis,

@@ -107,7 +107,7 @@ public enum CoordinatorTiming implements Timing {
   URGENT_OVERLOAD_PERSISTENCE(2000),
   /** Until then, a recovery, a general overload or uncompiled code distorts the cost of a row. */
   URGENT_SETTLING_PERIOD(10_000),
-  /** The least time between two moves of one view off an overloaded worker. */
+  /** The least time between two moves of one view off a worker that is busy but keeps up. */
   LOAD_MOVE_INTERVAL(300_000),
   STANDBY_POLL_INTERVAL(100),
   /** Surplus tasks cost little, so a pause in the input should not remove them. */

@@ -85,6 +85,7 @@ public final class Scheduler {
   private final Map<Job, Usage> readyJobs = new LinkedHashMap<>();
   private final LinkedHashSet<Job> backgroundJobs = new LinkedHashSet<>();
   private final ReadQueue reads = new ReadQueue();
+  private final OverheadMeter overhead = new OverheadMeter();
 
   /** The time that is due to other jobs, for the reads that ran while they were ready. */
   private long readDebtMicros;
@@ -92,6 +93,7 @@ public final class Scheduler {
   private int sliceCount;
   private long microsSinceYield;
   private boolean isScheduled;
+  private boolean isReadyJobRunning;
 
   public Scheduler(EventLoop loop) {
     this.loop = loop;
@@ -101,12 +103,20 @@ public final class Scheduler {
     enqueueJob(job, job.getUsage());
   }
 
+  /** Returns the time for which a job that ran for {@code busyMicros} occupied the thread. */
+  public long addOverhead(long busyMicros) {
+    return (long) (overhead.getFactor() * (double) busyMicros);
+  }
+
   private void enqueueJob(Job job, Usage usage) {
     if (job.isRead()) {
       reads.addStartedRead(job);
     } else if (job.isBackground()) {
       backgroundJobs.add(job);
     } else {
+      if (readyJobs.isEmpty() && !isReadyJobRunning) {
+        overhead.recordFirstReadyJob(loop.getWallMicros());
+      }
       readyJobs.putIfAbsent(job, usage);
     }
     scheduleSlice();
@@ -132,7 +142,8 @@ public final class Scheduler {
     runSlice(job, job.getUsage());
   }
 
-  private void runSlice(Job job, Usage usage) {
+  /** Returns the duration of the slice. */
+  private long runSlice(Job job, Usage usage) {
     long startMicros = loop.getWallMicros();
     long elapsedMicros = 0;
     boolean hasWork = true;
@@ -156,6 +167,7 @@ public final class Scheduler {
     if (hasWork) {
       enqueueJob(job, usage);
     }
+    return elapsedMicros;
   }
 
   private void scheduleSlice() {
@@ -207,7 +219,10 @@ public final class Scheduler {
       runSlice(backgroundJobs.removeFirst());
     } else {
       Job job = chooseJob(sliceCount % 4 != 0);
-      runSlice(job, requireNonNull(readyJobs.remove(job)));
+      isReadyJobRunning = true;
+      long sliceMicros = runSlice(job, requireNonNull(readyJobs.remove(job)));
+      isReadyJobRunning = false;
+      overhead.recordSlice(sliceMicros, loop.getWallMicros());
     }
   }
 }

@@ -542,6 +542,7 @@ final class Task implements Scheduler.Job {
                   offsets,
                   new Checkpoint(checkpoint.ranges(), checkpoint.stateBytes(), chainBytes),
                   epochBusyMicros,
+                  services.scheduler().addOverhead(epochBusyMicros),
                   rowCount,
                   deltaBytes,
                   services
