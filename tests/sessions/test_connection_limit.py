@@ -52,4 +52,5 @@ def test_full_frontend_serves_all_and_admits_an_operator(
             )
         finally:
             operator.execute(f"SELECT pg_cancel_backend(pid) {busy_rows}")
-        assert all(isinstance(query.exception(), psycopg.errors.QueryCanceled) for query in queries)
+        failures = [query.exception() for query in queries]
+        assert [repr(failure) for failure in failures if not isinstance(failure, psycopg.errors.QueryCanceled)] == []
