@@ -40,9 +40,8 @@ def test_full_frontend_serves_all_and_admits_an_operator(
     ]
 
     # More statements compute than there are carrier threads, and a later one still runs.
-    endless_query = (
-        "SELECT count(*) FROM generate_series(1, 20000) a, generate_series(1, 20000) b WHERE md5(a || '' || b) = ''"
-    )
+    # The query keeps no state, because the connections leave too little memory for that many joins.
+    endless_query = "SELECT count(*) FROM generate_series(1, 1000000000000) a WHERE a % 7 = 8"
     busy_rows = "FROM pg_stat_activity WHERE usename = 'ann' AND state = 'active'"
     with concurrent.futures.ThreadPoolExecutor(BUSY_CONNECTION_COUNT) as pool:
         queries = [pool.submit(client.execute, endless_query) for client in clients[-BUSY_CONNECTION_COUNT:]]
