@@ -56,7 +56,7 @@ wrong rows.
 
 The first sqllogictest sample had no wrong answer, but 319 of its queries (1.05%) were refused because
 they read a `CREATE VIEW`, which was [added later](plain-views.md). `UNIQUE` needs a second index on the
-log server, and is still refused. [sql-testing.md](../docs/sql-testing.md#the-sqllogictest-corpus) has
+log server, and is still refused. [sql-testing.md](../docs/internals/sql-testing.md#the-sqllogictest-corpus) has
 the current counts.
 
 ## The run before the first release
@@ -93,7 +93,7 @@ Differences that were no defects:
 
 - Errors only in Termflow are 0.1% of random queries. The examples that were read are a subquery under `CASE` or `OR`,
   a join input that PostgreSQL skips, a pair after the first match of `EXISTS`, a filter on a future row, and a sum of
-  a group that a join discards. docs/sql.md lists these kinds.
+  a group that a join discards. docs/reference/sql.md lists these kinds.
 - PostgreSQL 15.20 returned other rows for a bound on `count(*) OVER w` with and without `OFFSET 0`. Termflow agreed with
   the fenced query, so the templates have the fence.
 

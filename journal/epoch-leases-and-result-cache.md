@@ -1,6 +1,6 @@
 # Epoch leases and the result cache
 
-The leases were later removed, because they [trusted clocks](wrong-23-leases-trust-clocks.md).
+The leases were later removed, because they [trusted clocks](bugs/wrong-23-leases-trust-clocks.md).
 
 ## Problem
 

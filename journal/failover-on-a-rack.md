@@ -2,7 +2,7 @@
 
 [Failover by progress](failover-by-progress.md) gave 1.2 s in the simulator. On 12 real machines of 4 cores, at
 500,000 events/s, the same code left views 4.8 s stale after a silent loss, and 14.7 s after the next one. The
-simulator has no TLS, no compiler and no contention. [performance.md](../docs/performance.md#separate-machines) has
+simulator has no TLS, no compiler and no contention. [earlier-measurements.md](earlier-measurements.md#separate-machines) has
 the final figures.
 
 Every figure here is one fault in one run, and other changes to workers and the log landed between the runs. The

@@ -3,7 +3,7 @@
 ## Problem
 
 The reference load took 21 cores on 400 workers, against a target of 14. The coordinators took a core at any load, and since every
-statement [confirms the leadership](wrong-23-leases-trust-clocks.md), the median read had risen from 1 to 5 ms.
+statement [confirms the leadership](bugs/wrong-23-leases-trust-clocks.md), the median read had risen from 1 to 5 ms.
 
 ## Profile
 

@@ -76,7 +76,7 @@ These are the first release's figures and targets. They have not been measured a
 | T13 | Worst staleness with 13 MiB, 1 GB and 10 GB on the failed worker | As T1 | 1.11 s, 0.60 s, 0.79 s | Worst met; **median missed** at 13 MiB and 10 GB |
 | T14 | One hour: resets; memory and disk | 0; level | 1 in the warm-up, then 0; growth slows to 0.6% in 10 minutes | **Missed** narrowly |
 | T15 | 31 machines, one lost with its disk: affected, others, steady | 2.5 s, 0.25 s, 0.5 s | 2.00 s, 0.01 s, 0.39 s | Met |
-| T16 | [3,000 views; 10 million events/s](../docs/scaling.md#full-runs): steady p99 | 0.5 s | 0.70 s; 8.4 s | **Missed**, though both loads are sustained |
+| T16 | [3,000 views; 10 million events/s](earlier-runs-on-large-clusters.md#full-runs): steady p99 | 0.5 s | 0.70 s; 8.4 s | **Missed**, though both loads are sustained |
 
 T8 is from commit `078fbf1`, and T15 and T16 from commits before it.
 

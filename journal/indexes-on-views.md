@@ -54,7 +54,7 @@ One psycopg connection took 0.9 to 1.6 ms for a lookup, a range, a top 100 or a 
 The workers used 0.25 cores before and 0.32 after: 3.5 µs per change, with the standbys, and one index's column changing each time.
 
 **Kills.** With 4 million rows and seven kills 12 s apart, no read failed or was wrong. The longest read took 14 to 112 ms in six of them, and 4.2 s in one.
-Its cause was not found. A standby that had not yet built its index would explain it, because 32 clients then scan.
+A [later run](optimistic-reads.md#the-kill-that-delayed-indexed-reads-by-42-s) repeated it with a standby that had not yet built its index, so that 32 clients scanned.
 
 **The lookup path.** Thousands of lookups per second in 1 million rows:
 
@@ -75,7 +75,23 @@ So the limit is the latency of the confirmation: a read waits for the round in f
 
 ## Not done
 
-- Reading the last known epoch while its confirmation is in flight, and confirming with fewer thread switches.
+- Confirming with fewer thread switches. Reads [now overlap](optimistic-reads.md) with their confirmation.
 - The build inserts row by row. A sort would be faster, above all for a spilled index.
 - Keys are not compressed: two indexes on 128-byte keys made a view of 500,000 rows four times as large.
 - A pinned epoch that has left the task is loaded from its checkpoint without indexes.
+
+## The key order at the full load
+
+On 400 workers, the reference load had become worse than in `9ed61b1f`: `vehicle_position_all0` fell 40 s behind. Its readers ask for the first 100 vehicles, which
+builds the key order, and each epoch then encoded the old and the new key of nearly all 200,000 rows, on the task and again on its standby, only to find them equal.
+Workers run without the optimizing compiler at that density, which makes such loops by row far slower.
+
+The undo log now marks the rows that were inserted or deleted, and an index on key columns visits only those. With 39 of the reference views, 1 million events/s and that compiler setting, in one run each:
+
+| | `9ed61b1f` | Before | After |
+|---|---|---|---|
+| Busy cores of `vehicle_position_all0` | 0.271 | 0.407 | 0.275 |
+| Of all 39 views | 1.09 | 1.25 | 0.96 |
+
+The list of deleted keys that lookups use was rejected for this, because a row without a hash index is not on it.
+Reasoning about hidden rows also found [WRONG-400](bugs/wrong-400-index-after-rollback.md).

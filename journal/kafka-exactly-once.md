@@ -49,4 +49,4 @@ messages are replaced, and the client's own logging is off.
 
 - A topic that is deleted, created again and filled beyond the old position between two metadata
   requests, 2 s apart, could have records stored under both ids.
-- The position had no leader epoch; see [loss-16-kafka-truncation.md](loss-16-kafka-truncation.md).
+- The position had no leader epoch; see [loss-16-kafka-truncation.md](bugs/loss-16-kafka-truncation.md).

@@ -10,7 +10,7 @@ Only the log's leader had an index, of boxed `Value[]` rows under a `TreeMap` of
 | Reads by key per second; they scanned the log | 82 | 113,000 |
 | First write after the loss of the leader, which built the index | 19.9 s | |
 
-`SELECT * FROM t LIMIT 1` failed with `53200` from 3 million rows, and the page directory was outside the budget ([CRASH-14](crash-14-page-directory.md)).
+`SELECT * FROM t LIMIT 1` failed with `53200` from 3 million rows, and the page directory was outside the budget ([CRASH-14](bugs/crash-14-page-directory.md)).
 
 ## Structure
 

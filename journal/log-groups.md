@@ -4,7 +4,7 @@
 
 All partitions were in one Raft group. Its leader received every write and sent it twice, and its three
 replicas served every fetch. Five servers would only add copies. On the test machines (see
-docs/scaling.md), 2 million events/s means 57 MB/s into the leader, 114 MB/s of replication and 436 MB/s
+earlier-runs-on-large-clusters.md), 2 million events/s means 57 MB/s into the leader, 114 MB/s of replication and 436 MB/s
 of fetches, and a machine sends 450 MB/s at most.
 
 ## Options

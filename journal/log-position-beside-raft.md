@@ -2,7 +2,7 @@
 
 ## Problem
 
-Since [LOSS-14](loss-14-older-copy-of-single-node.md), a single log server acknowledged a write only after the coordinators had committed its
+Since [LOSS-14](bugs/loss-14-older-copy-of-single-node.md), a single log server acknowledged a write only after the coordinators had committed its
 position. The median write rose from 6 to 27 ms. Timers in the server, at 600,000 events/s on four shared cores, gave these medians for consecutive 10 s periods:
 
 | Rows | Journal | Waiting for the coordinators | Total |

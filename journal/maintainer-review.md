@@ -3,7 +3,7 @@
 ## Method
 
 The review followed one event from `COPY` to a reader, and one failure to the first new commit.
-[architecture.md](../docs/architecture.md#where-to-read-the-code) lists the classes on both paths. It
+[architecture.md](../docs/internals/architecture.md#where-to-read-the-code) lists the classes on both paths. It
 also read the largest files, computed the cycles among package imports, searched for repeated lines
 and for names that occur once, and compared the docs with the constants and options in the code. It
 was not a search for protocol faults, and changed no per-row loop.
@@ -71,11 +71,11 @@ renamed message, `WarmUpView`, is never stored.
 | Commands | Every node exits on `OutOfMemoryError` | A worker releases the task |
 | Log | A producer's name has up to 256 characters | The frontend accepts 200 |
 
-The schema `termflow` had no reference, and now has [one](../docs/system-tables.md). Two pages each had
+The schema `termflow` had no reference, and now has [one](../docs/reference/system-tables.md). Two pages each had
 examples of all four time windows, and two had the failure timeouts.
 
 ## Checks
 
 Each step passed tests of the modules that it changed. After the coordinator and worker changes, 200
 simulation seeds passed, and 100 more after the last change. The
-[sqllogictest sample](../docs/sql-testing.md#the-sqllogictest-corpus) then gave no wrong answer.
+[sqllogictest sample](../docs/internals/sql-testing.md#the-sqllogictest-corpus) then gave no wrong answer.

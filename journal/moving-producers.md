@@ -1,6 +1,6 @@
 # Moving a named producer between partitions
 
-The moves away from a slow group were removed; see [WRONG-22](wrong-22-producer-order.md).
+The moves away from a slow group were removed; see [WRONG-22](bugs/wrong-22-producer-order.md).
 
 ## Problem
 

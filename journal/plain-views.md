@@ -17,4 +17,4 @@ to share a query between materialized views without paying for its state.
 - A materialized view records every relation that its text names. Its plan may not scan them all, but a
   restore plans the text again.
 - Cascading drops and backups rely on ids that rise along dependencies. `OR REPLACE` therefore assigns a
-  new id, and is refused while another view uses the old one.
+  new id. With dependents, it takes the path of a [SQL function](sql-functions.md), which copies them.

@@ -1,7 +1,7 @@
 # Proofs about removed rows
 
 **Problem.** Under active retention, two views with 5 s windows that were created 3 s apart could not be joined, and an input of a join could not be replaced.
-The query alone proves nothing, because a removed row can be dated in the future ([PROMISE-27](promise-27-windowed-view-on-two-ranges.md)).
+The query alone proves nothing, because a removed row can be dated in the future ([PROMISE-27](bugs/promise-27-windowed-view-on-two-ranges.md)).
 
 **Design.** The planner stores, for each scan, by how much `now()` must exceed a time column for a row to have no effect (`InputWindows`). The log stores the greatest value of each
 time column for ranges of offsets (`RowTimeHistory`). A view whose paths start at different offsets commits, but is unreadable until a frontend has combined both and recorded the result.

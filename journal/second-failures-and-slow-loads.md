@@ -36,7 +36,7 @@ in 9.0 s, although a task of that size should have a standby. Two causes met.
 - **The weight of the chain.** Sliding aggregates with 4 to 12 MiB of state loaded for 0.4 to 0.6 s on busy workers. In process, a load takes 4 to 9 ms per MiB of state,
   and those with 9 have a chain as large as their state. Standbys from 4 MiB took 12.9 worker cores against 11.7, in runs with different interference. The weight selects the
   packed states, and leaves fewer standbys to the reference views, which load in 1 to 2 ms per MiB. The cost on 400 workers was not measured.
-- **The first epochs.** Since [HANG-32](hang-32-row-limit-of-cheap-rows.md), each term began with two epochs of 1,024 rows. The limit of the third came from a busy time that
+- **The first epochs.** Since [HANG-32](bugs/hang-32-row-limit-of-cheap-rows.md), each term began with two epochs of 1,024 rows. The limit of the third came from a busy time that
   included the restore. Even a promotion of 3 ms caught up only after three or four epochs. The inherited limit is the lowest rate of three seconds without a backlog, and expires 5 s
   after the last commit. A burst therefore raises nothing, and `ALTER ... RESET` still ends a stalled epoch.
 

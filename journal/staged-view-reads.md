@@ -21,6 +21,6 @@ That serves reads, `termflow.get_epoch`, `EXPLAIN ANALYZE`, `CALL`, `FLUSH` and 
 - A dependent of a view that pending writes correct stays suspended for a moment longer than its input, so the commit waits for it.
 - A pending write remembers its table's committed name. The first version failed it with `40001` after publishing the transaction's own rename.
 
-**Open.** [PROMISE-62](loss-60-drop-before-fenced-read.md), [PROMISE-60](promise-60-view-on-pending-writes.md), [PROMISE-61](promise-61-flushed-row-fails-replacement.md).
+**Open.** [PROMISE-62](bugs/loss-60-drop-before-fenced-read.md), [PROMISE-60](bugs/promise-60-view-on-pending-writes.md), [PROMISE-61](bugs/promise-61-flushed-row-fails-replacement.md).
 
 **Tests.** `tests/transactions/test_batch_guarantees.py`.

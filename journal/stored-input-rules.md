@@ -1,6 +1,6 @@
 # Stored views keep their input rules
 
-**Problem.** The fix of [WRONG-24](wrong-24-last-bits-and-zones.md) refuses text that earlier releases accepted. Stored plans kept their lenient calls, but a
+**Problem.** The fix of [WRONG-24](bugs/wrong-24-last-bits-and-zones.md) refuses text that earlier releases accepted. Stored plans kept their lenient calls, but a
 plain view, a backup and a restore bind the stored text again. A tester showed the results with `9ed61b1f`: a plain view that always failed, a backup of
 the whole cluster that failed for one constant, and a restored view that was suspended by a row that it had accepted. The zone parser had no lenient form,
 so a stored plan could not retract a row with `utc+5:61`, and a default with that zone failed every insert.

@@ -9,7 +9,7 @@ Those entries have what each gained by itself.
 ## Results
 
 All runs had 24 workers and 2 million events/s on one 32-vCPU machine, for 110 s, so the longer windows were not full.
-[performance.md](../docs/performance.md#untuned-views) has the command and the alternated runs. `bin/termflow-phases` was not run again.
+[earlier-measurements.md](earlier-measurements.md#untuned-views) has the command and the alternated runs. `bin/termflow-phases` was not run again.
 
 | Workload | Commit | Runs | Result |
 |---|---|---|---|

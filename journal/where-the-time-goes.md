@@ -87,7 +87,51 @@ five such epochs. A write has six messages and a sync, and a read that misses th
 The host withheld 2 to 8% of the machine's time over a whole run, and the reference load then fell up to 42 s behind.
 The noise hides the cost of the trace, which is therefore not measured.
 
+## The reference load on `782b46b2`
+
+**This commit does not sustain the reference load on 400 workers and 32 vCPUs, and `9ed61b1f` does.** The two ran alternately,
+three times each, with `--seconds 150 --warm-up 110 --check-seconds 5`. The first run of `782b46b2` had a profiler during
+its warm-up, and the second had the trace. Each run checked 5 to 9 answers, and none was wrong. No read failed.
+
+| | `9ed61b1f` | `782b46b2` |
+|---|---|---|
+| Time that the vCPUs waited for their host, s | 17, 2, 7 | 4, 14, 6 |
+| Staleness, p99, s | 0.73, 0.35, 0.38 | **1.58, 1.48, 2.27** |
+| Staleness of the stalest view without a fault, s | 3.1, 0.8, 1.0 | **38, 42, 42** |
+| Worst staleness after a kill, s | 3.61, 1.33, 0.48 | **31, 38, 10** |
+| Read, p99, ms | 82, 22, 23 | **541, 154, 1,129** |
+| Write, p99, ms | 310, 53, 53 | **560, 188, 743** |
+| Engine cores | 22.4, 20.3, 21.3 | 24.4, 24.1, 24.3 |
+| Of these, workers | 15.8, 14.0, 14.8 | 17.4, 17.0, 17.1 |
+| Of these, their heartbeat threads | 0.35, 0.27, 0.33 | 0.82, 0.71, 0.95 |
+| Idle CPU time, % | 18, 26, 24 | 13, 14, 14 |
+| Disk writes, MB/s | 242, 254, 254 | 178, 173, 176 |
+
+The traced run has 55,972 task epochs. The limits are those of [the table](#the-table).
+
+| Milliseconds after the barrier | 50% | 90% | 99% | Last |
+|---|---|---|---|---|
+| The task starts the epoch | 3 | 18 | 325 | 3,408 |
+| It has processed its input | 24 | 143 | 922 | 5,177 |
+| Its delta is on three disks | 47 | 225 | 1,038 | 5,544 |
+| The epoch is committed | 68 | 265 | 1,125 | 5,566 |
+
+| Mean milliseconds | Barrier or previous epoch | Computing | Waiting for the thread | For input | For another task | Checkpoint |
+|---|---|---|---|---|---|---|
+| Fastest 90% | 6.0 | 6.9 | 1.4 | 6.9 | 12.7 | 25.8 |
+| Slowest 1% | 746 | 367 | 184 | 32 | 542 | 107 |
+
+Half of the slowest 1% belong to 3 views. The processes wait for a core: in six shorter runs, the views' steps took 34 to 42 s of elapsed
+time per second, but the workers' main threads had only 13 to 14 cores, and the busiest worker 0.25 at most. In each of them
+`vehicle_position_all0` was the stalest view.
+
+Four guesses were wrong. Those six runs disabled the pauses for a congested disk, the credit limits (with 8 MiB of exclusive credit), the weight of the
+chain in the choice of standbys, and the key-order index, in several combinations and all at once. That view was 22 to 34 s stale in each,
+and the p99 of all views was 1.9 to 2.5 s. The commit that caused the regression has not been found.
+
 ## What to speed up
+
+This list follows from the first table.
 
 1. Checkpoint bytes, and priority for the log's syncs.
 2. The write path under CPU contention. In every bad run the writes were 13 s or more late at p99, while epochs

@@ -31,7 +31,7 @@ duplicated the later writes; such a table is identified by its name. An early co
 `CREATE ... IF NOT EXISTS`, can be missing in the retry, so counting all early commits duplicated writes too. Parts are now counted per table.
 Such a commit marks its writes as incomplete, so that a retry which divides one table's writes differently is refused.
 
-Refusing every query whose later writes differ from the original's would be simpler. But [LOSS-28](loss-28-write-after-repeat.md)
+Refusing every query whose later writes differ from the original's would be simpler. But [LOSS-28](bugs/loss-28-write-after-repeat.md)
 made such queries work, and working batches must keep working. The log therefore stores two values, for the first statement and for all.
 If only the first matches, the others are new writes. That is refused where the result could be wrong: after a read or a reported count that
 assumed a repeat, and if a limit has split an attempt, since the other attempt can be split elsewhere.

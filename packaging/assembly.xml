@@ -25,10 +25,13 @@
         <include>CHANGELOG.md</include>
         <include>docs/**</include>
         <include>journal/**</include>
+        <include>dbt-termflow/**</include>
         <include>workloads/**</include>
         <include>packaging/*.service</include>
         <include>packaging/alert-rules.yml</include>
         <include>packaging/debezium/**</include>
+        <include>packaging/Dockerfile</include>
+        <include>packaging/helm/**</include>
       </includes>
     </fileSet>
   </fileSets>

@@ -1,4 +1,3 @@
-# Expected failure: CRASH-26 (intermittent)
 """Exits 1 if one INSERT of 12 MB ends a worker of 256 MB with 40 views that join the table (P7, MEM-3).
 
 With --control, the same rows arrive in 30 statements with a FLUSH after each.

@@ -1,4 +1,3 @@
-# Expected failure: PROMISE-47 (intermittent)
 """Exits 1 if one INSERT under 60 slow join views delays a light view of another table by over 2 s (P4, B7).
 
 With --control the light view's writes stay below 256 KiB.

@@ -1,4 +1,3 @@
-# Expected failure: CRASH-20 (intermittent)
 """Exits 1 if workers exhaust their heap when a view with rows of 8 MB, which 12 views read, changes its parallelism.
 
 --control omits the change of parallelism.

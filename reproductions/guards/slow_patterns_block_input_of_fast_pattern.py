@@ -1,4 +1,3 @@
-# Expected failure: HANG-44
 """Exits 1 if 20 views with a long match on a value of 3 MB stop a later view of the same table whose match is short (B7, P7).
 
 With --control, 4 views have the long match.

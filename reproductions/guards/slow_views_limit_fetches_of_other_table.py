@@ -1,4 +1,3 @@
-# Expected failure: PROMISE-52 (intermittent)
 """Exits 1 if 30 slow views with a backlog delay the views of another table, which receives 2 MB/s, by over 5 s (B7, P4), or end a worker.
 
 With --control, the slow views receive no input.

@@ -1,6 +1,6 @@
 """Exits 1 if DROP TABLE in a transaction block fails while the only log server refuses its empty directory.
 
-docs/coordinator.md names abandon-log and "drop every table" as the remedy.
+docs/internals/coordinator.md names abandon-log and "drop every table" as the remedy.
 Drivers such as psycopg and SQLAlchemy open a block by default. With --control, the DROP is outside a block.
 """
 from log_support import *

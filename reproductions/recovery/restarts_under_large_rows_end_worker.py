@@ -1,4 +1,3 @@
-# Expected failure: CRASH-21 (intermittent)
 """Exits 1 if a healthy worker of 256 MB exits after restarts of a worker and the log server, under 60 views of large rows (P7).
 
 --control kills no node.

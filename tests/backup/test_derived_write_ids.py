@@ -29,3 +29,15 @@ def test_restore_after_loads_through_staging_tables(cluster, connection, tmp_pat
     result = run_client(cluster, "restore", tmp_path / "backup")
     assert result.returncode == 0, result.stderr
     assert cluster.run_sql("SELECT count(*) FROM events") == [(LOAD_COUNT,)]
+
+
+def test_restore_keeps_the_ids_that_derive_from_a_truncated_table(cluster, connection, tmp_path):
+    connection.execute("CREATE TABLE staging (id int); CREATE TABLE events (id int)")
+    load = "SET termflow.write_id = 'truncated:1'; INSERT INTO staging VALUES (1); INSERT INTO events VALUES (1)"
+    connection.execute(load)
+    connection.execute("TRUNCATE staging")
+    assert run_client(cluster, "backup", tmp_path / "backup").returncode == 0
+    cluster.drop_all_objects()
+    assert run_client(cluster, "restore", tmp_path / "backup").returncode == 0
+    connection.execute(load)
+    assert cluster.run_sql("TABLE staging UNION ALL TABLE events") == [(1,)]

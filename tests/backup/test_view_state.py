@@ -75,7 +75,9 @@ def test_suspended_view_keeps_its_last_result_and_resumes(cluster, connection, t
     connection.execute("INSERT INTO loads VALUES (2, 20); FLUSH")
     wait_for_removal(connection, 2, "loads")
 
-    assert "view scaled is suspended" in restore_in_place(cluster, tmp_path / "first")
+    output = restore_in_place(cluster, tmp_path / "first")
+    assert "view scaled is suspended" in output
+    assert "(replacement)" not in output
     assert connection.execute("SELECT * FROM total, scaled, doubled").fetchall() == [(120, 50, 100)]
     assert connection.execute("SELECT count(*), sum(divisor) FROM scales").fetchall() == [(20000, 8 * 19999)]
     lookup_and_scan = "SELECT (SELECT divisor FROM scales WHERE id = 2), count(*) FROM scales"

@@ -1,8 +1,13 @@
 """Helpers for the tests of Kafka tables. Each table is named t unless a test needs several."""
 
 import json
+import subprocess
 from collections.abc import Iterable
+from pathlib import Path
 from typing import Any
+
+import psycopg
+import pytest
 
 from clients_support import KafkaBroker
 from harness import wait_until
@@ -44,3 +49,13 @@ def wait_until_running(cluster: LocalCluster) -> None:
 def list_errors(cluster: LocalCluster) -> list[tuple[Any, ...]]:
     query = "SELECT kind, first_offset, end_offset FROM termflow.kafka_errors ORDER BY detected_at"
     return list(cluster.run_sql(query))
+
+
+def get_error(cluster: LocalCluster, statement: str) -> psycopg.Error:
+    with pytest.raises(psycopg.Error) as failure:
+        cluster.run_sql(statement)
+    return failure.value
+
+
+def run_backup_command(cluster: LocalCluster, command: str, path: Path) -> None:
+    subprocess.run(["bin/termflow", command, "--frontend", f"127.0.0.1:{cluster.port}", path], check=True)

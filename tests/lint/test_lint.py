@@ -1,5 +1,6 @@
 """Checks new Python and shell files, and the links of the manual."""
 
+import os
 import re
 import subprocess
 import sys
@@ -44,7 +45,12 @@ def test_new_python_passes_ruff():
 
 def test_new_python_source_passes_mypy():
     names = [name for name in list_new_files(".py", rb"python3?") if not TEST_PATH.match(name)]
-    run_checker("mypy", "--config-file=tests/lint/mypy.ini", *names)
+    run_checker("mypy", "--config-file=tests/lint/mypy.ini", *(name for name in names if not name.startswith("dbt-")))
+
+
+def test_dbt_adapter_passes_mypy():
+    python_path = os.environ["TERMFLOW_DBT_DIRECTORY"] + "/bin/python"
+    run_checker("mypy", "--config-file=dbt-termflow/pyproject.toml", "--python-executable", python_path)
 
 
 def test_new_shell_scripts_pass_shellcheck():

@@ -35,6 +35,7 @@ def test_tutorial(start_cluster: Callable[..., LocalCluster]) -> None:
     ("name", "query", "expected"),
     [
         ("cookbook", "SELECT count(*) FROM termflow.views", [(7,)]),
+        ("reference/sql-functions", "SELECT billed_kg(7), count(*) FROM charges", [(100, 0)]),
         ("geography", "SELECT count, id FROM trucks_in_depot, nearest_trucks ORDER BY meters", [(1, 1), (1, 2)]),
     ],
 )

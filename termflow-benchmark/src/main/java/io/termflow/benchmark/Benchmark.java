@@ -182,6 +182,7 @@ public final class Benchmark {
               seconds,
               warmUpSeconds,
               options.getFaultCount(),
+              options.freshness != null,
               Runtime.getRuntime().availableProcessors());
       var analysis = new RunAnalysis(settings, history, clock.start(), faults);
       analysis.analyzeReads(writes, options.seriesFile);

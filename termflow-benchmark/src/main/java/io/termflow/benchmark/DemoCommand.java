@@ -19,13 +19,13 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /**
- * The entry point of {@code bin/termflow demo}: a small benchmark run with one kill, shown as it
- * happens.
+ * The entry point of {@code bin/termflow demo}: a small benchmark run with a kill and a freeze,
+ * shown as it happens.
  */
 @Command(
     name = "termflow demo",
     description =
-        "Start a small cluster with freight views under load, show them live, kill a worker, verify the results and clean up.",
+        "Start a small cluster with freight views under load, show them live, kill a worker, freeze another, verify the results and clean up.",
     version = Commands.VERSION,
     mixinStandardHelpOptions = true,
     showDefaultValues = true)
@@ -34,7 +34,7 @@ public final class DemoCommand implements Callable<Integer> {
       "SELECT status, shipment_count FROM current_status_r0 ORDER BY shipment_count DESC, status LIMIT 3";
 
   @Option(names = "--seconds", paramLabel = "S", description = "The duration of the load.")
-  int seconds = 24;
+  int seconds = 36;
 
   @Option(names = "--workers", paramLabel = "N", description = "The number of workers.")
   int workerCount = 6;
@@ -54,7 +54,7 @@ public final class DemoCommand implements Callable<Integer> {
             "--workers=" + workerCount,
             "--rate=" + eventsPerSecond,
             "--seconds=" + seconds,
-            "--kills=1",
+            "--scenario=kill,freeze",
             "--coordinators=1",
             "--frontends=1",
             "--read-rate=40",

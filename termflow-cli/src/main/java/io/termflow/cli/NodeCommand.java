@@ -4,6 +4,7 @@ import io.termflow.cli.cluster.Ports;
 import io.termflow.cli.command.CommandException;
 import io.termflow.cli.node.NodeJvm;
 import io.termflow.cli.node.NodeResources;
+import io.termflow.cli.node.SupervisorOptions;
 import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.LogGroups;
 import io.termflow.protocol.model.Role;
@@ -12,6 +13,7 @@ import io.termflow.transport.Credentials;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -113,6 +115,20 @@ final class NodeCommand implements Callable<Integer> {
   @Nullable Address httpAddress;
 
   @Option(
+      names = "--health-listen",
+      paramLabel = "HOST:PORT",
+      description =
+          "The address on which the node serves /healthz and /readyz over HTTP. Default: none.")
+  @Nullable Address healthAddress;
+
+  @Option(
+      names = "--drain-timeout",
+      paramLabel = "SECONDS",
+      description =
+          "After SIGTERM, the time for a worker to move its tasks and checkpoints, or for a frontend to finish its transactions. With 0 it exits at once.")
+  int drainTimeoutSeconds;
+
+  @Option(
       names = "--credentials",
       paramLabel = "DIRECTORY",
       description =
@@ -176,6 +192,9 @@ final class NodeCommand implements Callable<Integer> {
         "with --join, --log-servers lists the 3 or 5 servers of a new group, but it has "
             + logServers.size()
             + "; omit it for a server of an existing group");
+    CommandException.check(
+        drainTimeoutSeconds >= 0,
+        "--drain-timeout is " + drainTimeoutSeconds + "; it must be at least 0");
     LogGroups.checkServerCount(logServers.size());
     NodeResources resources =
         NodeResources.DEFAULT
@@ -203,6 +222,7 @@ final class NodeCommand implements Callable<Integer> {
     Credentials.checkListenAddress(config, config.listenAddress());
     Credentials.checkListenAddress(config, config.sqlAddress());
     Credentials.checkListenAddress(config, config.httpAddress());
+    Credentials.checkListenAddress(config, healthAddress);
     Ports.checkAvailable(config);
     String commandFile = System.getProperty("termflow.command.file");
     if (commandFile == null) {
@@ -210,8 +230,12 @@ final class NodeCommand implements Callable<Integer> {
           "system property termflow.command.file is not set; start the node with bin/termflow");
     }
     List<String> command =
-        NodeJvm.buildCommand(
-            config, resources, NodeJvm.getOwnClassPath(), machineWorkerCount, null);
+        new ArrayList<>(
+            NodeJvm.buildCommand(
+                config, resources, NodeJvm.getOwnClassPath(), machineWorkerCount, null));
+    command.addAll(
+        new SupervisorOptions(healthAddress, Duration.ofSeconds(drainTimeoutSeconds))
+            .formatArguments());
     Files.writeString(Path.of(commandFile), String.join("\0", command) + "\0");
     return 0;
   }

@@ -21,13 +21,18 @@ import io.termflow.protocol.model.ChangeLog;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.Role;
 import io.termflow.protocol.runtime.MemoryShares;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Admits growth of the catalog only if it still fits in each coordinator's memory budget. */
-final class CatalogMemory implements AutoCloseable {
+final class CatalogMemory implements RelationCatalog.Listener, AutoCloseable {
   /** A definition is held as objects, and is encoded again for each snapshot and frontend. */
   private static final int BYTES_PER_ENCODED_BYTE = 32;
 
@@ -35,7 +40,11 @@ final class CatalogMemory implements AutoCloseable {
   private final NodeTable nodes;
   private final Reservation reservation;
 
-  /** A changed relation or access entry is another object. */
+  private final Map<Long, Long> bytesByRelationId = new HashMap<>();
+  private Set<Long> unmeasuredIds = new HashSet<>();
+  private long relationBytes;
+
+  /** A changed access entry or change log is another object. */
   private IdentityHashMap<Object, Long> bytesByDefinition = new IdentityHashMap<>();
 
   private long pendingBytes;
@@ -44,6 +53,12 @@ final class CatalogMemory implements AutoCloseable {
     this.catalog = catalog;
     this.nodes = nodes;
     reservation = budget.createReservation("catalog");
+    catalog.listRelations().forEach(relation -> unmeasuredIds.add(relation.id()));
+  }
+
+  @Override
+  public void handleRelationChange(long relationId, @Nullable Relation previous) {
+    unmeasuredIds.add(relationId);
   }
 
   /** Returns the bytes to pass to {@link #finishChange}, or fails with SQLSTATE 53200. */
@@ -142,25 +157,34 @@ final class CatalogMemory implements AutoCloseable {
   }
 
   private void measureCatalog() {
-    IdentityHashMap<Object, Long> measured = new IdentityHashMap<>();
-    for (Relation relation : catalog.listRelations()) {
-      measured.put(
-          relation, bytesByDefinition.computeIfAbsent(relation, _ -> estimateBytes(relation)));
+    for (long relationId : unmeasuredIds) {
+      relationBytes -= Objects.requireNonNullElse(bytesByRelationId.remove(relationId), 0L);
+      if (catalog.findRelationById(relationId) instanceof Relation relation) {
+        long byteCount = estimateBytes(relation);
+        bytesByRelationId.put(relationId, byteCount);
+        relationBytes += byteCount;
+      }
     }
+    unmeasuredIds = new HashSet<>();
+    IdentityHashMap<Object, Long> measured = new IdentityHashMap<>();
     for (AccessEntry entry : catalog.getAccess().listEntries()) {
       measured.put(entry, bytesByDefinition.computeIfAbsent(entry, _ -> estimateBytes(entry)));
     }
     for (ChangeLog log : catalog.listChangeLogs()) {
-      measured.put(
-          log, (long) BYTES_PER_ENCODED_BYTE * RecordCodec.encode(ChangeLog.class, log).length);
+      measured.put(log, bytesByDefinition.computeIfAbsent(log, _ -> estimateBytes(log)));
     }
     bytesByDefinition = measured;
-    long totalBytes = pendingBytes + measured.values().stream().mapToLong(Long::longValue).sum();
+    long totalBytes =
+        pendingBytes + relationBytes + measured.values().stream().mapToLong(Long::longValue).sum();
     reservation.setReservedBytes(totalBytes);
   }
 
   private static long estimateBytes(Relation relation) {
     return (long) BYTES_PER_ENCODED_BYTE * RecordCodec.encode(Relation.class, relation).length;
+  }
+
+  private static long estimateBytes(ChangeLog log) {
+    return (long) BYTES_PER_ENCODED_BYTE * RecordCodec.encode(ChangeLog.class, log).length;
   }
 
   private static long estimateBytes(AccessEntry entry) {

@@ -85,6 +85,7 @@ public final class CoordinatorNode {
   private final ProbeRelay probeRelay = new ProbeRelay();
   private ClusterState state = new ClusterState();
   private volatile @Nullable ConsensusGroup group;
+  private @Nullable NodeSession session;
   private @Nullable Leader leader;
   private @Nullable LeaderStatus announcedStatus;
 
@@ -116,24 +117,25 @@ public final class CoordinatorNode {
         environment.listen(
             List.of(new NodeEnvironment.Acceptor(node.loop, node.new RequestHandler())));
     // Every coordinator has a session with the leader, so that it appears among the nodes.
-    NodeSession.start(
-        environment,
-        node.loop,
-        node.clock,
-        address,
-        new NodeSession.Listener() {
-          @Override
-          public boolean isRecovering() {
-            return node.isRecovering();
-          }
+    node.session =
+        NodeSession.start(
+            environment,
+            node.loop,
+            node.clock,
+            address,
+            new NodeSession.Listener() {
+              @Override
+              public boolean isRecovering() {
+                return node.isRecovering();
+              }
 
-          @Override
-          public CompletableFuture<? extends Message> handleRequest(Request<?> request) {
-            return request instanceof RelayProbe relay
-                ? node.probeRelay.relayProbe(relay)
-                : NodeSession.Listener.super.handleRequest(request);
-          }
-        });
+              @Override
+              public CompletableFuture<? extends Message> handleRequest(Request<?> request) {
+                return request instanceof RelayProbe relay
+                    ? node.probeRelay.relayProbe(relay)
+                    : NodeSession.Listener.super.handleRequest(request);
+              }
+            });
     node.loop.execute(
         () ->
             node.group =
@@ -145,6 +147,10 @@ public final class CoordinatorNode {
                         : environment.getConfig().coordinators(),
                     node.new Replica()));
     return node;
+  }
+
+  public NodeSession getSession() {
+    return requireNonNull(session);
   }
 
   /**

@@ -56,7 +56,7 @@ final class HistoryLimiter {
 
   private List<History> measureHistories() {
     List<History> histories = new ArrayList<>();
-    for (ViewRecord view : state.getViews()) {
+    for (ViewRecord view : state.listViewsWithHistory()) {
       EpochHistory epochs = state.getRetainedEpochs().getHistory(view.viewId());
       long byteCount = epochs.estimateCompressedBytes();
       if (byteCount > 0) {

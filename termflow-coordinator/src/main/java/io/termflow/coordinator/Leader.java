@@ -91,6 +91,7 @@ final class Leader {
   private final ClusterState state;
   private final long term;
   private final CatalogMemory catalogMemory;
+  private final CatalogJournal catalogJournal;
   private final HistoryLimiter historyLimiter;
   private final Proposer proposer;
   private final ActiveClock clock;
@@ -129,6 +130,7 @@ final class Leader {
     this.term = term;
     catalogMemory =
         new CatalogMemory(state.getCatalog(), state.getNodes(), environment.getMemoryBudget());
+    catalogJournal = new CatalogJournal(state.getCatalog(), environment.getSeedSource());
     proposer = new Proposer(loop, group, term);
     historyLimiter = new HistoryLimiter(state, proposer, environment.getMemoryBytes());
     clock = new ActiveClock(loop.getMonotonicMillis());
@@ -173,6 +175,7 @@ final class Leader {
   }
 
   void start() {
+    listCatalogListeners().forEach(state.getCatalog()::addListener);
     storageCheck.start();
     views.adoptViews();
     handleTick();
@@ -180,9 +183,14 @@ final class Leader {
 
   void stop() {
     isStopped = true;
+    listCatalogListeners().forEach(state.getCatalog()::removeListener);
     catalogMemory.close();
     views.stop();
     commands.stop();
+  }
+
+  private List<RelationCatalog.Listener> listCatalogListeners() {
+    return List.of(catalogMemory, catalogJournal, views);
   }
 
   Membership getMembership() {
@@ -287,6 +295,8 @@ final class Leader {
                       catalog.listRelations(),
                       catalog.getAccess().listEntries(),
                       catalog.listChangeLogs()));
+      case CatalogMessage.GetCatalogUpdate update ->
+          readState(() -> catalogJournal.createUpdate(update.cursor()));
       case RecordLogPosition position -> storageCheck.recordLogPosition(position);
       case CheckPartitionCopy copy ->
           readState(() -> new PartitionCopyStatus(commands.isAbandoned(copy)));
@@ -296,6 +306,10 @@ final class Leader {
           readState(() -> state.getNodes().getLogLayout().describeLog(state.getCatalog()));
       case CatalogMessage.GetMoveProgress(String target) ->
           readState(() -> drains.getProgress(target, views::isDiskFull));
+      case CatalogMessage.DrainBeforeExit(String nodeId, long incarnation) ->
+          proposer
+              .confirmLeadership()
+              .thenCompose(_ -> drains.drainBeforeExit(new Member(nodeId, incarnation), views));
       case ChangeParallelism change ->
           proposer.confirmLeadership().thenCompose(_ -> changeParallelism(change));
       case ChangeMembership command ->

@@ -164,7 +164,7 @@ final class LeaderWarmUp {
                   0,
                   0,
                   false,
-                  0,
+                  List.of(),
                   FailureReport.EMPTY));
         }
       }

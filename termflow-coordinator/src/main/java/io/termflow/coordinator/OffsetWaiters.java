@@ -14,6 +14,7 @@ import io.termflow.protocol.model.ViewState;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,14 +25,20 @@ import java.util.function.Consumer;
 /** The pending {@link AwaitOffsets} requests. */
 final class OffsetWaiters {
 
-  private record Waiter(
-      List<PartitionRange> offsets,
-      Set<Long> pendingViewIds,
-      CompletableFuture<PendingViews> response) {}
+  private static final class Waiter {
+    final List<PartitionRange> offsets;
+    final Set<Long> pendingViewIds;
+    final CompletableFuture<PendingViews> response = new CompletableFuture<>();
+
+    Waiter(AwaitOffsets request) {
+      offsets = request.offsets();
+      pendingViewIds = new LinkedHashSet<>(request.viewIds());
+    }
+  }
 
   private final EventLoop loop;
   private final ClusterState state;
-  private final List<Waiter> waiters = new ArrayList<>();
+  private final Map<Long, Set<Waiter>> waitersByViewId = new HashMap<>();
 
   OffsetWaiters(EventLoop loop, ClusterState state) {
     this.loop = loop;
@@ -40,24 +47,25 @@ final class OffsetWaiters {
 
   /** Calls {@code requestEpoch} for each view that does not contain the offsets yet. */
   CompletableFuture<PendingViews> awaitOffsets(AwaitOffsets request, Consumer<Long> requestEpoch) {
-    Waiter waiter =
-        new Waiter(
-            request.offsets(), new LinkedHashSet<>(request.viewIds()), new CompletableFuture<>());
-    waiter.pendingViewIds().removeIf(viewId -> isSatisfied(viewId, request.offsets()));
-    if (waiter.pendingViewIds().isEmpty()) {
+    Waiter waiter = new Waiter(request);
+    waiter.pendingViewIds.removeIf(viewId -> isSatisfied(viewId, request.offsets()));
+    if (waiter.pendingViewIds.isEmpty()) {
       return CompletableFuture.completedFuture(new PendingViews(List.of()));
     }
-    waiters.add(waiter);
-    List.copyOf(waiter.pendingViewIds()).forEach(requestEpoch);
+    for (long viewId : waiter.pendingViewIds) {
+      waitersByViewId.computeIfAbsent(viewId, _ -> new LinkedHashSet<>()).add(waiter);
+    }
+    List.copyOf(waiter.pendingViewIds).forEach(requestEpoch);
     loop.schedule(CoordinatorTiming.LONG_POLL_TIMEOUT.getMillis(), () -> sendResponse(waiter));
-    return waiter.response();
+    return waiter.response;
   }
 
   void handleViewChange(long viewId) {
-    for (Waiter waiter : List.copyOf(waiters)) {
-      if (waiter.pendingViewIds().contains(viewId) && isSatisfied(viewId, waiter.offsets())) {
-        waiter.pendingViewIds().remove(viewId);
-        if (waiter.pendingViewIds().isEmpty()) {
+    for (Waiter waiter : List.copyOf(waitersByViewId.getOrDefault(viewId, Set.of()))) {
+      if (isSatisfied(viewId, waiter.offsets)) {
+        removeWaiter(viewId, waiter);
+        waiter.pendingViewIds.remove(viewId);
+        if (waiter.pendingViewIds.isEmpty()) {
           sendResponse(waiter);
         }
       }
@@ -65,8 +73,13 @@ final class OffsetWaiters {
   }
 
   private void sendResponse(Waiter waiter) {
-    waiter.response().complete(new PendingViews(List.copyOf(waiter.pendingViewIds())));
-    waiters.removeIf(other -> other.response().isDone());
+    waiter.pendingViewIds.forEach(viewId -> removeWaiter(viewId, waiter));
+    waiter.response.complete(new PendingViews(List.copyOf(waiter.pendingViewIds)));
+  }
+
+  private void removeWaiter(long viewId, Waiter waiter) {
+    waitersByViewId.computeIfPresent(
+        viewId, (_, waiters) -> waiters.remove(waiter) && waiters.isEmpty() ? null : waiters);
   }
 
   /** Offsets of partitions that the view does not read are ignored. */

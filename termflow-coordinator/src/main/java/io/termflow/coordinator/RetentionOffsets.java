@@ -15,10 +15,13 @@ import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.ViewState;
 import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Determines which rows of each table the views still need. */
@@ -66,7 +69,14 @@ final class RetentionOffsets {
               : Long.MAX_VALUE);
       tables.put(table.id(), new TableRetention(table, offsets, offsets.clone()));
     }
+    // Idle views with the same input share one list of offsets.
+    Set<List<PartitionRange>> activeOffsets = Collections.newSetFromMap(new IdentityHashMap<>());
     for (ViewRecord view : state.getViews()) {
+      List<PartitionRange> committed =
+          view.committed() == null ? List.of() : view.committed().offsets();
+      if (activeOffsets.contains(committed)) {
+        continue;
+      }
       // A view with failing rows keeps committing, but its dependents stay at its last good epoch.
       boolean isActive =
           isCommittingOrWaiting(view)
@@ -75,7 +85,10 @@ final class RetentionOffsets {
                       input ->
                           isCommittingOrWaiting(input)
                               && state.getRetainedEpochs().findFailure(input.viewId()) == null);
-      for (PartitionRange range : listCommittedOffsets(view)) {
+      if (isActive && !committed.isEmpty()) {
+        activeOffsets.add(committed);
+      }
+      for (PartitionRange range : addMissingPartitions(view.viewId(), committed)) {
         TableRetention table = tables.get(range.relationId());
         if (table != null) {
           int partition = range.partition();
@@ -102,10 +115,8 @@ final class RetentionOffsets {
         isTimeConfirmed);
   }
 
-  private List<PartitionRange> listCommittedOffsets(ViewRecord view) {
-    List<PartitionRange> committed =
-        view.committed() == null ? List.of() : view.committed().offsets();
-    return state.getCatalog().listZeroOffsets(view.viewId()).stream()
+  private List<PartitionRange> addMissingPartitions(long viewId, List<PartitionRange> committed) {
+    return state.getCatalog().listZeroOffsets(viewId).stream()
         .map(
             zero ->
                 Objects.requireNonNullElse(

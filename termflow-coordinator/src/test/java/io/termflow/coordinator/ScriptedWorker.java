@@ -55,12 +55,19 @@ final class ScriptedWorker implements NodeSession.Listener {
     long lastBarrierEpoch;
     long lastAcknowledgedEpoch;
     TaskFailed failure;
+    boolean isProcessing;
+    double offset;
 
     Task(Deploy deploy) {
       this.deploy = deploy;
       holders = deploy.holders();
       lastBarrierEpoch = deploy.restoredEpoch() == null ? 0 : deploy.restoredEpoch().epoch();
       lastAcknowledgedEpoch = lastBarrierEpoch;
+      offset = listRestoredOffsets().stream().mapToLong(PartitionRange::endOffset).min().orElse(0);
+    }
+
+    List<PartitionRange> listRestoredOffsets() {
+      return deploy.restoredEpoch() == null ? List.of() : deploy.restoredEpoch().offsets();
     }
   }
 
@@ -70,6 +77,7 @@ final class ScriptedWorker implements NodeSession.Listener {
   boolean isStandbyStalled;
   private final EventLoop loop;
   private final WorkerScript script;
+  private final ProcessorModel processor;
   private final String nodeId;
   private final Map<Long, Task> tasks = new TreeMap<>();
   private final Map<Long, Long> fences = new HashMap<>();
@@ -77,6 +85,7 @@ final class ScriptedWorker implements NodeSession.Listener {
   ScriptedWorker(NodeEnvironment environment, EventLoop loop, WorkerScript script) {
     this.loop = loop;
     this.script = script;
+    processor = new ProcessorModel(loop);
     nodeId = environment.getConfig().nodeId();
     session = NodeSession.start(environment, loop, environment.getConfig().listenAddress(), this);
   }
@@ -182,7 +191,9 @@ final class ScriptedWorker implements NodeSession.Listener {
     long delayMillis =
         script.delayMillisByView.getOrDefault(
             task.deploy.task().viewId(), script.acknowledgementDelayMillis);
-    if (delayMillis == 0) {
+    if (script.demandByView.containsKey(barrier.task().viewId())) {
+      processNextEpoch(task, delayMillis);
+    } else if (delayMillis == 0) {
       acknowledgeBarriers(task);
     } else {
       loop.schedule(delayMillis, () -> acknowledgeBarriers(task));
@@ -194,48 +205,113 @@ final class ScriptedWorker implements NodeSession.Listener {
     tasks.values().forEach(this::acknowledgeBarriers);
   }
 
+  /** {@code delayMillis} passes between the end of the processing and the acknowledgement. */
+  private void processNextEpoch(Task task, long delayMillis) {
+    TaskId id = task.deploy.task();
+    if (task.isProcessing
+        || task.lastAcknowledgedEpoch == task.lastBarrierEpoch
+        || tasks.get(id.viewId()) != task) {
+      return;
+    }
+    task.isProcessing = true;
+    processor.startEpoch(
+        task.offset,
+        (loop.getWallMicros() - script.inputStartMicros) / 1000,
+        script.demandByView.get(id.viewId()) / task.deploy.members().size(),
+        epoch -> {
+          Barrier barrier = task.openBarriers.get(++task.lastAcknowledgedEpoch);
+          task.isProcessing = false;
+          task.offset = epoch.offset;
+          loop.schedule(delayMillis, () -> acknowledgeProcessedEpoch(task, barrier, epoch));
+          processNextEpoch(task, delayMillis);
+        });
+  }
+
+  private void acknowledgeProcessedEpoch(Task task, Barrier barrier, ProcessorModel.Epoch epoch) {
+    List<PartitionRange> offsets = listOffsets(task, (long) epoch.offset);
+    List<PartitionRange> unreadRanges =
+        offsets.stream()
+            .filter(range -> range.endOffset() < epoch.targetOffset)
+            .map(
+                range ->
+                    new PartitionRange(
+                        range.relationId(),
+                        range.partition(),
+                        range.endOffset(),
+                        epoch.targetOffset))
+            .toList();
+    sendAcknowledgement(
+        task,
+        barrier,
+        offsets,
+        (long) (1000 * epoch.busyMillis),
+        !unreadRanges.isEmpty(),
+        unreadRanges);
+  }
+
   private void acknowledgeBarriers(Task task) {
     TaskId id = task.deploy.task();
     while (task.failure == null
         && !script.isStalled.test(id)
         && task.lastAcknowledgedEpoch < task.lastBarrierEpoch) {
-      Barrier barrier = task.openBarriers.get(++task.lastAcknowledgedEpoch);
-      List<String> holderIds = new ArrayList<>(List.of(nodeId));
-      task.holders.candidates().stream()
-          .limit(task.holders.copyCount() - 1)
-          .forEach(holder -> holderIds.add(holder.nodeId()));
-      Checkpoint checkpoint =
-          new Checkpoint(
-              List.of(new Checkpoint.ChunkRange(id.term(), 0, barrier.epoch(), holderIds)),
-              script.stateBytes / task.deploy.members().size(),
-              script.chainBytes);
-      Acknowledge acknowledgement =
-          new Acknowledge(
-              id,
-              barrier.epoch(),
-              barrier.timeMicros(),
-              listOffsets(task.deploy),
-              checkpoint,
-              script.busyMicrosByView.getOrDefault(id.viewId(), script.busyMicros),
-              script.rowCount,
-              100,
-              script.diskIntervalMillisByView.getOrDefault(id.viewId(), 0L),
-              script.hasBacklog.test(id),
-              0,
-              FailureReport.EMPTY);
-      task.acknowledgements.put(barrier.epoch(), acknowledgement);
-      script.recordAcknowledgement(id, barrier.epoch());
-      session.send(acknowledgement);
+      sendAcknowledgement(
+          task,
+          task.openBarriers.get(++task.lastAcknowledgedEpoch),
+          listOffsets(task, script.logEndOffset),
+          script.busyMicrosByView.getOrDefault(id.viewId(), script.busyMicros),
+          script.hasBacklog.test(id),
+          List.of());
     }
   }
 
-  private List<PartitionRange> listOffsets(Deploy deploy) {
+  private void sendAcknowledgement(
+      Task task,
+      Barrier barrier,
+      List<PartitionRange> offsets,
+      long busyMicros,
+      boolean hasBacklog,
+      List<PartitionRange> unreadRanges) {
+    TaskId id = task.deploy.task();
+    List<String> holderIds = new ArrayList<>(List.of(nodeId));
+    task.holders.candidates().stream()
+        .limit(task.holders.copyCount() - 1)
+        .forEach(holder -> holderIds.add(holder.nodeId()));
+    Checkpoint checkpoint =
+        new Checkpoint(
+            List.of(new Checkpoint.ChunkRange(id.term(), 0, barrier.epoch(), holderIds)),
+            script.stateBytes / task.deploy.members().size(),
+            script.chainBytes);
+    Acknowledge acknowledgement =
+        new Acknowledge(
+            id,
+            barrier.epoch(),
+            barrier.timeMicros(),
+            offsets,
+            checkpoint,
+            busyMicros,
+            script.rowCount,
+            100,
+            script.diskIntervalMillisByView.getOrDefault(id.viewId(), 0L),
+            hasBacklog,
+            unreadRanges,
+            FailureReport.EMPTY);
+    task.acknowledgements.put(barrier.epoch(), acknowledgement);
+    script.recordAcknowledgement(id, barrier.epoch());
+    session.send(acknowledgement);
+  }
+
+  private List<PartitionRange> listOffsets(Task task, long endOffset) {
+    Deploy deploy = task.deploy;
+    boolean isModeled = script.demandByView.containsKey(deploy.task().viewId());
     List<PartitionRange> offsets = new ArrayList<>();
     for (int tableIndex = 0; tableIndex < deploy.tables().size(); tableIndex++) {
       Relation.Table table = deploy.tables().get(tableIndex);
       for (int partition = 0; partition < table.partitionCount(); partition++) {
         if ((tableIndex + partition) % deploy.members().size() == deploy.task().taskIndex()) {
-          offsets.add(new PartitionRange(table.id(), partition, 0, script.logEndOffset));
+          PartitionRange restored =
+              PartitionRange.findRange(task.listRestoredOffsets(), table.id(), partition);
+          long minOffset = isModeled && restored != null ? restored.endOffset() : 0;
+          offsets.add(new PartitionRange(table.id(), partition, 0, Math.max(minOffset, endOffset)));
         }
       }
     }

@@ -48,6 +48,15 @@ class WorkerScript {
   final Map<Long, Long> delayMillisByView = new HashMap<>();
   final Map<Long, Long> busyMicrosByView = new HashMap<>();
   final Map<Long, Long> diskIntervalMillisByView = new HashMap<>();
+
+  /**
+   * The fraction of a worker that a view's input needs. Such views run on {@link ProcessorModel}.
+   */
+  final Map<Long, Double> demandByView = new HashMap<>();
+
+  /** The wall time at which the input of those views starts. */
+  long inputStartMicros;
+
   Predicate<TaskId> hasBacklog = _ -> false;
 
   /** Selects the tasks that acknowledge nothing. */

@@ -9,6 +9,7 @@ import io.termflow.dataflow.value.Json;
 import io.termflow.dataflow.value.JsonText;
 import io.termflow.dataflow.value.Utf8;
 import io.termflow.protocol.message.LogMessage.MergeRows;
+import io.termflow.protocol.model.RecordField;
 import io.termflow.protocol.model.Relation;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -27,6 +28,16 @@ public final class ChangeDecoder {
   private final RecordDecoder rows;
   private final @Nullable JsonConverter jsonConverter;
   private final RecordDecoder keys;
+  private final boolean hasMetadataColumns;
+  private final boolean decodesKeys;
+  private final boolean decodesValues;
+
+  /** False if the whole value is decoded, and none of its members fills a column. */
+  private final boolean needsMembers;
+
+  /** Whether the primary key is a column with the record's key, and not a member of its value. */
+  private final boolean isKeyedByRecordKey;
+
   private boolean hasTextKeys;
   private boolean hasOtherScalarKeys;
   private int uncheckedRecordCount;
@@ -38,6 +49,16 @@ public final class ChangeDecoder {
     this.rows = rows;
     this.jsonConverter = jsonConverter;
     keys = new RecordDecoder(table, requireNonNull(table.kafka()));
+    hasMetadataColumns = table.columns().stream().anyMatch(column -> column.recordField() != null);
+    decodesKeys = MetadataColumns.needsDecoding(table.columns(), RecordField.Kind.KEY);
+    decodesValues =
+        jsonConverter != null
+            && MetadataColumns.needsDecoding(table.columns(), RecordField.Kind.VALUE);
+    needsMembers =
+        !decodesValues || table.columns().stream().anyMatch(Relation.ColumnDefinition::isMember);
+    isKeyedByRecordKey =
+        table.primaryKey().stream()
+            .anyMatch(column -> table.columns().get(column).isFilledBy(RecordField.Kind.KEY));
   }
 
   /** Returns whether the latest key that could be JSON was the text of its row's key column. */
@@ -56,25 +77,59 @@ public final class ChangeDecoder {
     hasOtherScalarKeys = areOtherScalars;
   }
 
+  /** For a table without columns with METADATA FROM. */
+  public @Nullable MergeRows appendRecord(@Nullable ByteBuffer key, @Nullable ByteBuffer value) {
+    return appendRecord(key, value, null);
+  }
+
   /**
    * Returns what the added row does in a table with a primary key, or null if no row was added.
    * Fails with a {@link TermflowException} if the record is malformed.
    */
-  public @Nullable MergeRows appendRecord(@Nullable ByteBuffer key, @Nullable ByteBuffer value) {
-    if (value == null) {
+  public @Nullable MergeRows appendRecord(
+      @Nullable ByteBuffer key, @Nullable ByteBuffer value, @Nullable RecordMetadata metadata) {
+    if (value == null && isKeyedByRecordKey) {
+      rows.appendKey(createMetadataColumns(key, null, metadata));
+      return MergeRows.DELETE;
+    } else if (value == null) {
       return table.primaryKey().isEmpty() ? null : appendTombstone(key);
     }
     ByteBuffer text =
-        jsonConverter == null && value.hasArray()
+        (jsonConverter == null || !needsMembers) && value.hasArray()
             ? value
             : ByteBuffer.wrap(readText(value, jsonConverter));
     rows.appendRecord(
-        text.array(), text.arrayOffset() + text.position(), text.arrayOffset() + text.limit());
-    if (key != null && table.primaryKey().size() == 1) {
+        text.array(),
+        text.arrayOffset() + text.position(),
+        text.arrayOffset() + text.limit(),
+        hasMetadataColumns ? createMetadataColumns(key, value, metadata) : null);
+    if (key != null && !isKeyedByRecordKey && table.primaryKey().size() == 1) {
       recordKeyFormat(key, table.primaryKey().getFirst());
       hasOtherScalarKeys = hasOtherScalarKeys || isOtherScalar(key, text);
     }
     return MergeRows.STORE;
+  }
+
+  /**
+   * Converts the record before its row is added, which would report a registry outage as malformed.
+   */
+  private MetadataColumns createMetadataColumns(
+      @Nullable ByteBuffer key, @Nullable ByteBuffer value, @Nullable RecordMetadata metadata) {
+    String keyJson = null;
+    if (decodesKeys && key != null && jsonConverter != null && jsonConverter.isEncoded(key)) {
+      keyJson = decodeText(jsonConverter.convertDocument(copyBytes(key), true));
+    }
+    String valueJson = null;
+    if (decodesValues && value != null) {
+      valueJson =
+          decodeText(requireNonNull(jsonConverter).convertDocument(copyBytes(value), false));
+    }
+    return new MetadataColumns(requireNonNull(metadata), keyJson, valueJson);
+  }
+
+  private static String decodeText(byte[] bytes) {
+    Utf8.validate(bytes, 0, bytes.length);
+    return Utf8.decode(bytes, 0, bytes.length);
   }
 
   /**
@@ -187,8 +242,7 @@ public final class ChangeDecoder {
     boolean isAvro = jsonConverter != null && jsonConverter.isEncoded(key);
     byte[] bytes =
         isAvro ? requireNonNull(jsonConverter).convertKey(copyBytes(key)) : copyBytes(key);
-    Utf8.validate(bytes, 0, bytes.length);
-    String text = Utf8.decode(bytes, 0, bytes.length);
+    String text = decodeText(bytes);
     boolean isJson = isAvro || (!hasTextKeys && canBeJson(key) && isValidJson(text));
     if (isJson && JsonText.getTypeName(text).equals("object")) {
       return new RecordKey(bytes, false);

@@ -18,7 +18,9 @@ final class Encodings {
 
   /** Accepts PostgreSQL's names of encodings, and Java's; null stands for UTF-8. */
   static Charset findEncoding(@Nullable String name) {
-    if (name == null || UTF_8_NAMES.contains(PostgresEncoding.normalizeName(name))) {
+    if (name == null
+        || UTF_8_NAMES.contains(name)
+        || UTF_8_NAMES.contains(PostgresEncoding.normalizeName(name))) {
       return StandardCharsets.UTF_8;
     }
     if (PostgresEncoding.findEncoding(name) instanceof PostgresEncoding postgresEncoding) {

@@ -44,11 +44,21 @@ final class JsonRecordSplitter extends RecordSplitter {
   private final byte[][] quotedNames;
   private final boolean[] isDocument;
   private final boolean canScan;
+  private final boolean requiresMatch;
   private final ByteWriter decoded = new ByteWriter(256);
 
   /** With {@code hasQuotedDocuments}, a string for a json or jsonb column contains its document. */
   JsonRecordSplitter(List<Relation.ColumnDefinition> columns, boolean hasQuotedDocuments) {
+    this(columns, hasQuotedDocuments, true);
+  }
+
+  /**
+   * With {@code requiresMatch}, an object is malformed unless one of its members fills a column.
+   */
+  JsonRecordSplitter(
+      List<Relation.ColumnDefinition> columns, boolean hasQuotedDocuments, boolean requiresMatch) {
     super(new int[columns.size()], new int[columns.size()]);
+    this.requiresMatch = requiresMatch;
     quotedNames = new byte[columns.size()][];
     isDocument = new boolean[columns.size()];
     for (int column = 0; column < columns.size(); column++) {
@@ -322,7 +332,7 @@ final class JsonRecordSplitter extends RecordSplitter {
               ? syntax.getOriginalMessage()
               : failure.toString());
     }
-    if (!hasMatch) {
+    if (!hasMatch && requiresMatch) {
       throw new TermflowException(
           SqlState.INVALID_TEXT_REPRESENTATION,
           "no member of the JSON object has the name of a column");

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Remembers the members of a topic's rows, in the formats whose rows list every field of their
- * source: Avro and Debezium. A column would otherwise become NULL without an error when the source
- * renames its field, or when the table adds it after the source has filled it.
+ * source: Avro, Protobuf and Debezium. A column would otherwise become NULL without an error when
+ * the source renames its field, or when the table adds it after the source has filled it.
  */
 public final class MemberHistory {
   private static final int MAX_MEMBER_COUNT = 4096;
@@ -101,8 +101,8 @@ public final class MemberHistory {
     fieldAliases = table.kafka() == null ? Map.of() : table.kafka().parseFieldAliases();
     allowsMissingValues =
         table.kafka() != null && table.kafka().isEnabled(KafkaSource.ALLOW_MISSING_VALUES);
-    table
-        .listVisiblePositions()
+    table.listVisiblePositions().stream()
+        .filter(column -> table.columns().get(column).isMember())
         .forEach(column -> columnsByName.put(table.columns().get(column).name(), column));
   }
 

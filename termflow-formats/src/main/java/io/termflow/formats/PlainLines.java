@@ -1,7 +1,6 @@
 package io.termflow.formats;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 
@@ -15,9 +14,11 @@ final class PlainLines {
   private static final int MAX_STEP_BYTES = 16 << 10;
 
   private static final int BLOCK_BYTES = Long.SIZE;
-  private static final VarHandle LONGS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final int MIN_STEP_BYTES = 2 << 10;
+  private static final int BLOCK_WORDS = BLOCK_BYTES / Long.BYTES;
   private static final long ONES = 0x0101010101010101L;
+  private static final long LINE_FEEDS = '\n' * ONES;
+  private static final long CARRIAGE_RETURNS = '\r' * ONES;
   private static final long LOW_BITS = 0x7F7F7F7F7F7F7F7FL;
 
   /** Moves the high bit of each byte to one bit of the highest byte. */
@@ -38,6 +39,17 @@ final class PlainLines {
   /** The position before the first line, and then that of the byte that ends each field. */
   private int[] separators = new int[4 * BLOCK_BYTES];
 
+  /** The data of one step, and the separators in each of its words. */
+  private long[] words = {};
+
+  private long[] marks = {};
+
+  /**
+   * Shrinks after a line that is not plain, because the rest of that step was examined and not
+   * used.
+   */
+  private int stepBytes = MAX_STEP_BYTES;
+
   private int lineCount;
 
   PlainLines(int columnCount, byte delimiter, byte special, byte[] nullText) {
@@ -53,29 +65,77 @@ final class PlainLines {
    */
   int findLines(byte[] data, int start, int end, int maxLineCount) {
     separators[0] = start - 1;
+    int wordCount = Math.min(end - start, stepBytes) / BLOCK_BYTES * BLOCK_WORDS;
+    if (words.length < wordCount) {
+      words = new long[wordCount];
+      marks = new long[wordCount];
+    }
+    ByteBuffer.wrap(data, start, end - start)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .asLongBuffer()
+        .get(words, 0, wordCount);
+    stepBytes = Math.min(MAX_STEP_BYTES, 2 * stepBytes);
+    if (hasByte(words, wordCount, specials) || hasByte(words, wordCount, CARRIAGE_RETURNS)) {
+      wordCount = findUnsupportedWord() / BLOCK_WORDS * BLOCK_WORDS;
+      stepBytes = Math.min(MAX_STEP_BYTES, wordCount * Long.BYTES + MIN_STEP_BYTES);
+    }
+    markLineFeeds(words, wordCount, marks);
+    int lineFeedCount = countMarks(marks, wordCount);
+    addDelimiters(words, wordCount, delimiters, marks);
     int separatorCount = 0;
-    int lineFeedCount = 0;
-    int lastBlockStart = Math.min(end, start + MAX_STEP_BYTES) - BLOCK_BYTES;
-    for (int block = start; block <= lastBlockStart; block += BLOCK_BYTES) {
+    for (int block = 0; block < wordCount; block += BLOCK_WORDS) {
       long separatorBits = 0;
-      long lineFeeds = 0;
-      long unsupported = 0;
-      for (int offset = 0; offset < BLOCK_BYTES; offset += Long.BYTES) {
-        long word = (long) LONGS.get(data, block + offset);
-        long wordLineFeeds = findZeroBytes(word ^ ('\n' * ONES));
-        lineFeeds = lineFeeds >>> 1 | wordLineFeeds;
-        separatorBits |=
-            (((wordLineFeeds | findZeroBytes(word ^ delimiters)) * BIT_GATHERER) >>> 56) << offset;
-        unsupported |= markZeroBytes(word ^ specials) | markZeroBytes(word ^ ('\r' * ONES));
+      for (int word = 0; word < BLOCK_WORDS; word++) {
+        separatorBits |= marks[block + word] << (Byte.SIZE * word);
       }
-      if ((unsupported & ~LOW_BITS) != 0) {
-        break;
-      }
-      lineFeedCount += Long.bitCount(lineFeeds);
-      separatorCount = addSeparators(separatorCount, block, separatorBits);
+      separatorCount = addSeparators(separatorCount, start + block * Long.BYTES, separatorBits);
     }
     lineCount = Math.min(maxLineCount, countRegularLines(data, separatorCount, lineFeedCount));
     return lineCount;
+  }
+
+  // The compiler vectorizes a loop only if its body is small, so each of these does one step.
+
+  private static boolean hasByte(long[] words, int wordCount, long repeatedByte) {
+    long found = 0;
+    for (int index = 0; index < wordCount; index++) {
+      found |= markZeroBytes(words[index] ^ repeatedByte);
+    }
+    return (found & ~LOW_BITS) != 0;
+  }
+
+  private static void markLineFeeds(long[] words, int wordCount, long[] marks) {
+    for (int index = 0; index < wordCount; index++) {
+      marks[index] = findZeroBytes(words[index] ^ LINE_FEEDS);
+    }
+  }
+
+  private static int countMarks(long[] marks, int wordCount) {
+    long count = 0;
+    for (int index = 0; index < wordCount; index++) {
+      count += ((marks[index] >>> 7) * ONES) >>> 56;
+    }
+    return (int) count;
+  }
+
+  /** Replaces each word of {@code marks} by one bit for each line feed or delimiter. */
+  private static void addDelimiters(long[] words, int wordCount, long delimiters, long[] marks) {
+    for (int index = 0; index < wordCount; index++) {
+      marks[index] =
+          ((marks[index] | findZeroBytes(words[index] ^ delimiters)) * BIT_GATHERER) >>> 56;
+    }
+  }
+
+  /** Returns the index of the first word with a special byte or a carriage return; one exists. */
+  private int findUnsupportedWord() {
+    int index = 0;
+    while (((markZeroBytes(words[index] ^ specials)
+                | markZeroBytes(words[index] ^ CARRIAGE_RETURNS))
+            & ~LOW_BITS)
+        == 0) {
+      index++;
+    }
+    return index;
   }
 
   /** Returns the position after the lines that were found. */

@@ -1,5 +1,7 @@
 package io.termflow.formats;
 
+import static java.util.Objects.requireNonNull;
+
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
@@ -38,6 +40,7 @@ public final class RecordDecoder {
 
   private final boolean[] isNotNull;
   private final boolean[] isArray;
+  private final boolean[] isMetadata;
   private final VectorBuilder[] builders;
 
   /** Builders cannot remove a value, so a row that fails halfway is completed and dropped later. */
@@ -63,10 +66,8 @@ public final class RecordDecoder {
     this.table = table;
     this.source = source;
     List<Relation.ColumnDefinition> columns = table.columns();
-    splitter =
-        source.format() != KafkaSource.Format.CSV
-            ? new JsonRecordSplitter(columns, source.isDebezium())
-            : CsvRecordSplitter.create((byte) source.delimiter(), columns.size());
+    splitter = MemberSplitter.create(columns, source);
+    isMetadata = new boolean[columns.size()];
     valueFormats = new ValueFormat[columns.size()];
     types = table.getColumnTypes().toArray(DataType[]::new);
     convertsNumbers = new boolean[columns.size()];
@@ -76,7 +77,10 @@ public final class RecordDecoder {
     for (int column = 0; column < columns.size(); column++) {
       valueFormats[column] =
           ValueFormat.create(columns.get(column).type(), ZoneId.of(source.timeZone()));
-      isNotNull[column] = columns.get(column).isNotNull();
+      // A generated column is NULL until GeneratedColumns replaces it.
+      isNotNull[column] =
+          columns.get(column).isNotNull() && columns.get(column).generation() == null;
+      isMetadata[column] = columns.get(column).recordField() != null;
       isArray[column] = types[column].kind().isArray();
     }
   }
@@ -96,6 +100,17 @@ public final class RecordDecoder {
    */
   public void appendRecord(byte[] data, int start, int end) {
     appendFields(data, start, end, List.of(), false);
+  }
+
+  /** {@code metadata} is null only if the table has no column with METADATA FROM. */
+  void appendRecord(byte[] data, int start, int end, @Nullable MetadataColumns metadata) {
+    splitRecord(data, start, end);
+    appendRow(List.of(), false, metadata);
+  }
+
+  /** Adds a row that has only the primary key, which is the column with the record's key. */
+  void appendKey(MetadataColumns metadata) {
+    appendRow(listNonKeyColumns(), false, metadata);
   }
 
   /**
@@ -141,21 +156,24 @@ public final class RecordDecoder {
 
   /** Adds a row that has only the primary key of {@code record}. */
   void appendKey(byte[] record) {
-    appendFields(
-        record,
-        0,
-        record.length,
-        IntStream.range(0, types.length)
-            .boxed()
-            .filter(column -> !table.primaryKey().contains(column))
-            .toList(),
-        false);
+    appendFields(record, 0, record.length, listNonKeyColumns(), false);
+  }
+
+  private List<Integer> listNonKeyColumns() {
+    return IntStream.range(0, types.length)
+        .boxed()
+        .filter(column -> !table.primaryKey().contains(column))
+        .toList();
   }
 
   /** Adds a row in which {@code omittedColumns} are NULL. See {@link #appendPartialRow}. */
   void appendFields(
       byte[] data, int start, int end, List<Integer> omittedColumns, boolean allowsNulls) {
-    boolean isPartial = !omittedColumns.isEmpty();
+    splitRecord(data, start, end);
+    appendRow(omittedColumns, allowsNulls, null);
+  }
+
+  private void splitRecord(byte[] data, int start, int end) {
     splitter.splitRecord(data, start, end);
     if (end - start > Limits.MAX_VALUE_LENGTH) {
       Limits.checkValueLength(
@@ -165,7 +183,11 @@ public final class RecordDecoder {
               .max()
               .orElse(0));
     }
+  }
 
+  private void appendRow(
+      List<Integer> omittedColumns, boolean allowsNulls, @Nullable MetadataColumns metadata) {
+    boolean isPartial = !omittedColumns.isEmpty();
     int column = 0;
     try {
       for (; column < builders.length; column++) {
@@ -174,6 +196,10 @@ public final class RecordDecoder {
           builders[column].appendNull();
         } else if (fieldStart != RowSplitter.NULL_FIELD) {
           appendField(column, fieldStart, splitter.fieldEnds[column]);
+        } else if (isMetadata[column]
+            && requireNonNull(metadata)
+                .appendValue(table.columns().get(column), valueFormats[column], builders[column])) {
+          continue;
         } else if (isNotNull[column] && !(allowsNulls && !table.primaryKey().contains(column))) {
           throw new TermflowException(
               SqlState.NOT_NULL_VIOLATION,
@@ -255,8 +281,7 @@ public final class RecordDecoder {
   }
 
   public Batch finishBatch() {
-    // The latest record's array can be a whole fetch response.
-    splitter.fieldData = new byte[0];
+    splitter.releaseRecord();
     finishedBytes = estimateDecodedBytes();
     int rowCount = builders[0].getRowCount();
     Batch batch =

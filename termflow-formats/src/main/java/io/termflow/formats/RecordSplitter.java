@@ -23,4 +23,9 @@ abstract class RecordSplitter {
 
   /** Fails if the record is malformed; the next call is unaffected by that. */
   abstract void splitRecord(byte[] data, int start, int end);
+
+  /** Drops the reference to the latest record, whose array can be a whole fetch response. */
+  void releaseRecord() {
+    fieldData = new byte[0];
+  }
 }

@@ -24,11 +24,12 @@ import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeEnvironment;
 import io.termflow.transport.Credentials;
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,10 +37,19 @@ import org.slf4j.LoggerFactory;
 public final class FrontendNode {
   private static final Logger LOGGER = LoggerFactory.getLogger(FrontendNode.class);
 
-  private FrontendNode() {}
+  private final Services services;
+  private @Nullable NodeSession session;
+
+  // Guarded by this.
+  private @Nullable SqlServer sqlServer;
+  private boolean isDraining;
+
+  private FrontendNode(Services services) {
+    this.services = services;
+  }
 
   /** Returns at once. The SQL port opens when the node has registered with the coordinator. */
-  public static void start(NodeEnvironment environment) {
+  public static FrontendNode start(NodeEnvironment environment) {
     Address sqlAddress = environment.getConfig().sqlAddress();
     if (sqlAddress == null) {
       throw new TermflowException(
@@ -54,7 +64,7 @@ public final class FrontendNode {
             environment.getMemoryBudget(),
             ClientSecurity.load(environment.getConfig()));
     KafkaService kafka = new KafkaService(new GatewayContext(services.cluster()));
-    AtomicBoolean isServing = new AtomicBoolean();
+    FrontendNode node = new FrontendNode(services);
     Address httpAddress = environment.getConfig().httpAddress();
     if (httpAddress != null) {
       Credentials.checkListenAddress(environment.getConfig(), httpAddress);
@@ -62,7 +72,7 @@ public final class FrontendNode {
           httpAddress,
           Objects.requireNonNull(environment.getConfig().sqlAddress()),
           services,
-          isServing::get,
+          node::isServing,
           metrics -> {
             KafkaMetrics.collectMetrics(kafka.listStatuses(), metrics);
             services.resultCache().collectMetrics(metrics);
@@ -83,25 +93,55 @@ public final class FrontendNode {
           }
         };
     Address address = environment.listen(List.of(new NodeEnvironment.Acceptor(loop, handler)));
-    NodeSession.start(
-        environment,
-        loop,
-        address,
-        new NodeSession.Listener() {
+    node.session =
+        NodeSession.start(
+            environment,
+            loop,
+            address,
+            new NodeSession.Listener() {
 
-          @Override
-          public void handleRegistered(NodeSession session) {
-            if (!isServing.get()) {
-              SqlServer.start(socketAddress, services);
-              isServing.set(true);
-              kafka.start();
-              ChangeTaskService.startThread(services);
-              SourceTaskService.startThread(new GatewayContext(services.cluster()));
-              ViewRepair.startThread(services);
-              ViewTimeRepair.startThread(services);
-              LOGGER.info("accepting SQL clients on {}", sqlAddress);
-            }
-          }
-        });
+              @Override
+              public void handleRegistered(NodeSession session) {
+                if (node.tryStartSqlServer(socketAddress)) {
+                  kafka.start();
+                  ChangeTaskService.startThread(services);
+                  SourceTaskService.startThread(new GatewayContext(services.cluster()));
+                  ViewRepair.startThread(services);
+                  ViewTimeRepair.startThread(services);
+                  LOGGER.info("accepting SQL clients on {}", sqlAddress);
+                }
+              }
+            });
+    return node;
+  }
+
+  public NodeSession getSession() {
+    return Objects.requireNonNull(session);
+  }
+
+  /**
+   * Refuses new clients, and ends each session once it has no open transaction. Returns the number
+   * of clients that remain; call it again until that is 0.
+   */
+  public synchronized int drainClients() throws IOException {
+    isDraining = true;
+    if (sqlServer == null) {
+      return 0;
+    }
+    sqlServer.stopAccepting();
+    return Math.max(services.sessions().drainSessions(), sqlServer.getConnectionCount());
+  }
+
+  private synchronized boolean isServing() {
+    return sqlServer != null && !isDraining;
+  }
+
+  /** Returns false if the server was started before, or if the node is draining. */
+  private synchronized boolean tryStartSqlServer(InetSocketAddress address) {
+    if (sqlServer != null || isDraining) {
+      return false;
+    }
+    sqlServer = SqlServer.start(address, services);
+    return true;
   }
 }

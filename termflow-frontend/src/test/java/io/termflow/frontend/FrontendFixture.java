@@ -2,6 +2,8 @@ package io.termflow.frontend;
 
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.Value;
+import io.termflow.core.type.DataType;
 import io.termflow.frontend.cluster.ClusterGateway;
 import io.termflow.frontend.query.BatchSource;
 import io.termflow.frontend.service.Services;
@@ -9,15 +11,15 @@ import io.termflow.frontend.wire.SqlServer;
 import io.termflow.logclient.EncodedBatches;
 import io.termflow.logclient.LogClient;
 import io.termflow.protocol.catalog.RelationCatalog;
+import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.message.CatalogMessage.CatalogChange;
 import io.termflow.protocol.message.CatalogMessage.CatalogChanged;
-import io.termflow.protocol.message.CatalogMessage.CatalogSnapshot;
 import io.termflow.protocol.message.CatalogMessage.ChangeCatalog;
 import io.termflow.protocol.message.CatalogMessage.CreateRelation;
 import io.termflow.protocol.message.CatalogMessage.Epochs;
-import io.termflow.protocol.message.CatalogMessage.GetCatalog;
 import io.termflow.protocol.message.CatalogMessage.GetEpochs;
 import io.termflow.protocol.message.CatalogMessage.PublishDefinitions;
+import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
 import io.termflow.protocol.message.LogMessage.InsertEncodedRows;
 import io.termflow.protocol.message.LogMessage.InsertRows;
 import io.termflow.protocol.message.LogMessage.LogPositions;
@@ -29,12 +31,19 @@ import io.termflow.protocol.message.LogMessage.WriteResult;
 import io.termflow.protocol.message.MembershipMessage.GetLeader;
 import io.termflow.protocol.message.MembershipMessage.LeaderStatus;
 import io.termflow.protocol.message.Message;
+import io.termflow.protocol.message.ReadMessage.ReadResult;
+import io.termflow.protocol.message.ReadMessage.ReadResultOrWhole;
+import io.termflow.protocol.message.ReadMessage.ResultPage;
 import io.termflow.protocol.message.Request;
 import io.termflow.protocol.model.Address;
+import io.termflow.protocol.model.Checkpoint;
+import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.Role;
 import io.termflow.protocol.model.RowTimes;
+import io.termflow.protocol.model.ViewState;
+import io.termflow.protocol.model.WorkerEndpoint;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.protocol.runtime.NodeEnvironment;
@@ -52,7 +61,10 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 
-/** A real SQL server on loopback, with an in-memory catalog and log for append-only tables. */
+/**
+ * A real SQL server on loopback, with an in-memory catalog and log for append-only tables. The only
+ * row of each materialized view is the number of the epoch that is read.
+ */
 final class FrontendFixture implements AutoCloseable {
   private final SystemEnvironment coordinatorEnvironment;
   private final SystemEnvironment frontendEnvironment;
@@ -60,6 +72,8 @@ final class FrontendFixture implements AutoCloseable {
   private final MemoryLog log = new MemoryLog();
   private final Services services;
   private final SqlServer server;
+  private final WorkerEndpoint worker;
+  private long committedEpoch = 1;
 
   FrontendFixture(Path directory) throws IOException {
     coordinatorEnvironment = openEnvironment(directory, Role.COORDINATOR, List.of());
@@ -75,6 +89,7 @@ final class FrontendFixture implements AutoCloseable {
                         return CompletableFuture.completedFuture(answerRequest(request));
                       }
                     })));
+    worker = new WorkerEndpoint("worker", 1, "host", coordinator);
     frontendEnvironment = openEnvironment(directory, Role.FRONTEND, List.of(coordinator));
     services = Services.create(new ClusterGateway(frontendEnvironment, (_, _) -> log), 64 << 20);
     server = SqlServer.start(SqlServer.resolveAddress(new Address("127.0.0.1", 0)), services);
@@ -111,6 +126,11 @@ final class FrontendFixture implements AutoCloseable {
     return new CatalogChanged(catalog.getVersion(), catalog.getLastRelationId());
   }
 
+  /** Commits the next epoch of all views without the frontend's knowledge, and returns it. */
+  synchronized long commitEpoch() {
+    return ++committedEpoch;
+  }
+
   @Override
   public void close() throws IOException {
     server.close();
@@ -121,9 +141,16 @@ final class FrontendFixture implements AutoCloseable {
   private synchronized Message answerRequest(Request<?> request) {
     return switch (request) {
       case GetLeader _ -> new LeaderStatus(true, 1, List.of());
-      case GetEpochs _ -> new Epochs(catalog.getVersion(), List.of(), List.of());
-      case GetCatalog _ ->
-          new CatalogSnapshot(
+      case GetEpochs(List<Long> viewIds) ->
+          new Epochs(
+              catalog.getVersion(),
+              viewIds.stream().map(this::createViewEpoch).toList(),
+              List.of(worker));
+      case ReadResult read -> createPage(read);
+      case ReadResultOrWhole(ReadResult read, _) -> createPage(read);
+      case CatalogMessage.GetCatalogUpdate _ ->
+          CatalogMessage.CatalogUpdate.createComplete(
+              new CatalogMessage.CatalogCursor(1, catalog.getVersion()),
               catalog.getVersion(),
               catalog.listRelations(),
               catalog.getAccess().listEntries(),
@@ -131,6 +158,20 @@ final class FrontendFixture implements AutoCloseable {
       case ChangeCatalog change -> changeCatalog(change.change());
       default -> throw TermflowException.createUnsupported(request.toString());
     };
+  }
+
+  private ViewEpoch createViewEpoch(long viewId) {
+    List<String> owners = List.of(worker.nodeId());
+    Checkpoint checkpoint = new Checkpoint(List.of(new Checkpoint.ChunkRange(1, 0, 1, owners)), 1);
+    CommittedEpoch epoch =
+        new CommittedEpoch(1, committedEpoch, 0, List.of(), List.of(checkpoint), owners);
+    return new ViewEpoch(viewId, ViewState.RUNNING, 1, null, null, epoch, false, false);
+  }
+
+  private static ResultPage createPage(ReadResult read) {
+    return new ResultPage(
+        List.of(Batch.fromRows(List.of(DataType.BIGINT), List.of(List.of(Value.of(read.epoch()))))),
+        0);
   }
 
   private static SystemEnvironment openEnvironment(

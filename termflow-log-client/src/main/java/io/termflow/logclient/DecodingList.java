@@ -113,7 +113,7 @@ public final class DecodingList extends AbstractList<Batch> {
   }
 
   private static Vector decodeSlice(EncodedVector column, Slice slice, int @Nullable [] rows) {
-    long[] values = new long[slice.rowCount()];
+    long[] values = new long[column.isLong() ? slice.rowCount() : 0];
     return rows == null
         ? column.readRows(slice.startRow(), slice.rowCount(), values)
         : column.gatherRows(rows, slice.rowCount(), values);

@@ -40,8 +40,8 @@ public interface LogClient {
 
   /**
    * Returns, without waiting for new rows, the data of each read in order: a few MiB per log group
-   * at most, and progress on at least one read that has rows left. An offset that retention has
-   * removed is {@code OBJECT_NOT_IN_PREREQUISITE_STATE}.
+   * at most, and progress on at least one read that has rows left and credit for the first. An
+   * offset that retention has removed is {@code OBJECT_NOT_IN_PREREQUISITE_STATE}.
    */
   CompletableFuture<List<PartitionData>> fetch(List<PartitionRead> reads);
 

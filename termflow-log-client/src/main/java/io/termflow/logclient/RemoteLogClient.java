@@ -611,6 +611,7 @@ public final class RemoteLogClient implements LogClient {
         data.nextOffset(),
         data.isStatementEnd(),
         data.endOffset(),
-        batchesByScan);
+        batchesByScan,
+        data.requiredBytes());
   }
 }

@@ -116,7 +116,8 @@ final class SplittingFetcher {
                             first.endOffset(),
                             combiner.apply(first.batches(), second.batches()),
                             first.scannedBytes(),
-                            null)));
+                            null,
+                            0)));
   }
 
   private CompletableFuture<EncodedPartitionData> fetchRange(

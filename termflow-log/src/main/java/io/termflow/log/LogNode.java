@@ -45,11 +45,11 @@ public final class LogNode {
    * Starts a server that registers with the coordinator. {@code consensus} is used only with
    * several log servers.
    */
-  public static void start(NodeEnvironment environment, ConsensusGroup.Factory consensus) {
-    start(environment, consensus, LogLimits.createDefault(environment.getMemoryBytes()));
+  public static NodeSession start(NodeEnvironment environment, ConsensusGroup.Factory consensus) {
+    return start(environment, consensus, LogLimits.createDefault(environment.getMemoryBytes()));
   }
 
-  public static void start(
+  public static NodeSession start(
       NodeEnvironment environment, ConsensusGroup.Factory consensus, LogLimits limits) {
     // A directory of another cluster or node is refused before recovery can change it.
     NodeIdentity.loadNodeInfo(
@@ -68,7 +68,7 @@ public final class LogNode {
             limits,
             witness,
             new GroupAssignment(true));
-    NodeSession.start(
+    return NodeSession.start(
         environment,
         loop,
         clock,

@@ -246,7 +246,7 @@ final class ClientCompatibilityTest {
                   "CREATE VIEW late AS SELECT 1", "42P07",
                   "CREATE OR REPLACE VIEW trips AS SELECT 1", "42809",
                   "CREATE OR REPLACE VIEW late AS SELECT 1 AS trip", "42P16",
-                  "CREATE OR REPLACE VIEW pairs AS SELECT 1 AS trip, current_date AS day", "0A000")
+                  "CREATE OR REPLACE VIEW late AS TABLE pairs", "0A000")
               .entrySet()) {
         assertEquals(
             expected.getValue(),

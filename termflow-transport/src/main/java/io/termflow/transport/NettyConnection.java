@@ -49,6 +49,11 @@ final class NettyConnection extends FramedConnection {
   }
 
   @Override
+  protected boolean isOwnHostName(String hostName) {
+    return loop.isOwnHostName(hostName);
+  }
+
+  @Override
   protected ByteWriter allocateFrame() {
     return loop.getSendBuffer();
   }

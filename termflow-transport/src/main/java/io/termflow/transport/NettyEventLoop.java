@@ -141,7 +141,7 @@ final class NettyEventLoop implements EventLoop {
   public Connection connect(Address address, Connection.Handler handler) {
     NettyConnection connection =
         new NettyConnection(this, handler, environment.getClusterIdentity(), address.toString());
-    connection.sendHello();
+    connection.sendHello(isIpAddress(address.host()) ? null : address.host());
     if (NetUtil.isValidIpV4Address(address.host())) {
       openChannel(new InetSocketAddress(address.host(), address.port()), connection);
     } else {
@@ -153,6 +153,16 @@ final class NettyEventLoop implements EventLoop {
           failure -> connection.closeWithReason(String.valueOf(failure.getMessage())));
     }
     return connection;
+  }
+
+  /** A node that advertises an IP address has no name to compare, and accepts any. */
+  boolean isOwnHostName(String hostName) {
+    String advertisedHost = environment.getConfig().advertiseHost();
+    return isIpAddress(advertisedHost) || advertisedHost.equalsIgnoreCase(hostName);
+  }
+
+  private static boolean isIpAddress(String host) {
+    return NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
   }
 
   private void openChannel(InetSocketAddress address, NettyConnection connection) {

@@ -63,7 +63,8 @@ final class StallDetectorTest {
       Connection receiver = openConnection(loop, address);
       loop.execute(session::disableStallDetection);
       loop.execute(() -> session.send(Message.DONE));
-      CompletableFuture<?> delayedCall = sendCall(loop, receiver, new ReadNextPage(1));
+      CompletableFuture<?> delayedCall =
+          sendCall(loop, receiver, new ReadNextPage(1, Long.MAX_VALUE));
       // Its response acknowledges the earlier request, so the receiver has nothing to retransmit.
       sendCall(loop, receiver, new Message.Ping()).join();
 

@@ -97,7 +97,7 @@ class SystemEnvironmentTest {
     return CompletableFuture.supplyAsync(
             () ->
                 loop.connect(address, Connection.Handler.NONE)
-                    .call(new ReadNextPage(rowCount), 60_000),
+                    .call(new ReadNextPage(rowCount, Long.MAX_VALUE), 60_000),
             loop)
         .thenCompose(call -> call)
         .join();

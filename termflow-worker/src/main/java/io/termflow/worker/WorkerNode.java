@@ -88,7 +88,7 @@ public final class WorkerNode {
   private final ResultServer results;
   private final HostCache hostCache;
   private final HostCachePolicy hostCachePolicy;
-  private @Nullable NodeSession session;
+  private volatile @Nullable NodeSession session;
   private long incarnation;
 
   private WorkerNode(NodeEnvironment environment, TaskProgram.Factory programs) {
@@ -136,7 +136,7 @@ public final class WorkerNode {
             loop,
             address,
             () -> coordinator.call(new GetHostWorkers(config.hostId()), LOOKUP_TIMEOUT_MILLIS)));
-    NodeSession.start(environment, loop, address, new SessionListener());
+    session = NodeSession.start(environment, loop, address, new SessionListener());
     loop.execute(
         () -> {
           tasks.startMonitoring();
@@ -151,6 +151,10 @@ public final class WorkerNode {
 
   public static WorkerNode start(NodeEnvironment environment, TaskProgram.Factory programs) {
     return new WorkerNode(environment, programs);
+  }
+
+  public NodeSession getSession() {
+    return requireNonNull(session);
   }
 
   private final class SessionListener implements NodeSession.Listener {
@@ -246,7 +250,7 @@ public final class WorkerNode {
         case RequestIndex(long viewId, List<SortKey> keys) ->
             CompletableFuture.completedFuture(new IndexStatus(tasks.requestIndex(viewId, keys)));
         case ReadChanges read -> results.readChanges(connection, read);
-        case ReadNextPage(long cursorId) -> results.readNextPage(connection, cursorId);
+        case ReadNextPage read -> results.readNextPage(connection, read);
         case GetTaskActivity query ->
             CompletableFuture.completedFuture(tasks.describeActivity(query.task()));
         case StatusMessage.ProfileTask query ->

@@ -25,8 +25,13 @@ public final class ResourceMonitor implements AutoCloseable {
    * The average number of busy cores, and the highest sum of resident memory, of one role.
    *
    * @param sentBytesPerSecond to other nodes, without Raft traffic; 0 for a local cluster
+   * @param diskWriteBytesPerSecond 0 for the nodes of other machines
    */
-  public record Usage(double cores, long peakMemoryMib, double sentBytesPerSecond) {}
+  public record Usage(
+      double cores,
+      long peakMemoryMib,
+      double sentBytesPerSecond,
+      double diskWriteBytesPerSecond) {}
 
   private final @Nullable LocalCluster cluster;
   private final @Nullable SystemTables remoteTables;
@@ -36,6 +41,8 @@ public final class ResourceMonitor implements AutoCloseable {
   private long networkBytes;
   private final NodeProcess ownProcess = NodeProcess.identify(ProcessHandle.current().pid());
   private final Map<NodeProcess, Double> lastCpuSeconds = new HashMap<>();
+  private final Map<NodeProcess, Long> lastDiskBytes = new HashMap<>();
+  private final Map<String, Long> diskBytes = new HashMap<>();
   private final Map<String, Double> recentCores = new HashMap<>();
   private final Map<String, Double> cpuSeconds = new TreeMap<>();
   private final Map<String, Long> peakMemoryBytes = new HashMap<>();
@@ -69,6 +76,7 @@ public final class ResourceMonitor implements AutoCloseable {
     takeSample();
     cpuSeconds.clear();
     sentBytes.clear();
+    diskBytes.clear();
     networkBytes = 0;
     peakMemoryBytes.clear();
     startNanos = sampleNanos;
@@ -119,7 +127,8 @@ public final class ResourceMonitor implements AutoCloseable {
                 new Usage(
                     seconds * 1e9 / (sampleNanos - startNanos),
                     peakMemoryBytes.getOrDefault(role, 0L) >> 20,
-                    sentBytes.getOrDefault(role, 0L) * 1e9 / (sampleNanos - startNanos))));
+                    sentBytes.getOrDefault(role, 0L) * 1e9 / (sampleNanos - startNanos),
+                    diskBytes.getOrDefault(role, 0L) * 1e9 / (sampleNanos - startNanos))));
     return usage;
   }
 
@@ -165,6 +174,10 @@ public final class ResourceMonitor implements AutoCloseable {
         Math.max(0, process.getCpuSeconds() - lastCpuSeconds.getOrDefault(process, 0.0));
     lastCpuSeconds.merge(process, addedSeconds, Double::sum);
     cpuSeconds.merge(role, addedSeconds, Double::sum);
+    long addedBytes =
+        Math.max(0, process.getDiskWriteBytes() - lastDiskBytes.getOrDefault(process, 0L));
+    lastDiskBytes.merge(process, addedBytes, Long::sum);
+    diskBytes.merge(role, addedBytes, Long::sum);
     memoryBytes.merge(role, process.getMemoryBytes(), Long::sum);
     return addedSeconds;
   }

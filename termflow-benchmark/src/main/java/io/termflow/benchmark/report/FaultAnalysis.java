@@ -32,6 +32,7 @@ final class FaultAnalysis {
   private static final long SETTLE_NANOS = 5_000_000_000L;
 
   private final Fault fault;
+  private final boolean hasFreshness;
   private final Durations settled = new Durations();
   private final Durations unaffected = new Durations();
   private final Durations affectedNowAge = new Durations();
@@ -39,8 +40,9 @@ final class FaultAnalysis {
   private final Set<String> unaffectedViews = new TreeSet<>();
   private long failedReadCount;
 
-  FaultAnalysis(Fault fault, History history) {
+  FaultAnalysis(Fault fault, History history, boolean hasFreshness) {
     this.fault = fault;
+    this.hasFreshness = hasFreshness;
     history.getViews().stream()
         .map(ViewHistory::getView)
         .filter(view -> !fault.affectedViews().contains(view))
@@ -150,7 +152,9 @@ final class FaultAnalysis {
                   Criterion.createMaximum("T1 worst affected staleness (s)", maxSeconds, 0.5),
                   Criterion.createMaximum("T4 views reset by one worker", views.size(), 8)));
       case FREEZE ->
-          criteria.add(Criterion.createMaximum("T2 worst affected staleness (s)", maxSeconds, 1));
+          criteria.add(
+              Criterion.createMaximum(
+                  "T2 worst affected staleness (s)", maxSeconds, hasFreshness ? 0.75 : 2.25));
       case STORM ->
           criteria.add(
               Criterion.createMaximum("T9 fresh after the last fault (s)", freshAfterSeconds, 2));
@@ -173,23 +177,23 @@ final class FaultAnalysis {
       case STALL, SLOW -> {}
       case LOSS ->
           criteria.add(
-              Criterion.createMaximum("T17 worst affected staleness (s)", maxSeconds, 1.25));
+              Criterion.createMaximum("T17 worst affected staleness (s)", maxSeconds, 0.9));
       case LEADER_LOSS ->
           criteria.addAll(
               List.of(
                   Criterion.createMaximum(
-                      "T17 with a leader: worst affected staleness (s)", maxSeconds, 1.5),
+                      "T17 with a leader: worst affected staleness (s)", maxSeconds, 1.25),
                   Criterion.createMaximum(
                       "T17 with a leader: worst other staleness (s)",
                       unaffected.getMaxSeconds(),
-                      1.25)));
+                      1)));
       case DEGRADED ->
           criteria.addAll(
               List.of(
                   Criterion.createMaximum(
                       "T18 worst staleness (s)",
                       Math.max(maxSeconds, unaffected.getMaxSeconds()),
-                      2),
+                      1.5),
                   Criterion.createMaximum(
                       "T18 staleness after 5 s, p99 (s)", settled.getSeconds(99), 0.5)));
       case PLANNED ->

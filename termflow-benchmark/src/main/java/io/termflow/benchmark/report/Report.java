@@ -31,6 +31,7 @@ public record Report(
     long failedReadCount,
     double engineCores,
     long engineMemoryMib,
+    double diskWriteBytesPerSecond,
     long stateMib,
     long staleViewCount,
     double loadGeneratorCores,
@@ -56,6 +57,7 @@ public record Report(
       double seconds,
       double warmUpSeconds,
       int plannedFaultCount,
+      boolean hasFreshness,
       int processorCount) {}
 
   /**

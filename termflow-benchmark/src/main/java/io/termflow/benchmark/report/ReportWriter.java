@@ -148,6 +148,12 @@ public final class ReportWriter {
                             Locale.ROOT,
                             " %,8.1f bytes sent per event",
                             usage.sentBytesPerSecond() / report.achievedEventsPerSecond())));
+    if (report.diskWriteBytesPerSecond() > 0) {
+      output.printf(
+          Locale.ROOT,
+          "  Disk writes              %,.1f MB/s%n",
+          report.diskWriteBytesPerSecond() / 1e6);
+    }
     if (report.networkBytesPerEvent() > 0) {
       output.printf(
           Locale.ROOT,

@@ -54,7 +54,10 @@ public final class RunAnalysis {
     this.settings = settings;
     this.history = history;
     this.loadStart = loadStart;
-    this.faults = faults.stream().map(fault -> new FaultAnalysis(fault, history)).toList();
+    this.faults =
+        faults.stream()
+            .map(fault -> new FaultAnalysis(fault, history, settings.hasFreshness()))
+            .toList();
     warmUpNanos = (long) (settings.warmUpSeconds() * 1e9);
   }
 
@@ -201,7 +204,7 @@ public final class RunAnalysis {
     Map<String, ResourceMonitor.Usage> engine = new TreeMap<>(usage);
     ResourceMonitor.Usage generator =
         Objects.requireNonNullElse(
-            engine.remove(ResourceMonitor.LOAD_GENERATOR), new ResourceMonitor.Usage(0, 0, 0));
+            engine.remove(ResourceMonitor.LOAD_GENERATOR), new ResourceMonitor.Usage(0, 0, 0, 0));
     List<String> wrongAnswers = history.getWrongAnswers();
     return new Report(
         settings,
@@ -223,6 +226,7 @@ public final class RunAnalysis {
         failedReadCount,
         engine.values().stream().mapToDouble(ResourceMonitor.Usage::cores).sum(),
         engine.values().stream().mapToLong(ResourceMonitor.Usage::peakMemoryMib).sum(),
+        engine.values().stream().mapToDouble(ResourceMonitor.Usage::diskWriteBytesPerSecond).sum(),
         views.stream().mapToLong(Report.ViewSummary::stateBytes).sum() >> 20,
         staleViewCount,
         generator.cores(),

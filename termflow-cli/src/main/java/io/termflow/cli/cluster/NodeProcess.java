@@ -90,6 +90,15 @@ public record NodeProcess(long id, String identity) {
         .sum();
   }
 
+  /** Returns the bytes that the process has sent to disks, or 0 after its exit. */
+  public long getDiskWriteBytes() {
+    return readFile("/proc/" + id + "/io")
+        .lines()
+        .filter(line -> line.startsWith("write_bytes:"))
+        .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
+        .sum();
+  }
+
   /** Sends {@code signal}, unless the process has exited. */
   public void sendSignal(Signal signal) {
     if (!isRunning()) {

@@ -39,11 +39,7 @@ public final class NodeArguments {
   }
 
   public static NodeConfig parse(List<String> arguments) {
-    Map<String, String> values = new HashMap<>();
-    for (String argument : arguments) {
-      String[] parts = argument.split("=", 2);
-      values.put(parts[0], parts[1]);
-    }
+    Map<String, String> values = parseValues(arguments);
     UnaryOperator<String> lookup = key -> requireNonNull(values.get(key), key);
     String sqlAddress = lookup.apply("sql-listen");
     String httpAddress = lookup.apply("http-listen");
@@ -66,6 +62,15 @@ public final class NodeArguments {
             : new NodeConfig.Security(
                 Path.of(credentials), Boolean.parseBoolean(lookup.apply("sql-tls-required"))),
         Boolean.parseBoolean(lookup.apply("join")));
+  }
+
+  static Map<String, String> parseValues(List<String> arguments) {
+    Map<String, String> values = new HashMap<>();
+    for (String argument : arguments) {
+      String[] parts = argument.split("=", 2);
+      values.put(parts[0], parts[1]);
+    }
+    return values;
   }
 
   private static String formatAddresses(List<Address> addresses) {

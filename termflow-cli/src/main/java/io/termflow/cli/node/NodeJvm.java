@@ -36,7 +36,7 @@ public final class NodeJvm {
 
   private static final Pattern LIBRARIES_OF_OTHER_ROLES =
       Pattern.compile(
-          "(ratis|scram|saslprep|stringprep|antlr|calcite|gson|jackson-(annotations|databind)|prometheus|postgresql|kafka|lz4|snappy|termflow-(sql|frontend|connector|formats|coordinator|consensus|log-\\d)).*");
+          "(ratis|scram|saslprep|stringprep|antlr|calcite|gson|jackson-(annotations|databind)|prometheus|pcollections|postgresql|protobuf|kafka|lz4|snappy|termflow-(sql|frontend|connector|formats|coordinator|consensus|log-\\d)).*");
   private static final Pattern COLLECTOR_OPTION = Pattern.compile("-XX:\\+Use\\w+GC");
 
   private static final int MAX_OPTIMIZED_WORKERS_PER_CORE = 2;

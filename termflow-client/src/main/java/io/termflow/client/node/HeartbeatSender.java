@@ -30,6 +30,9 @@ final class HeartbeatSender {
   private record Target(
       Address address, long incarnation, Runnable onSilence, Runnable onSessionLost) {}
 
+  /** A heartbeat that the leader accepted for the node's session. */
+  record Confirmation(long incarnation, long sentMillis, boolean isRecovering) {}
+
   private final EventLoop loop;
   private final EventLoop mainLoop;
   private final String nodeId;
@@ -39,6 +42,7 @@ final class HeartbeatSender {
   private final ClusterClock clock;
   private final ConnectionPool connections;
   private @Nullable Target target;
+  private volatile @Nullable Confirmation confirmation;
 
   private long mainLoopCheckMillis;
   private volatile boolean isMainLoopCheckPending;
@@ -72,6 +76,11 @@ final class HeartbeatSender {
         });
   }
 
+  /** Returns the latest confirmation, or null before the first. Callable from any thread. */
+  @Nullable Confirmation getConfirmation() {
+    return confirmation;
+  }
+
   private void sendHeartbeat() {
     Target current = target;
     if (current == null) {
@@ -86,6 +95,7 @@ final class HeartbeatSender {
                 mainLoop.execute(current.onSilence());
               }
             });
+    boolean isRecovering = listener.isRecovering();
     Connection connection = connections.getConnection(current.address());
     loop.observe(
         connection.call(
@@ -95,12 +105,13 @@ final class HeartbeatSender {
                 measureStall(nowMillis),
                 listener.getLogStatus(),
                 heapBytes.getAsLong(),
-                listener.isRecovering(),
+                isRecovering,
                 clock.getLocalClock().readTime()),
             TIMEOUT_MILLIS),
         result -> {
           suspicion.cancel();
           if (result.hasSession()) {
+            confirmation = new Confirmation(current.incarnation(), nowMillis, isRecovering);
             witness.recordPosition(result.position());
             listener.handleLogAssignment(result.log());
             clock.applyBounds(result.time(), nowMillis);

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.protocol.message.CatalogMessage.DrainBeforeExit;
+import io.termflow.protocol.message.CatalogMessage.MoveProgress;
 import io.termflow.protocol.message.MembershipMessage.CoordinatorPosition;
 import io.termflow.protocol.message.MembershipMessage.GetLeader;
 import io.termflow.protocol.message.MembershipMessage.InspectProcess;
@@ -74,10 +76,22 @@ public final class NodeSession {
     }
   }
 
+  /** Whether the cluster can rely on the node. */
+  public enum Readiness {
+    READY,
+    /** No leader has confirmed the node's session recently. */
+    UNREGISTERED,
+    /** A coordinator or log server has yet to catch up with its group. */
+    RECOVERING
+  }
+
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeSession.class);
   private static final long REGISTRATION_TIMEOUT_MILLIS = 10_000;
   private static final long SUSPICION_MILLIS = 400;
   private static final long WARNING_INTERVAL_MILLIS = 30_000;
+
+  /** Longer than an election, which therefore leaves the other nodes ready. */
+  private static final long CONFIRMATION_LIFETIME_MILLIS = 5000;
 
   private final NodeEnvironment environment;
   private final EventLoop loop;
@@ -159,6 +173,40 @@ public final class NodeSession {
   /** Returns 0 before the first registration. */
   public long getIncarnation() {
     return incarnation;
+  }
+
+  /**
+   * Completes on the session's loop, and so not while that is blocked. Callable from any thread.
+   */
+  public CompletableFuture<Readiness> checkReadiness() {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          HeartbeatSender.Confirmation confirmation = heartbeats.getConfirmation();
+          if (confirmation == null
+              || confirmation.incarnation() != incarnation
+              || loop.getMonotonicMillis() - confirmation.sentMillis()
+                  > CONFIRMATION_LIFETIME_MILLIS) {
+            return Readiness.UNREGISTERED;
+          }
+          return confirmation.isRecovering() ? Readiness.RECOVERING : Readiness.READY;
+        },
+        loop);
+  }
+
+  /** Sends one {@link DrainBeforeExit} for the current incarnation. Callable from any thread. */
+  public CompletableFuture<MoveProgress> requestExitDrain(long timeoutMillis) {
+    return CompletableFuture.completedFuture(true)
+        .thenComposeAsync(
+            _ -> {
+              if (!isRegistered) {
+                throw new TermflowException(
+                    SqlState.CANNOT_CONNECT_NOW,
+                    "node " + nodeInfo.nodeId() + " is not registered with a coordinator leader");
+              }
+              return requireNonNull(connection)
+                  .call(new DrainBeforeExit(nodeInfo.nodeId(), incarnation), timeoutMillis);
+            },
+            loop);
   }
 
   private GetLeader createProbe() {

@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +34,8 @@ import org.jspecify.annotations.Nullable;
  * one is retracted.
  *
  * <p>A part that is larger than its {@link PartMemory} allows yields no rows, and is divided. The
- * last division separates adjacent rows, and its parts are accepted at any size.
+ * last division separates adjacent rows, and its parts have no size limit. A part that exceeds its
+ * credit also yields no rows, and is read again once a larger credit is granted.
  *
  * <p>The parts add up to the exact difference, but a row may be both retracted and inserted. No row
  * is retracted more often than the older epoch contains it.
@@ -83,6 +83,9 @@ public final class ChangeReader {
    * not predict that of a part, so each takes the largest admission.
    */
   private boolean hasOversizedSlices;
+
+  /** The credit for the first of {@code slices} after it has exceeded a smaller one, or 0. */
+  private long requiredBytes;
 
   private boolean hasUnchangedRows;
   private boolean prefersUndoLog;
@@ -139,14 +142,6 @@ public final class ChangeReader {
    * the list.
    */
   public CompletableFuture<List<Batch>> readNextPart() {
-    return readNextPart(_ -> true);
-  }
-
-  /**
-   * Like {@link #readNextPart()}. If {@code canRetainPart} rejects its batches, the part yields no
-   * rows, and the next call reads it again.
-   */
-  public CompletableFuture<List<Batch>> readNextPart(Predicate<List<Batch>> canRetainPart) {
     int taskIndex = taskIndexes.element();
     hasUnchangedRows = false;
     if (slices.isEmpty()) {
@@ -154,7 +149,7 @@ public final class ChangeReader {
           Math.max(getStateBytes(step.from(), taskIndex), getStateBytes(step.to(), taskIndex));
       addSlices(RowSlice.ALL, prefersUndoLog ? 0 : stateBytes / SLICE_STATE_BYTES);
     }
-    PartRead read = new PartRead(taskIndex, slices.element(), canRetainPart);
+    PartRead read = new PartRead(taskIndex, slices.element());
     read.start();
     return read.result;
   }
@@ -195,11 +190,10 @@ public final class ChangeReader {
         : epoch.checkpoints().get(taskIndex).stateBytes();
   }
 
-  private final class PartRead {
+  private final class PartRead implements MemoryAccount {
     final CompletableFuture<List<Batch>> result = new CompletableFuture<>();
     private final int taskIndex;
     private final RowSlice slice;
-    private final Predicate<List<Batch>> canRetainPart;
     private final List<Batch> batches = new ArrayList<>();
 
     /** The size of the slice's state in both epochs. */
@@ -207,9 +201,9 @@ public final class ChangeReader {
 
     private long receivedBytes;
     private boolean isTooLarge;
+    private boolean isOverCredit;
 
-    PartRead(int taskIndex, RowSlice slice, Predicate<List<Batch>> canRetainPart) {
-      this.canRetainPart = canRetainPart;
+    PartRead(int taskIndex, RowSlice slice) {
       this.taskIndex = taskIndex;
       this.slice = slice;
       expectedBytes =
@@ -225,12 +219,15 @@ public final class ChangeReader {
               : views.epochClient.findLiveWorker(step.to().owners().get(taskIndex));
       if (from != null && owner != null && !views.silentNodeIds.contains(owner.nodeId())) {
         Runnable readChanges =
-            () ->
-                requestPage(
-                    owner.nodeId(),
-                    views.connector.apply(owner),
-                    new ReadChanges(createRequest(from), createRequest(step.to())));
-        if (hasLargeChanges || hasOversizedSlices) {
+            () -> {
+              long creditBytes = acquirePageCredit();
+              requestPage(
+                  owner.nodeId(),
+                  views.connector.apply(owner),
+                  new ReadChanges(
+                      createRequest(from, creditBytes), createRequest(step.to(), creditBytes)));
+            };
+        if (hasLargeChanges || hasOversizedSlices || requiredBytes > 0) {
           runAfter(requestAdmission(), readChanges);
         } else {
           readChanges.run();
@@ -245,7 +242,9 @@ public final class ChangeReader {
     private CompletableFuture<?> requestAdmission() {
       long maxBytes = memory.getMaxPartBytes();
       return memory.awaitBytes(
-          hasOversizedSlices ? 2 * maxBytes : Math.min(expectedBytes, maxBytes));
+          Math.max(
+              requiredBytes,
+              hasOversizedSlices ? 2 * maxBytes : Math.min(expectedBytes, maxBytes)));
     }
 
     private void runAfter(CompletableFuture<?> admission, Runnable action) {
@@ -268,24 +267,58 @@ public final class ChangeReader {
     }
 
     /** The reads of a part that has ended can still release their rows. */
-    private void reserveBytes(long byteCount) {
+    @Override
+    public void reserveBytes(long byteCount) {
       if (result.isDone()) {
         return;
       }
-      if (byteCount > 0
-          && receivedBytes + byteCount > 2 * memory.getMaxPartBytes()
-          && slice.hasWholeRuns()) {
-        isTooLarge = true;
-        hasOversizedSlices = true;
-        throw new TermflowException(SqlState.OUT_OF_MEMORY, "the part exceeds its size limit");
+      if (exceedsSizeLimit(byteCount) || !memory.tryReserveBytes(byteCount)) {
+        recordRefusedPage(byteCount);
+        throw new TermflowException(
+            SqlState.OUT_OF_MEMORY, "the part exceeds its size limit or its credit");
       }
-      memory.reserveBytes(byteCount);
       receivedBytes += byteCount;
     }
 
+    @Override
+    public long acquirePageCredit() {
+      return result.isDone() ? 0 : memory.acquirePageCredit();
+    }
+
+    @Override
+    public void recordRefusedPage(long byteCount) {
+      if (result.isDone()) {
+        return;
+      }
+      if (exceedsSizeLimit(byteCount)) {
+        isTooLarge = true;
+        hasOversizedSlices = true;
+      } else {
+        isOverCredit = true;
+        // Doubling bounds the repeated reads of a part whose size is still unknown.
+        requiredBytes = Math.max(requiredBytes, 2 * (receivedBytes + byteCount));
+      }
+    }
+
+    private boolean exceedsSizeLimit(long addedBytes) {
+      return addedBytes > 0
+          && receivedBytes + addedBytes > 2 * memory.getMaxPartBytes()
+          && slice.hasWholeRuns();
+    }
+
     private void failPart(TermflowException failure) {
-      if (!isTooLarge) {
+      if (isTooLarge || isOverCredit) {
+        repeatPart();
+      } else {
         result.completeExceptionally(failure);
+      }
+    }
+
+    /** Ends this read without rows. The next one has a smaller slice or a larger credit. */
+    private void repeatPart() {
+      if (!isTooLarge) {
+        batches.clear();
+        completePart();
       } else if (expectedBytes > memory.getMaxPartBytes() / MAX_EXPANSION_FACTOR) {
         divideSlice();
       } else if (!result.isDone()) {
@@ -308,8 +341,8 @@ public final class ChangeReader {
       reserveBytes(-receivedBytes);
     }
 
-    private ReadResult createRequest(CommittedEpoch epoch) {
-      return ViewReader.createRequest(describeRead(epoch), taskIndex);
+    private ReadResult createRequest(CommittedEpoch epoch, long creditBytes) {
+      return ViewReader.createRequest(describeRead(epoch), taskIndex, creditBytes);
     }
 
     private ViewReader.ViewRead describeRead(CommittedEpoch epoch) {
@@ -351,6 +384,11 @@ public final class ChangeReader {
     }
 
     private void handlePage(String nodeId, Connection connection, ResultPage page) {
+      if (page.requiredBytes() > 0) {
+        recordRefusedPage(page.requiredBytes());
+        repeatPart();
+        return;
+      }
       try {
         reserveBytes(page.batches().stream().mapToLong(Batch::estimateBytes).sum());
         batches.addAll(page.batches());
@@ -364,7 +402,7 @@ public final class ChangeReader {
       hasLargeChanges = true;
       CompletableFuture<?> admission = result.isDone() ? result : requestAdmission();
       if (admission.isDone() && !result.isDone()) {
-        requestPage(nodeId, connection, new ReadNextPage(page.cursorId()));
+        requestPage(nodeId, connection, new ReadNextPage(page.cursorId(), acquirePageCredit()));
       } else {
         // A part that waits keeps neither rows nor a cursor.
         connection.send(new CloseCursor(page.cursorId()));
@@ -391,7 +429,7 @@ public final class ChangeReader {
       if (epoch == null || taskIndex >= getTaskCount(epoch)) {
         return CompletableFuture.completedFuture(List.of());
       }
-      CompletableFuture<List<Batch>> rows = views.readView(describeRead(epoch), this::reserveBytes);
+      CompletableFuture<List<Batch>> rows = views.readView(describeRead(epoch), this);
       views.loop.observe(rows, _ -> {}, this::failPart);
       views.loop.observe(result, _ -> rows.cancel(false), rows::completeExceptionally);
       return rows;
@@ -401,11 +439,7 @@ public final class ChangeReader {
       if (result.isDone()) {
         return;
       }
-      if (!canRetainPart.test(batches)) {
-        discardRows();
-        completePart();
-        return;
-      }
+      requiredBytes = 0;
       slices.remove();
       if (slices.isEmpty()) {
         taskIndexes.remove();

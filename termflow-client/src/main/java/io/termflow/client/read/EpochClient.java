@@ -12,8 +12,11 @@ import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.RequestBatcher;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,10 +32,23 @@ public final class EpochClient {
   /** Each request costs a round of probes among the coordinators. */
   private static final long BATCH_INTERVAL_MILLIS = 1;
 
+  /**
+   * After this long, a view has too probably committed another epoch. This limits only wasted
+   * requests, because every read is confirmed.
+   */
+  private static final long MAX_RECENT_EPOCH_AGE_MILLIS = 20;
+
+  private record SubmittedCall(List<Long> viewIds, CompletableFuture<Epochs> response) {}
+
+  private final EventLoop loop;
   private final CoordinatorClient coordinator;
   private final WorkerDirectory directory;
   private final Set<Long> queuedViewIds = new LinkedHashSet<>();
   private final RequestBatcher<Epochs> batcher;
+  private final Queue<SubmittedCall> submittedCalls = new ConcurrentLinkedQueue<>();
+
+  /** Whether the loop is going to run {@link #drainSubmittedCalls} without a further wake-up. */
+  private final AtomicBoolean isDrainPending = new AtomicBoolean();
 
   public EpochClient(EventLoop loop, CoordinatorClient coordinator) {
     this(loop, coordinator, new WorkerDirectory());
@@ -44,6 +60,7 @@ public final class EpochClient {
   }
 
   private EpochClient(EventLoop loop, CoordinatorClient coordinator, WorkerDirectory directory) {
+    this.loop = loop;
     this.directory = directory;
     this.coordinator = coordinator;
     batcher = new RequestBatcher<>(loop, () -> BATCH_INTERVAL_MILLIS, this::requestEpochs);
@@ -53,6 +70,36 @@ public final class EpochClient {
   public CompletableFuture<Epochs> getEpochs(List<Long> viewIds) {
     queuedViewIds.addAll(viewIds);
     return batcher.submitCall();
+  }
+
+  /**
+   * Like {@link #getEpochs}, but thread-safe. It does not wake the loop during a request, whose end
+   * the call has to await anyway.
+   */
+  public CompletableFuture<Epochs> submitFromAnyThread(List<Long> viewIds) {
+    var call = new SubmittedCall(viewIds, new CompletableFuture<>());
+    submittedCalls.add(call);
+    if (!isDrainPending.get() && isDrainPending.compareAndSet(false, true)) {
+      loop.execute(this::drainSubmittedCalls);
+    }
+    return call.response;
+  }
+
+  private void drainSubmittedCalls() {
+    isDrainPending.set(false);
+    while (submittedCalls.poll() instanceof SubmittedCall call) {
+      loop.observe(
+          getEpochs(call.viewIds), call.response::complete, call.response::completeExceptionally);
+    }
+  }
+
+  /**
+   * Returns the view's last reported status with a committed epoch, if that is probably still
+   * current. Only a later {@link #getEpochs} can confirm it. Thread-safe.
+   */
+  public @Nullable ViewEpoch findRecentEpoch(long viewId) {
+    return directory.findStatusSince(
+        viewId, loop.getMonotonicMillis() - MAX_RECENT_EPOCH_AGE_MILLIS);
   }
 
   /** Returns the live workers that may have chunks of {@code checkpoint}. */
@@ -99,13 +146,12 @@ public final class EpochClient {
   private CompletableFuture<Epochs> requestEpochs() {
     List<Long> viewIds = List.copyOf(queuedViewIds);
     queuedViewIds.clear();
-    return coordinator
-        .call(new GetEpochs(viewIds), TIMEOUT_MILLIS)
-        .thenApply(
-            epochs -> {
-              directory.recordEpochs(viewIds, epochs);
-              return epochs;
-            });
+    CompletableFuture<Epochs> response = coordinator.call(new GetEpochs(viewIds), TIMEOUT_MILLIS);
+    isDrainPending.set(true);
+    // The batcher still counts this request as in flight, so all drained calls share the next one.
+    return response
+        .whenComplete((_, _) -> drainSubmittedCalls())
+        .thenApply(epochs -> directory.recordEpochs(viewIds, epochs, loop.getMonotonicMillis()));
   }
 
   void addWorkers(List<WorkerEndpoint> workers) {

@@ -7,4 +7,12 @@ public interface MemoryAccount {
 
   /** {@code byteCount} is negative to release memory. A thrown exception fails the read. */
   void reserveBytes(long byteCount);
+
+  /** Returns the size that the page of the next request may have. */
+  default long acquirePageCredit() {
+    return Long.MAX_VALUE;
+  }
+
+  /** A page of {@code byteCount} has exceeded its credit and was not sent, so the read fails. */
+  default void recordRefusedPage(long byteCount) {}
 }

@@ -3,7 +3,7 @@ package io.termflow.client.read;
 import java.util.concurrent.CompletableFuture;
 
 /** The memory of a {@link ChangeReader} that shares its process with many others. */
-public interface PartMemory extends MemoryAccount {
+public interface PartMemory {
   /** Returns the expected size above which a part is divided. */
   long getMaxPartBytes();
 
@@ -12,6 +12,17 @@ public interface PartMemory extends MemoryAccount {
    * short page.
    */
   CompletableFuture<?> awaitBytes(long byteCount);
+
+  /**
+   * Adds {@code byteCount} to the buffered size of the current part, or returns false if that
+   * exceeds the part's credit. A negative {@code byteCount} releases, and always succeeds.
+   */
+  boolean tryReserveBytes(long byteCount);
+
+  /** Returns the size that the next page of the current part may have. It never waits. */
+  default long acquirePageCredit() {
+    return Long.MAX_VALUE;
+  }
 
   /** Returns a memory that charges {@code account}, and neither delays nor divides a part. */
   static PartMemory fromAccount(MemoryAccount account) {
@@ -27,8 +38,9 @@ public interface PartMemory extends MemoryAccount {
       }
 
       @Override
-      public void reserveBytes(long byteCount) {
+      public boolean tryReserveBytes(long byteCount) {
         account.reserveBytes(byteCount);
+        return true;
       }
     };
   }

@@ -128,7 +128,7 @@ final class TaskRead {
     triedNodeIds.add(worker.nodeId());
     Attempt attempt = new Attempt(worker.nodeId(), connector.apply(worker));
     activeAttempts.add(attempt);
-    ReadResult request = ViewReader.createRequest(read, taskIndex);
+    ReadResult request = ViewReader.createRequest(read, taskIndex, memory.acquirePageCredit());
     requestPage(
         attempt,
         maxWholeValueCount == 0 ? request : new ReadResultOrWhole(request, maxWholeValueCount));
@@ -182,7 +182,11 @@ final class TaskRead {
   private void handlePage(Attempt attempt, ResultPage page) {
     attempt.page = null;
     attempt.isWhole |= page.isWhole();
-    if (!result.isDone()) {
+    if (page.requiredBytes() > 0) {
+      memory.recordRefusedPage(page.requiredBytes());
+      result.completeExceptionally(
+          new TermflowException(SqlState.OUT_OF_MEMORY, "the page exceeds its credit"));
+    } else if (!result.isDone()) {
       try {
         for (Batch batch : page.batches()) {
           long byteCount = batch.estimateBytes();
@@ -200,7 +204,7 @@ final class TaskRead {
     } else if (result.isDone()) {
       attempt.connection.send(new CloseCursor(page.cursorId()));
     } else {
-      requestPage(attempt, new ReadNextPage(page.cursorId()));
+      requestPage(attempt, new ReadNextPage(page.cursorId(), memory.acquirePageCredit()));
     }
   }
 

@@ -82,7 +82,7 @@ public final class ViewReader {
     return worker -> connections.getConnection(worker.address());
   }
 
-  static ReadResult createRequest(ViewRead read, int taskIndex) {
+  static ReadResult createRequest(ViewRead read, int taskIndex, long creditBytes) {
     CommittedEpoch epoch = read.epoch();
     return new ReadResult(
         read.viewId(),
@@ -91,7 +91,8 @@ public final class ViewReader {
         taskIndex,
         epoch.checkpoints().get(taskIndex),
         read.scan(),
-        read.slice());
+        read.slice(),
+        creditBytes);
   }
 
   /**

@@ -19,6 +19,20 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts the keys and values of one table from Avro in Confluent's framing to JSON. */
 final class AvroConverter implements JsonConverter, AvroTranscoder.Columns {
+  /** Stores every field, and renames none. */
+  private static final AvroTranscoder.Columns WHOLE_DOCUMENT =
+      new AvroTranscoder.Columns() {
+        @Override
+        public @Nullable DataType findType(String field) {
+          return null;
+        }
+
+        @Override
+        public boolean isStored(String field) {
+          return true;
+        }
+      };
+
   private final Relation.Table table;
   private final boolean isDebezium;
   private final Function<SchemaId, Schema> schemas;
@@ -58,6 +72,13 @@ final class AvroConverter implements JsonConverter, AvroTranscoder.Columns {
     SchemaId id = parseSchemaId(key, true);
     return AvroTranscoder.convertRecord(
         key, id.getPrefixLength(), schemas.apply(id), isDebezium, this);
+  }
+
+  @Override
+  public byte[] convertDocument(byte[] data, boolean isKey) {
+    SchemaId id = parseSchemaId(data, isKey);
+    return AvroTranscoder.convertRecord(
+        data, id.getPrefixLength(), schemas.apply(id), false, WHOLE_DOCUMENT);
   }
 
   @Override

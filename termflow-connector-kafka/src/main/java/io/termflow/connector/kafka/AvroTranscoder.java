@@ -36,6 +36,11 @@ final class AvroTranscoder {
     /** Returns null for a field without a column. */
     @Nullable DataType findType(String field);
 
+    /** Returns whether the table stores {@code field}, by itself or within a whole key or value. */
+    default boolean isStored(String field) {
+      return findType(field) != null;
+    }
+
     /** Returns the name under which the table knows {@code field}. */
     default String resolveAlias(String field) {
       return field;
@@ -166,7 +171,7 @@ final class AvroTranscoder {
     while (!context.inRoot() && !isRow(context)) {
       context = context.getParent();
     }
-    if (context.inRoot() || columns.findType(context.getCurrentName()) != null) {
+    if (context.inRoot() || columns.isStored(context.getCurrentName())) {
       throw createError(
           (context.inRoot() ? "" : "field \"" + context.getCurrentName() + "\": ") + problem);
     }

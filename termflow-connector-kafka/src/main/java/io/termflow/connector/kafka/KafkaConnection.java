@@ -91,7 +91,12 @@ final class KafkaConnection {
   /** Returns null for a text format. */
   @Nullable JsonConverter createJsonConverter(Relation.Table table, MemberHistory memberHistory) {
     SchemaRegistry registry = getSchemaRegistry();
-    return registry == null ? null : new AvroConverter(table, registry::getSchema, memberHistory);
+    if (registry == null) {
+      return null;
+    }
+    return source.format() == KafkaSource.Format.PROTOBUF
+        ? new ProtobufConverter(registry::getProtobufSchema, memberHistory)
+        : new AvroConverter(table, registry::getSchema, memberHistory);
   }
 
   /** See {@link SchemaRegistry#setPrefetchedResponses}. */
@@ -106,7 +111,7 @@ final class KafkaConnection {
 
   /** Returns null for a text format. */
   @Nullable SchemaRegistry getSchemaRegistry() {
-    if (schemaRegistry == null && source.format() == KafkaSource.Format.AVRO) {
+    if (schemaRegistry == null && source.format().needsRegistry()) {
       schemaRegistry = createSchemaRegistry();
     }
     return schemaRegistry;

@@ -138,10 +138,11 @@ final class KafkaReader {
   private void runSessions() {
     while (!isStopped) {
       KafkaConnection connection = null;
+      Relation.Table sessionTable = table;
       try {
         connection =
             new KafkaConnection(
-                Objects.requireNonNull(table.kafka()),
+                Objects.requireNonNull(sessionTable.kafka()),
                 connectionDirectory,
                 cluster.getMemoryBudget());
         connection.setPrefetchedResponses(prefetchedResponses);
@@ -149,7 +150,7 @@ final class KafkaReader {
           connection.prefetchSchema(timedOutSchemaPath);
           timedOutSchemaPath = null;
         }
-        runSession(connection);
+        runSession(sessionTable, connection);
         maxWriteRecordCount =
             maxWriteRecordCount == null || maxWriteRecordCount >= KafkaConnection.POLL_RECORD_COUNT
                 ? null
@@ -175,7 +176,7 @@ final class KafkaReader {
     }
   }
 
-  private void runSession(KafkaConnection connection) {
+  private void runSession(Relation.Table sessionTable, KafkaConnection connection) {
     Admin admin = connection.createAdmin();
     try {
       // The fetch size depends on the number of the topic's brokers.
@@ -183,7 +184,7 @@ final class KafkaReader {
       try (var session =
           new ReaderSession(
               cluster,
-              table,
+              sessionTable,
               readerIndex,
               connection,
               admin,

@@ -100,6 +100,37 @@ public final class KafkaService implements Connection.Handler {
         });
   }
 
+  /**
+   * Fails unless {@code endpoint} has the topic that {@code table} reads; offsets apply to no
+   * other.
+   */
+  public static void checkSameTopic(
+      ConnectorContext cluster, Relation.Table table, KafkaSource.Endpoint endpoint) {
+    KafkaSource source = Objects.requireNonNull(table.kafka());
+    String topicId =
+        callBrokers(
+            cluster,
+            source.withReaders(endpoint, source.readerCount()),
+            (connection, admin) -> connection.describeTopic(admin).join().topicId().toString());
+    // A table that the statement's transaction creates has no log yet.
+    boolean isCommitted =
+        cluster.callCoordinator(new GetKafkaTables()).tables().stream()
+            .anyMatch(committed -> committed.id() == table.id());
+    Map<String, ProducerPosition> producers =
+        isCommitted ? PartitionWriter.listProducers(cluster, table) : Map.of();
+    if (!TopicIdentity.isCurrentTopic(source, topicId, producers)) {
+      throw new TermflowException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "topic \""
+              + source.topic()
+              + "\" has the id "
+              + topicId
+              + " at the new brokers, which does not identify the topic of table \""
+              + table.name()
+              + "\"; its offsets could skip or repeat records there, so create another table for these brokers");
+    }
+  }
+
   /** Fails if {@code altered} adds a column for which the table has ignored values of its topic. */
   public static void checkAddedColumns(ConnectorContext cluster, Relation.Table altered) {
     for (Relation.Table table : cluster.callCoordinator(new GetKafkaTables()).tables()) {
@@ -239,6 +270,8 @@ public final class KafkaService implements Connection.Handler {
       }
     }
     assignedTables = assigned;
+    // A reader that cannot reach its brokers starts no session, which would find the new ones.
+    readers.forEach((id, reader) -> reader.setTable(Objects.requireNonNull(assigned.get(id))));
     assigned.forEach(
         (id, table) ->
             readers.computeIfAbsent(

@@ -163,7 +163,7 @@ final class LegacyPositionCheck {
         isDeletion =
             MergeRows.DELETE.equals(
                 new ChangeDecoder(table, rows, jsonConverter)
-                    .appendRecord(record.key(), record.value()));
+                    .appendRecord(record.key(), record.value(), new ConsumedRecord(record)));
         omittedColumns = List.of();
       }
     } catch (TermflowException _) {

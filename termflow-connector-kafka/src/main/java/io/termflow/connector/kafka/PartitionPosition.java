@@ -3,6 +3,7 @@ package io.termflow.connector.kafka;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.codec.RecordCodec;
+import io.termflow.core.schema.Added;
 import io.termflow.formats.MemberHistory;
 import io.termflow.protocol.message.LogMessage.ProducerPosition;
 import io.termflow.protocol.model.ConnectorPosition;
@@ -26,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * @param hasOtherScalarKeys whether a record key was a single value other than the key of its row
  * @param compactedEndOffset a record below it can have superseded one that was never read
  * @param untracked null unless an earlier release has read the partition
+ * @param topicGeneration exceeds that of the partition's positions in the topics that the table
+ *     read before this one
  */
 public record PartitionPosition(
     long offset,
@@ -38,7 +41,8 @@ public record PartitionPosition(
     boolean hasTextKeys,
     boolean hasOtherScalarKeys,
     long compactedEndOffset,
-    @Nullable Untracked untracked) {
+    @Nullable Untracked untracked,
+    @Added int topicGeneration) {
   /**
    * What an earlier release knew about the Debezium events that it had read. See {@link
    * LegacyPosition} for the other components.
@@ -102,6 +106,7 @@ public record PartitionPosition(
             legacy.truncate(),
             legacy.isTruncatePending(),
             legacy.rewindOffset(),
-            legacy.deletionKeyHash() == 0 ? -1 : legacy.offset()));
+            legacy.deletionKeyHash() == 0 ? -1 : legacy.offset()),
+        0);
   }
 }

@@ -123,6 +123,10 @@ final class PartitionWriter {
             : 0;
     ProducerPosition stored = producers.get(ROW_PRODUCER_PREFIX + streamName);
     position = new ReadPosition(stored, startOffset);
+    position.topicGeneration =
+        Math.max(
+            position.topicGeneration,
+            TopicIdentity.findOtherGeneration(topicId, partition, producers) + 1);
     storedOffset = position.offset;
     submittedSequence = getSequence(stored);
     submittedPosition = PartitionPosition.decodePosition(stored);

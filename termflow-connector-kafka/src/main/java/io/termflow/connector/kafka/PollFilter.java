@@ -1,7 +1,9 @@
 package io.termflow.connector.kafka;
 
 import io.termflow.connector.ConnectorContext;
+import io.termflow.formats.MetadataColumns;
 import io.termflow.protocol.model.KafkaSource;
+import io.termflow.protocol.model.RecordField;
 import io.termflow.protocol.model.Relation;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -28,7 +30,8 @@ final class PollFilter {
 
   private final ConnectorContext cluster;
   private final KafkaSource source;
-  private final boolean hasKey;
+  private final boolean decodesTombstoneKeys;
+  private final boolean decodesKeys;
   private final CompactionCheck compactionCheck;
   private final StopTracker stopTracker;
   private final @Nullable SchemaRegistry registry;
@@ -45,7 +48,11 @@ final class PollFilter {
     this.stopTracker = stopTracker;
     this.registry = registry;
     source = Objects.requireNonNull(table.kafka());
-    hasKey = !table.primaryKey().isEmpty();
+    decodesKeys = MetadataColumns.needsDecoding(table.columns(), RecordField.Kind.KEY);
+    // A bytea primary key takes any bytes, also those that resemble a schema id.
+    decodesTombstoneKeys =
+        table.primaryKey().stream()
+            .anyMatch(column -> decodesKeys || table.columns().get(column).isMember());
   }
 
   FilteredPoll filterRecords(
@@ -133,10 +140,12 @@ final class PollFilter {
 
   private @Nullable String findMissingSchema(
       SchemaRegistry schemas, ConsumerRecord<ByteBuffer, ByteBuffer> record) {
-    String problem = schemas.findMissingSchema(record.value(), false);
-    // Otherwise the value has all key columns.
-    boolean needsKey = hasKey && (record.value() == null || source.isDebezium());
-    return problem == null && needsKey ? schemas.findMissingSchema(record.key(), true) : problem;
+    String problem = schemas.findMissingSchema(record.value(), false, source.format());
+    boolean needsKey =
+        record.value() == null ? decodesTombstoneKeys : decodesKeys || source.isDebezium();
+    return problem == null && needsKey
+        ? schemas.findMissingSchema(record.key(), true, source.format())
+        : problem;
   }
 
   /** A producer registers a schema before it sends a record, so a backlog does not wait. */

@@ -26,6 +26,7 @@ final class ReadPosition {
   boolean hasOtherScalarKeys;
   long compactedEndOffset;
   @Nullable Untracked untracked;
+  int topicGeneration;
 
   /** {@code stored} is null before the partition's first write. */
   ReadPosition(@Nullable ProducerPosition stored, long startOffset) {
@@ -42,6 +43,7 @@ final class ReadPosition {
       hasOtherScalarKeys = position.hasOtherScalarKeys();
       compactedEndOffset = position.compactedEndOffset();
       untracked = position.untracked();
+      topicGeneration = position.topicGeneration();
     } else if (stored != null && stored.sequence() > 0) {
       // Earlier releases stored only the offset, as the sequence.
       offset = stored.sequence();
@@ -63,7 +65,8 @@ final class ReadPosition {
         hasTextKeys,
         hasOtherScalarKeys,
         compactedEndOffset,
-        untracked);
+        untracked,
+        topicGeneration);
   }
 
   /** Records that what is read from {@code startOffset} on has {@code epoch}. */

@@ -7,9 +7,9 @@ import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Identifies the schema of an Avro key or value. In Confluent's framing, the data follows either
- * the byte 0 and a number, or the byte 1 and a GUID. A producer can send that prefix in a header
- * instead.
+ * Identifies the schema of an Avro or Protobuf key or value. In Confluent's framing, the data
+ * follows either the byte 0 and a number, or the byte 1 and a GUID. A producer can send that prefix
+ * in a header instead.
  *
  * @param number 0 if {@code guid} is set
  * @param isKey selects the subject, because a number is unique only within a subject's context

@@ -6,6 +6,7 @@ import io.termflow.connector.sink.SinkStoppedException;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.dataflow.value.Utf8;
+import io.termflow.protocol.model.KafkaSource;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -17,13 +18,16 @@ import java.net.URISyntaxException;
 import java.net.URLEncoder;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.avro.AvroRuntimeException;
@@ -32,7 +36,10 @@ import org.apache.avro.Schema;
 import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
 
-/** A registry of Avro schemas with Confluent's REST interface, for one reader or writer. */
+/**
+ * A registry of Avro and Protobuf schemas with Confluent's REST interface, for one reader or
+ * writer.
+ */
 final class SchemaRegistry {
   private static final int TIMEOUT_MILLIS = 10_000;
   private static final int MAX_RESPONSE_BYTES = 1 << 20;
@@ -67,7 +74,8 @@ final class SchemaRegistry {
   private final String url;
   private final @Nullable String userInfo;
   private final String topic;
-  private final LinkedHashMap<SchemaId, Schema> schemas = new LinkedHashMap<>();
+  private final LinkedHashMap<SchemaId, Schema> avroSchemas = new LinkedHashMap<>();
+  private final LinkedHashMap<SchemaId, ProtobufSchema> protobufSchemas = new LinkedHashMap<>();
   private final Map<SchemaId, TermflowException> failures = new HashMap<>();
   private long failureNanos = System.nanoTime();
   private Map<String, JsonNode> prefetchedResponses = new HashMap<>();
@@ -99,11 +107,20 @@ final class SchemaRegistry {
    * the record.
    */
   Schema getSchema(SchemaId id) {
+    return getCached(id, avroSchemas, this::fetchAvroSchema);
+  }
+
+  /** Fails like {@link #getSchema}. */
+  ProtobufSchema getProtobufSchema(SchemaId id) {
+    return getCached(id, protobufSchemas, this::fetchProtobufSchema);
+  }
+
+  private <T> T getCached(SchemaId id, Map<SchemaId, T> schemas, Function<SchemaId, T> fetch) {
     if (failures.get(id) instanceof TermflowException failure) {
       throw failure;
     }
     try {
-      return schemas.computeIfAbsent(id, this::fetchSchema);
+      return schemas.computeIfAbsent(id, fetch);
     } catch (TermflowException failure) {
       failures.put(id, failure);
       throw failure;
@@ -112,8 +129,10 @@ final class SchemaRegistry {
 
   /** Until the next call, {@link #getSchema} repeats each of its results. */
   void beginPoll() {
-    while (schemas.size() > MAX_CACHED_COUNT) {
-      schemas.pollFirstEntry();
+    for (LinkedHashMap<SchemaId, ?> schemas : List.of(avroSchemas, protobufSchemas)) {
+      while (schemas.size() > MAX_CACHED_COUNT) {
+        schemas.pollFirstEntry();
+      }
     }
     if (System.nanoTime() - failureNanos > FAILURE_MAX_AGE_NANOS) {
       failures.clear();
@@ -124,10 +143,11 @@ final class SchemaRegistry {
   /**
    * Returns the error if the registry lacks the schema of {@code data}, which it can still receive.
    */
-  @Nullable String findMissingSchema(@Nullable ByteBuffer data, boolean isKey) {
+  @Nullable String findMissingSchema(
+      @Nullable ByteBuffer data, boolean isKey, KafkaSource.Format format) {
     try {
       if (SchemaId.parsePrefix(data, isKey) instanceof SchemaId id) {
-        getSchema(id);
+        var _ = format == KafkaSource.Format.PROTOBUF ? getProtobufSchema(id) : getSchema(id);
       }
       return null;
     } catch (TermflowException failure) {
@@ -151,48 +171,82 @@ final class SchemaRegistry {
     prefetchedResponses = responses;
   }
 
-  private Schema fetchSchema(SchemaId schemaId) {
-    // The subject makes the registry search the contexts, in each of which a number has its own
-    // meaning.
-    String path =
-        schemaId.guid() != null
-            ? "/schemas/guids/" + schemaId
-            : "/schemas/ids/"
-                + schemaId
-                + "?subject="
-                + encodeName(topic + (schemaId.isKey() ? "-key" : "-value"));
+  private Schema fetchAvroSchema(SchemaId id) {
+    Schema.Parser parser =
+        new Schema.Parser(NameValidator.NO_VALIDATION).setValidateDefaults(false);
     try {
-      Schema.Parser parser =
-          new Schema.Parser(NameValidator.NO_VALIDATION).setValidateDefaults(false);
-      return parseSchema(path, "", parser, new HashSet<>());
-    } catch (AvroRuntimeException failure) {
-      throw new TermflowException(
-          SqlState.INVALID_BINARY_REPRESENTATION,
-          "schema " + schemaId + " is not a valid Avro schema: " + failure.getMessage());
+      List<SchemaFile> files = fetchFiles(id, "AVRO");
+      files.subList(0, files.size() - 1).forEach(reference -> parser.parse(reference.text()));
+      Schema schema = parser.parse(files.getLast().text());
+      if (schema.getType() == Schema.Type.RECORD
+          && schema.getObjectProp(REGISTRATION_PROPERTY) == null) {
+        schema.addProp(REGISTRATION_PROPERTY, files.getLast().registrationMillis());
+      }
+      return schema;
+    } catch (AvroRuntimeException | InvalidSchemaException failure) {
+      throw createSchemaError(id, "Avro", failure);
     }
   }
 
+  private ProtobufSchema fetchProtobufSchema(SchemaId id) {
+    try {
+      return ProtobufSchema.parseFiles(fetchFiles(id, "PROTOBUF"));
+    } catch (InvalidSchemaException failure) {
+      throw createSchemaError(id, "Protobuf", failure);
+    }
+  }
+
+  private static TermflowException createSchemaError(
+      SchemaId id, String formatName, Exception cause) {
+    return new TermflowException(
+        SqlState.INVALID_BINARY_REPRESENTATION,
+        "schema " + id + " is not a valid " + formatName + " schema: " + cause.getMessage());
+  }
+
   /**
-   * Parses the schemas that the one at {@code path} refers to, and then that one. {@code context}
-   * is the prefix of its subject, if that is known.
+   * Returns the schemas that {@code id} refers to, each after its own references, and then that of
+   * {@code id}.
    */
-  private Schema parseSchema(
-      String path, String context, Schema.Parser parser, Set<String> visitedPaths) {
+  private List<SchemaFile> fetchFiles(SchemaId id, String type) throws InvalidSchemaException {
+    // The subject makes the registry search the contexts, in each of which a number has its own
+    // meaning.
+    String path =
+        id.guid() != null
+            ? "/schemas/guids/" + id
+            : "/schemas/ids/"
+                + id
+                + "?subject="
+                + encodeName(topic + (id.isKey() ? "-key" : "-value"));
+    return fetchFiles(path, "", "", type, new HashSet<>());
+  }
+
+  /**
+   * {@code context} is the prefix of the subject of the schema at {@code path}, if that is known.
+   */
+  private List<SchemaFile> fetchFiles(
+      String path, String name, String context, String type, Set<String> visitedPaths)
+      throws InvalidSchemaException {
+    // With this parameter, the registry compiles the text of a .proto file to its descriptor.
+    String requestPath =
+        type.equals("PROTOBUF")
+            ? path + (path.contains("?") ? "&" : "?") + "format=serialized"
+            : path;
     JsonNode response =
         Objects.requireNonNullElseGet(
-            prefetchedResponses.get(url + path), () -> fetchResponse(path));
+            prefetchedResponses.get(url + requestPath), () -> fetchResponse(requestPath));
     if (prefetchedResponses.size() < MAX_CACHED_COUNT) {
-      prefetchedResponses.put(url + path, response);
+      prefetchedResponses.put(url + requestPath, response);
     }
     if (visitedPaths.size() > MAX_REFERENCE_COUNT) {
-      throw new AvroRuntimeException("it has more than " + MAX_REFERENCE_COUNT + " references");
+      throw new InvalidSchemaException("it has more than " + MAX_REFERENCE_COUNT + " references");
     }
-    String type = response.path("schemaType").asText("AVRO");
-    if (!type.equals("AVRO")) {
-      throw new AvroRuntimeException("its type is " + type);
+    String actualType = response.path("schemaType").asText("AVRO");
+    if (!actualType.equals(type)) {
+      throw new InvalidSchemaException("its type is " + actualType);
     }
     Matcher qualifier = CONTEXT_PATTERN.matcher(response.path("subject").asText());
     String ownContext = qualifier.lookingAt() ? qualifier.group() : context;
+    List<SchemaFile> files = new ArrayList<>();
     for (JsonNode reference : response.path("references")) {
       String subject = reference.path("subject").asText();
       // A deleted subject still defines the types of the records that are in the topic.
@@ -204,16 +258,13 @@ final class SchemaRegistry {
               + reference.path("version").asInt()
               + "?deleted=true";
       if (visitedPaths.add(referencePath)) {
-        parseSchema(referencePath, ownContext, parser, visitedPaths);
+        files.addAll(
+            fetchFiles(
+                referencePath, reference.path("name").asText(), ownContext, type, visitedPaths));
       }
     }
-    Schema schema = parser.parse(response.path("schema").asText());
-    if (response.has("ts")
-        && schema.getType() == Schema.Type.RECORD
-        && schema.getObjectProp(REGISTRATION_PROPERTY) == null) {
-      schema.addProp(REGISTRATION_PROPERTY, response.path("ts").asLong());
-    }
-    return schema;
+    files.add(new SchemaFile(name, response.path("schema").asText(), response.path("ts").asLong()));
+    return files;
   }
 
   /** Returns when the registry received {@code schema}, or 0 if it does not say. */

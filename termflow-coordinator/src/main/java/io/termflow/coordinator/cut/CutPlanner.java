@@ -14,11 +14,13 @@ import io.termflow.protocol.model.Freshness;
 import io.termflow.protocol.model.ViewState;
 import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -69,7 +71,10 @@ public final class CutPlanner {
   private final Map<Long, DependentPlanner> dependents = new HashMap<>();
 
   /** By input view. */
-  private final Map<Long, List<Long>> dependentIds = new HashMap<>();
+  private final Map<Long, Set<Long>> dependentIds = new HashMap<>();
+
+  /** The input views of each dependent, in the order of the dependents' ids. */
+  private final Map<Long, List<Long>> inputIds = new TreeMap<>();
 
   /** By the id of each member, and of each dependent for which the group exists. */
   private final Map<Long, CutGroup> groupsByView = new HashMap<>();
@@ -88,23 +93,46 @@ public final class CutPlanner {
     sourceCommits = new SourceCommitPlanner(state);
   }
 
-  /** Follows the creation or drop of views, before any of them starts a term. */
-  public void synchronizeWithCatalog() {
-    for (Set<Long> viewIds : List.of(dependents.keySet(), inputMillis.keySet(), backloggedIds)) {
-      viewIds.removeIf(viewId -> state.findView(viewId) == null);
-    }
-    dependentIds.clear();
-    for (ViewRecord view : state.getViews()) {
-      List<ViewRecord> inputs = state.listInputViews(view.viewId());
-      inputs.forEach(
-          input ->
-              dependentIds
-                  .computeIfAbsent(input.viewId(), _ -> new ArrayList<>())
-                  .add(view.viewId()));
-      if (!inputs.isEmpty() && !dependents.containsKey(view.viewId())) {
-        addDependent(view.viewId(), inputs);
+  /**
+   * Follows the creation or drop of views, before any of them starts a term.
+   *
+   * @param relationIds must include the created and the dropped views, in ascending order
+   */
+  public void synchronizeViews(Collection<Long> relationIds) {
+    boolean areGroupsOutdated = false;
+    for (long viewId : relationIds) {
+      if (state.findView(viewId) == null) {
+        removeView(viewId);
+        areGroupsOutdated |= groupsByView.containsKey(viewId);
+      } else if (!dependents.containsKey(viewId)) {
+        List<ViewRecord> inputs = state.listInputViews(viewId);
+        if (!inputs.isEmpty()) {
+          addDependent(viewId, inputs);
+        }
+        areGroupsOutdated |= inputs.size() > 1;
       }
     }
+    if (areGroupsOutdated) {
+      updateGroups();
+    }
+  }
+
+  /** Returns the views that read the view directly, in the order of their ids. */
+  public Set<Long> getDependentIds(long viewId) {
+    return Collections.unmodifiableSet(dependentIds.getOrDefault(viewId, Set.of()));
+  }
+
+  private void removeView(long viewId) {
+    dependents.remove(viewId);
+    inputMillis.remove(viewId);
+    backloggedIds.remove(viewId);
+    for (long inputId : Objects.requireNonNullElse(inputIds.remove(viewId), List.<Long>of())) {
+      dependentIds.computeIfPresent(
+          inputId, (_, ids) -> ids.remove(viewId) && ids.isEmpty() ? null : ids);
+    }
+  }
+
+  private void updateGroups() {
     groups = partitionViews().stream().map(this::getOrCreateGroup).toList();
     groupsByView.clear();
     for (CutGroup group : groups) {
@@ -117,11 +145,15 @@ public final class CutPlanner {
     DependentPlanner dependent =
         new DependentPlanner(state, sourceCommits, viewId, views.getFreshMicros(viewId));
     dependents.put(viewId, dependent);
+    inputIds.put(viewId, inputs.stream().map(ViewRecord::viewId).toList());
+    inputs.forEach(
+        input -> dependentIds.computeIfAbsent(input.viewId(), _ -> new TreeSet<>()).add(viewId));
     // While an input is suspended, only the epochs that other dependents have pinned can match.
     boolean hasSuspendedInput = ViewInputs.findSuspendedInput(state, viewId) != null;
-    for (PinnedEpoch pin : state.getRetainedEpochs().listPins()) {
-      if (hasSuspendedInput && inputs.stream().anyMatch(input -> input.viewId() == pin.viewId())) {
-        Candidate candidate = createCandidate(pin, pin.epoch().timeMicros());
+    for (PinnedEpoch pin :
+        hasSuspendedInput ? state.getRetainedEpochs().listPins() : List.<PinnedEpoch>of()) {
+      if (inputs.stream().anyMatch(input -> input.viewId() == pin.viewId())) {
+        Candidate candidate = createCandidate(pin, pin.epoch().getFreshMicros());
         if (candidate != null) {
           dependent.getCandidates().addCandidate(candidate, _ -> false);
         }
@@ -138,14 +170,15 @@ public final class CutPlanner {
   /** Returns, for each group, the upstream views of its dependents with several input views. */
   private List<Map<Long, Set<Long>>> partitionViews() {
     List<Map<Long, Set<Long>>> partitions = new ArrayList<>();
-    for (ViewRecord view : state.getViews()) {
-      if (state.listInputViews(view.viewId()).size() < 2) {
+    for (Map.Entry<Long, List<Long>> dependent : inputIds.entrySet()) {
+      long viewId = dependent.getKey();
+      if (dependent.getValue().size() < 2) {
         continue;
       }
       Set<Long> upstreamIds = new TreeSet<>();
-      ViewInputs.listUpstreamViews(state, view.viewId())
+      ViewInputs.listUpstreamViews(state, viewId)
           .forEach(upstream -> upstreamIds.add(upstream.viewId()));
-      Map<Long, Set<Long>> merged = new TreeMap<>(Map.of(view.viewId(), upstreamIds));
+      Map<Long, Set<Long>> merged = new TreeMap<>(Map.of(viewId, upstreamIds));
       for (var iterator = partitions.iterator(); iterator.hasNext(); ) {
         Map<Long, Set<Long>> other = iterator.next();
         if (other.values().stream().anyMatch(ids -> !Collections.disjoint(ids, upstreamIds))) {
@@ -254,7 +287,7 @@ public final class CutPlanner {
     if (group != null) {
       group.recordCommit(candidate);
     }
-    for (long dependentId : dependentIds.getOrDefault(viewId, List.of())) {
+    for (long dependentId : getDependentIds(viewId)) {
       DependentPlanner dependent = requireNonNull(dependents.get(dependentId));
       dependent
           .getCandidates()
@@ -309,7 +342,7 @@ public final class CutPlanner {
 
   /** Returns the epochs of the view that a dependent may yet choose; an epoch may repeat. */
   public List<CommittedEpoch> listCandidateEpochs(long viewId) {
-    return dependentIds.getOrDefault(viewId, List.of()).stream()
+    return getDependentIds(viewId).stream()
         .flatMap(id -> requireNonNull(dependents.get(id)).getCandidates().streamEpochs(viewId))
         .toList();
   }

@@ -61,6 +61,13 @@ public final class HolderSelector {
     return hasOneHost ? worker.getNodeId() : worker.getHostId();
   }
 
+  /** Returns whether {@link #isCurrent} gives the same answers as that of {@code other}. */
+  public boolean hasSameWorkers(HolderSelector other) {
+    return hasOneHost == other.hasOneHost
+        && liveWorkers.equals(other.liveWorkers)
+        && deprioritizedIds.equals(other.deprioritizedIds);
+  }
+
   /** Returns whether {@code policy} needs no change. */
   public boolean isCurrent(HolderPolicy policy) {
     int expectedCount =

@@ -117,20 +117,24 @@ public final class Placer {
   }
 
   public void addTask(String nodeId, TaskLoad load) {
-    changeLoad(nodeId, load, 1);
+    addTasks(nodeId, 1, load);
+  }
+
+  public void addTasks(String nodeId, int taskCount, TaskLoad totalLoad) {
+    changeLoad(nodeId, taskCount, totalLoad, 1);
   }
 
   public void removeTask(String nodeId, TaskLoad load) {
-    changeLoad(nodeId, load, -1);
+    changeLoad(nodeId, 1, load, -1);
   }
 
-  private void changeLoad(String nodeId, TaskLoad load, int sign) {
+  private void changeLoad(String nodeId, int taskCount, TaskLoad load, int sign) {
     Candidate candidate = candidates.get(nodeId);
     if (candidate != null) {
-      candidate.taskCount += sign;
+      candidate.taskCount += sign * taskCount;
       candidate.busyFraction += sign * load.busyFraction();
       candidate.stateBytes += sign * load.stateBytes();
-      totalTaskCount += sign;
+      totalTaskCount += sign * taskCount;
       totalBusyFraction += sign * load.busyFraction();
       totalStateBytes += sign * load.stateBytes();
     }

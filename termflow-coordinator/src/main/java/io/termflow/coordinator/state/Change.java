@@ -28,16 +28,21 @@ public sealed interface Change {
   @StoredName("DeclareDead")
   record DeclareDead(Member node) implements Change {}
 
-  /** {@code tracksViewNames} is false in older logs, whose replay must give the same versions. */
+  /** Has no effect on a dead incarnation, or on a worker that an operator has drained. */
+  @StoredName("SetExitDrain")
+  record SetExitDrain(Member worker, NodeRecord.ExitDrain phase) implements Change {}
+
+  /** The {@code tracks} flags are false in older logs, whose replay must give the same versions. */
   @StoredName("AlterCatalog")
   record AlterCatalog(
       long requestId,
       CatalogChange change,
       @Added List<InputBinding> expectedSchemas,
-      @Added boolean tracksViewNames)
+      @Added boolean tracksViewNames,
+      @Added boolean tracksSchemasAndColumns)
       implements Change {
     public AlterCatalog(long requestId, CatalogChange change, List<InputBinding> expectedSchemas) {
-      this(requestId, change, expectedSchemas, true);
+      this(requestId, change, expectedSchemas, true, true);
     }
 
     /** A change that was not bound to any relation's name or columns. */
@@ -104,12 +109,13 @@ public sealed interface Change {
   record SuspendView(long viewId, long term, SqlState sqlState, String error) implements Change {}
 
   /**
-   * Each of the views whose current term has committed gets one more epoch, with the same input and
-   * state. The leader names only views whose rows at {@code timeMicros} are those of their
-   * committed epoch.
+   * Each of the views whose current term has committed gets one more epoch, with the same state.
+   * Its end offsets rise to at least {@code ends}. The leader names only views whose rows at those
+   * offsets and {@code timeMicros} are those of their committed epoch.
    */
   @StoredName("CommitIdleEpochs")
-  record CommitIdleEpochs(long timeMicros, List<Long> viewIds) implements Change {}
+  record CommitIdleEpochs(long timeMicros, List<Long> viewIds, @Added List<PartitionRange> ends)
+      implements Change {}
 
   /**
    * Requires that {@code term} is current, the next {@linkplain CommittedEpoch#getTaskEpoch task
@@ -123,7 +129,8 @@ public sealed interface Change {
       long timeMicros,
       List<PartitionRange> offsets,
       List<Checkpoint> checkpoints,
-      @Added @Nullable FailedRow failedRow)
+      @Added @Nullable FailedRow failedRow,
+      @Added long lagMicros)
       implements Change {
     /** Commits an epoch without failing rows. */
     public CommitEpoch(
@@ -133,7 +140,20 @@ public sealed interface Change {
         long timeMicros,
         List<PartitionRange> offsets,
         List<Checkpoint> checkpoints) {
-      this(viewId, term, epoch, timeMicros, offsets, checkpoints, null);
+      this(viewId, term, epoch, timeMicros, offsets, checkpoints, null, 0);
+    }
+
+    /** Returns this commit for an epoch that contains all input up to {@code freshMicros}. */
+    public CommitEpoch withFreshMicros(long freshMicros) {
+      return new CommitEpoch(
+          viewId,
+          term,
+          epoch,
+          timeMicros,
+          offsets,
+          checkpoints,
+          failedRow,
+          Math.max(0, timeMicros - freshMicros));
     }
   }
 

@@ -110,15 +110,18 @@ public final class ChangeTaskTable {
   /**
    * Follows a change of the catalog.
    *
-   * @param oldViews the materialized views before the change, by id
+   * @param oldViews the altered and removed materialized views, as they were before the change
    */
-  void handleCatalogChange(Map<Long, Relation.View> oldViews) {
+  void handleCatalogChange(Collection<Relation.View> oldViews) {
     List<ChangeLog> logs = catalog.listChangeLogs();
     if (logs.isEmpty() && tasks.isEmpty()) {
       return;
     }
-    Map<Long, EpochCursor> servedEpochs = listServedEpochs();
-    for (Relation.View view : oldViews.values()) {
+    boolean needsServedEpochs =
+        oldViews.stream().anyMatch(view -> catalog.findRelationById(view.id()) == null)
+            || logs.stream().anyMatch(log -> !tasks.containsKey(log.id()));
+    Map<Long, EpochCursor> servedEpochs = needsServedEpochs ? listServedEpochs() : Map.of();
+    for (Relation.View view : oldViews) {
       if (catalog.findRelationById(view.id()) == null
           && servedEpochs.get(view.getFirstViewId()) instanceof EpochCursor successor) {
         replacedViews.put(view.id(), new ReplacedView(view, successor));

@@ -46,7 +46,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -126,6 +125,14 @@ public final class ClusterState {
 
   public Collection<ViewRecord> getViews() {
     return Collections.unmodifiableCollection(views.values());
+  }
+
+  /** Returns the views that retain superseded epochs, in the order of their ids. */
+  public List<ViewRecord> listViewsWithHistory() {
+    return retainedEpochs.listHistoryViewIds().stream()
+        .map(views::get)
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   public @Nullable ViewRecord findView(long viewId) {
@@ -269,6 +276,7 @@ public final class ClusterState {
             case Change.RecordSourceUpdate record -> sources.recordUpdate(record.update());
             case Change.RemoveSource(long sourceId) -> sources.removeSource(sourceId);
             case Change.LogChange logChange -> nodes.getLogLayout().applyChange(logChange);
+            case Change.SetExitDrain drain -> nodes.setExitDrain(drain.worker(), drain.phase());
             case Change.DeclareDead death -> declareDead(death, wallMicros);
             case Change.AlterCatalog request -> alterCatalog(request, wallMicros);
             case Change.SetChannelHold hold -> setChannelHold(hold);
@@ -326,28 +334,32 @@ public final class ClusterState {
             commit.offsets(),
             commit.checkpoints(),
             view.getMemberIds(),
-            view.getIdleEpochCount());
+            view.getIdleEpochCount(),
+            commit.lagMicros());
     views.put(view.viewId(), view.withCommit(epoch, index));
     retainedEpochs.handleCommit(
         view,
         catalog.getView(view.viewId()).skipsFailingRows() ? null : commit.failedRow(),
-        commit.timeMicros(),
+        epoch.getFreshMicros(),
         wallMicros);
     resets.endReset(view.viewId(), ResetOutcome.FINISHED, wallMicros);
     return true;
   }
 
   private boolean commitIdleEpochs(Change.CommitIdleEpochs commit, long wallMicros) {
+    IdleOffsets offsets = new IdleOffsets(commit.ends());
     for (long viewId : commit.viewIds()) {
       ViewRecord view = views.get(viewId);
       if (view != null
           && view.state() == ViewState.RUNNING
           && retainedEpochs.findFailure(viewId) == null) {
+        CommittedEpoch previous = requireNonNull(view.committed());
         CommittedEpoch epoch =
-            requireNonNull(view.committed()).createIdleSuccessor(commit.timeMicros());
+            previous.createIdleSuccessor(
+                commit.timeMicros(), offsets.advanceOffsets(previous.offsets()));
         // No holder has confirmed its copies since.
         views.put(viewId, view.withHolders(epoch, view.holderIndex()));
-        retainedEpochs.handleCommit(view, null, epoch.timeMicros(), wallMicros);
+        retainedEpochs.handleCommit(view, null, epoch.getFreshMicros(), wallMicros);
       }
     }
     return true;
@@ -472,14 +484,20 @@ public final class ClusterState {
     }
     catalog.checkSchemas(request.expectedSchemas());
     sources.checkReferences(request.change());
-    Map<Long, Relation.View> oldViews = catalog.getViewsById();
-    Set<Long> subscribedIds =
-        oldViews.keySet().stream().filter(retainedEpochs::hasHistory).collect(Collectors.toSet());
-    long relationId = applyCatalogChange(request.change(), wallMicros);
-    if (request.tracksViewNames()) {
-      formerNames.handleChange(oldViews, subscribedIds, catalog);
+    ChangedViews changedViews = new ChangedViews(catalog, retainedEpochs::hasHistory);
+    long relationId;
+    catalog.addListener(changedViews);
+    try {
+      relationId = applyCatalogChange(request.change(), wallMicros);
+    } finally {
+      catalog.removeListener(changedViews);
     }
-    changeTasks.handleCatalogChange(oldViews);
+    if (request.tracksViewNames()) {
+      formerNames.handleChange(changedViews, catalog, request.tracksSchemasAndColumns());
+    } else {
+      formerNames.handleUntrackedChange();
+    }
+    changeTasks.handleCatalogChange(changedViews.getOldViews());
     nodes.getLogLayout().updateTables(catalog);
     recentResponses.put(request.requestId(), new CatalogChanged(catalog.getVersion(), relationId));
     if (recentResponses.size() > MAX_RECENT_COUNT) {
@@ -653,7 +671,7 @@ public final class ClusterState {
     change.droppedIds().stream()
         .filter(id -> !replacementIds.containsKey(id))
         .forEach(id -> removeView(id, wallMicros));
-    resets.retainViews(newNames.keySet());
+    resets.retainViews(newNames::containsKey);
     resets.renameViews(newNames);
     for (long replacedId : replacementIds.keySet()) {
       inheritParallelism(change.replacements(), replacedId, wallMicros);
@@ -751,8 +769,7 @@ public final class ClusterState {
 
   private void removeViews(Set<Long> relationIds, long wallMicros) {
     relationIds.forEach(id -> removeView(id, wallMicros));
-    resets.retainViews(
-        catalog.listRelations().stream().map(Relation::name).collect(Collectors.toSet()));
+    resets.retainViews(name -> catalog.findRelation(name) != null);
   }
 
   public static String describeParallelismChange(int parallelism) {

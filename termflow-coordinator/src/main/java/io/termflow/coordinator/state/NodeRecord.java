@@ -1,5 +1,6 @@
 package io.termflow.coordinator.state;
 
+import io.termflow.core.schema.Added;
 import io.termflow.protocol.message.MembershipMessage.NodeInfo;
 import io.termflow.protocol.model.Role;
 import io.termflow.protocol.model.WorkerEndpoint;
@@ -10,7 +11,31 @@ import io.termflow.protocol.model.WorkerEndpoint;
  * @param storageIndex the log index at which the node first registered with its current storage
  */
 public record NodeRecord(
-    NodeInfo info, long incarnation, boolean isAlive, boolean isDraining, long storageIndex) {
+    NodeInfo info,
+    long incarnation,
+    boolean isAlive,
+    boolean isDraining,
+    long storageIndex,
+    @Added("NONE") ExitDrain exitDrain) {
+  /** The phase of a drain that the worker requested itself. No later incarnation inherits it. */
+  public enum ExitDrain {
+    /** The worker is not draining, or an operator has drained it. */
+    NONE,
+    /** Views may still need the worker's disk, so its death counts as a failure. */
+    STARTED,
+    /** The worker stays drained after its death, because it may never return. */
+    FINISHED
+  }
+
+  public NodeRecord(
+      NodeInfo info, long incarnation, boolean isAlive, boolean isDraining, long storageIndex) {
+    this(info, incarnation, isAlive, isDraining, storageIndex, ExitDrain.NONE);
+  }
+
+  boolean isDrainedByOperator() {
+    return isDraining && exitDrain == ExitDrain.NONE;
+  }
+
   public String getNodeId() {
     return info.nodeId();
   }

@@ -2,6 +2,7 @@ package io.termflow.coordinator.state;
 
 import static java.util.Objects.requireNonNull;
 
+import io.termflow.coordinator.state.NodeRecord.ExitDrain;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.schema.Added;
@@ -196,7 +197,11 @@ public final class NodeTable {
       nodes.put(
           info.nodeId(),
           new NodeRecord(
-              info, previous.incarnation() + 1, true, previous.isDraining(), storageIndex));
+              info,
+              previous.incarnation() + 1,
+              true,
+              previous.isDrainedByOperator(),
+              storageIndex));
     }
   }
 
@@ -313,10 +318,31 @@ public final class NodeTable {
       return false;
     }
     NodeRecord node = getNode(member.nodeId());
+    boolean isDrainFinished = node.exitDrain() == ExitDrain.FINISHED;
     nodes.put(
         member.nodeId(),
         new NodeRecord(
-            node.info(), node.incarnation(), false, node.isDraining(), node.storageIndex()));
+            node.info(),
+            node.incarnation(),
+            false,
+            isDrainFinished || node.isDrainedByOperator(),
+            node.storageIndex(),
+            isDrainFinished ? ExitDrain.FINISHED : ExitDrain.NONE));
+    return true;
+  }
+
+  boolean setExitDrain(Member worker, ExitDrain phase) {
+    if (!isAlive(worker)) {
+      return false;
+    }
+    NodeRecord node = getNode(worker.nodeId());
+    // An undrain between the proposal and this entry can have given the worker new tasks.
+    if (node.isDrainedByOperator() || (phase == ExitDrain.FINISHED && !node.isDraining())) {
+      return false;
+    }
+    nodes.put(
+        worker.nodeId(),
+        new NodeRecord(node.info(), node.incarnation(), true, true, node.storageIndex(), phase));
     return true;
   }
 

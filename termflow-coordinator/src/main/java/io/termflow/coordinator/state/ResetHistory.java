@@ -9,7 +9,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -78,8 +77,8 @@ final class ResetHistory {
   }
 
   /** Removes the ended resets of dropped views, which a new view of the same name would inherit. */
-  void retainViews(Set<String> viewNames) {
-    removeResets(name -> !viewNames.contains(name), " (dropped)");
+  void retainViews(Predicate<String> isRetained) {
+    removeResets(isRetained.negate(), " (dropped)");
   }
 
   /** Gives {@code name} to the resets of its replacement, whose terms start again at 1. */

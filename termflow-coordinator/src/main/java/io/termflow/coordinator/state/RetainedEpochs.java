@@ -137,6 +137,10 @@ public final class RetainedEpochs {
     return histories.containsKey(viewId);
   }
 
+  List<Long> listHistoryViewIds() {
+    return List.copyOf(histories.keySet());
+  }
+
   public boolean hasSubscriber(long viewId) {
     return hasHistory(viewId) && !unsubscribedViewIds.contains(viewId);
   }
@@ -294,9 +298,11 @@ public final class RetainedEpochs {
     unsubscribedViewIds.retainAll(neededEpochs.keySet());
   }
 
-  /** {@code previous} is the view's record before the commit of an epoch at {@code timeMicros}. */
+  /**
+   * {@code previous} is the view's record before a commit with all input up to {@code freshMicros}.
+   */
   void handleCommit(
-      ViewRecord previous, @Nullable FailedRow failedRow, long timeMicros, long wallMicros) {
+      ViewRecord previous, @Nullable FailedRow failedRow, long freshMicros, long wallMicros) {
     NavigableMap<Long, Pin> viewPins = pins.get(previous.viewId());
     if (viewPins != null) {
       viewPins.remove(previous.getCommittedEpoch());
@@ -310,7 +316,7 @@ public final class RetainedEpochs {
       failures.put(
           previous.viewId(),
           new RowFailure(
-              failedRow, served, served == null ? timeMicros : served.epoch().timeMicros()));
+              failedRow, served, served == null ? freshMicros : served.epoch().getFreshMicros()));
     }
   }
 
@@ -383,7 +389,7 @@ public final class RetainedEpochs {
           new RowFailure(
               snapshot.failedRow(),
               lastGood == null ? null : new PinnedEpoch(viewId, lastGood, holderIndex),
-              (lastGood == null ? committed : lastGood).timeMicros()));
+              (lastGood == null ? committed : lastGood).getFreshMicros()));
     }
   }
 

@@ -16,6 +16,7 @@ final class ClusterLoad {
   private static final int MAX_ISOLATED_VIEW_COUNT = 3;
 
   private final List<ViewSupervisor> runningViews;
+  private final int dormantViewCount;
   private final int workerCount;
   private final long wallMicros;
 
@@ -23,7 +24,8 @@ final class ClusterLoad {
    * While the average worker has room, the views of busy workers are slow for a reason that a move
    * or a division relieves. Only the other views and workers then show a general overload.
    */
-  ClusterLoad(List<ViewSupervisor> views, Placer placer, long wallMicros) {
+  ClusterLoad(
+      List<ViewSupervisor> views, DormantViews dormantViews, Placer placer, long wallMicros) {
     Set<String> workerIds = placer.getTaskCounts().keySet();
     Set<String> busyWorkerIds =
         placer.getMeanBusyFraction() > MAX_MEAN_BUSY_FRACTION
@@ -35,6 +37,7 @@ final class ClusterLoad {
         views.stream()
             .filter(view -> Collections.disjoint(busyWorkerIds, view.getView().getMemberIds()))
             .toList();
+    dormantViewCount = dormantViews.countViewsOutside(busyWorkerIds);
     workerCount = workerIds.size() - busyWorkerIds.size();
     this.wallMicros = wallMicros;
   }
@@ -48,10 +51,11 @@ final class ClusterLoad {
             .flatMap(view -> view.getView().getMemberIds().stream())
             .distinct()
             .count();
-    return (slowViews.size() > Math.max(MAX_ISOLATED_VIEW_COUNT, runningViews.size() / 2)
+    return (slowViews.size()
+                > Math.max(MAX_ISOLATED_VIEW_COUNT, (runningViews.size() + dormantViewCount) / 2)
             && 2 * slowWorkerCount > workerCount)
         || LoadMeter.isClusterSaturated(
-            runningViews.stream().map(ViewSupervisor::getMeter).toList());
+            runningViews.stream().map(ViewSupervisor::getMeter).toList(), dormantViewCount);
   }
 
   private boolean isLagging(ViewSupervisor view) {

@@ -44,7 +44,7 @@ final class HistoryRepair {
       return;
     }
     nextCheckMillis = nowMillis + CoordinatorTiming.IDLE_REPAIR_INTERVAL.getMillis();
-    context.state().getViews().forEach(this::checkHistory);
+    context.state().listViewsWithHistory().forEach(this::checkHistory);
   }
 
   private void checkHistory(ViewRecord view) {

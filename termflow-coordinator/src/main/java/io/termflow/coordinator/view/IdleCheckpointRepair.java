@@ -13,6 +13,7 @@ import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.WorkerEndpoint;
 import io.termflow.protocol.timing.CoordinatorTiming;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -52,7 +53,7 @@ final class IdleCheckpointRepair {
   }
 
   /** Called once a second. */
-  void startCopies() {
+  void startCopies(Collection<ViewSupervisor> activeViews) {
     historyRepair.startCopies();
     long nowMillis = context.clock().getMillis();
     if (additions.isRunning() || nowMillis < nextCheckMillis) {
@@ -60,7 +61,8 @@ final class IdleCheckpointRepair {
     }
     nextCheckMillis = nowMillis + CoordinatorTiming.IDLE_REPAIR_INTERVAL.getMillis();
     List<PinnedEpoch> epochs = context.state().getRetainedEpochs().listPins();
-    for (ViewRecord view : context.state().getViews()) {
+    for (ViewSupervisor supervisor : activeViews) {
+      ViewRecord view = supervisor.getView();
       if (view.committed() != null && !services.isPausing(view.viewId())) {
         epochs.add(new PinnedEpoch(view.viewId(), view.committed(), view.holderIndex()));
       }

@@ -6,37 +6,35 @@ import io.termflow.coordinator.context.LeaderContext;
 import io.termflow.coordinator.state.Change;
 import io.termflow.dataflow.expression.TimeDependence;
 import io.termflow.logclient.LogClient;
-import io.termflow.protocol.message.LogMessage.PartitionRead;
 import io.termflow.protocol.model.CommittedEpoch;
-import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.SequencedSet;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
- * Commits the epochs of views without new input, with no message to their workers. Views with the
- * same committed offsets form a group, which takes one request to the log and one record per epoch.
+ * Commits the epochs of views without new input, with no message to their workers. Views of the
+ * same tables form a group, whose {@link InputMonitor} polls the log once per epoch for all of
+ * them.
  *
- * <p>Such an epoch is exact whatever the log has received meanwhile: it has the previous one's
- * offsets, and a later time only if the rows do not depend on that. The log's answer decides only
- * when the tasks get barriers again.
+ * <p>A quiet view is first watched, and becomes idle with its next epoch on the tasks. An idle
+ * epoch is exact whatever the log has received since the poll: its offsets cover no further row
+ * that passes the view's filters, and it has a later time only if the rows do not depend on that.
  */
 final class IdleViews {
-  /** Bounds the time for which one record occupies the coordinators. Larger groups take turns. */
-  private static final int MAX_VIEWS_PER_RECORD = 10_000;
+  /**
+   * Bounds the time for which one record occupies the coordinators. Reads are answered between the
+   * records of a larger group.
+   */
+  private static final int MAX_VIEWS_PER_RECORD = 2500;
 
   private static final class IdleView {
     final ViewSupervisor supervisor;
@@ -51,6 +49,7 @@ final class IdleViews {
 
     long nextEpochMillis;
     long nextCheckMillis;
+    boolean isRemoved;
 
     IdleView(ViewSupervisor supervisor, TermDriver driver, Group group, Relation.View definition) {
       this.supervisor = supervisor;
@@ -62,23 +61,25 @@ final class IdleViews {
   }
 
   private static final class Group {
-    /** With the start offset 0. */
-    final List<PartitionRange> ends;
-
-    final SequencedSet<IdleView> views = new LinkedHashSet<>();
+    final List<Long> tableIds;
+    final InputMonitor monitor;
+    final Set<IdleView> views = new LinkedHashSet<>();
     long pollMillis;
     long offerMillis;
 
     /**
-     * Whether the last poll found these ends in time. Until then, the views keep their barriers.
+     * Extends the poll's timeout by the time that an epoch on the tasks takes. Otherwise the
+     * barriers of many views could delay every poll, and so keep all of those views from becoming
+     * idle.
      */
-    boolean isConfirmed;
+    long commitMillis;
 
     boolean isPolling;
     boolean isCommitting;
 
-    Group(List<PartitionRange> ends) {
-      this.ends = ends;
+    Group(List<Long> tableIds, InputMonitor monitor) {
+      this.tableIds = tableIds;
+      this.monitor = monitor;
     }
   }
 
@@ -88,7 +89,11 @@ final class IdleViews {
   private final EpochSchedule schedule;
   private final LongSupplier epochTimeMicros;
   private final long intervalMillis;
-  private final Map<List<PartitionRange>, Group> groups = new LinkedHashMap<>();
+  private final Map<List<Long>, Group> groups = new LinkedHashMap<>();
+
+  /** The views that a monitor watches or is about to watch, which include the idle ones. */
+  private final Map<ViewSupervisor, Group> groupsByView = new HashMap<>();
+
   private final Map<ViewSupervisor, IdleView> views = new HashMap<>();
   private boolean isStopped;
 
@@ -116,7 +121,7 @@ final class IdleViews {
    * A view that moves early needs its barriers to find a silent member. Views on views and their
    * inputs end on common cuts.
    */
-  boolean isQuiet(ViewSupervisor supervisor) {
+  private boolean isQuiet(ViewSupervisor supervisor) {
     long viewId = supervisor.getViewId();
     return supervisor.isQuiet()
         && supervisor.isRunning()
@@ -132,23 +137,54 @@ final class IdleViews {
     return isQuiet(supervisor) && requireNonNull(supervisor.findActiveDriver()).hasAllCopies();
   }
 
+  /** Returns whether the view can become idle after its next epoch. */
+  boolean isCandidate(ViewSupervisor supervisor) {
+    return groupsByView.get(supervisor) instanceof Group group
+        && group.monitor.isWatching(supervisor)
+        && isQuiet(supervisor);
+  }
+
+  /** Starts an epoch on the view's tasks, unless the view is idle or about to be. */
+  void handleTimer(ViewSupervisor supervisor) {
+    if (views.containsKey(supervisor)
+        && getCommittedEpoch(supervisor).timeMicros() >= epochTimeMicros.getAsLong()) {
+      return;
+    }
+    endIdleness(supervisor);
+    if (canBeIdle(supervisor)) {
+      TermDriver driver = requireNonNull(supervisor.findActiveDriver());
+      Group group = groupsByView.computeIfAbsent(supervisor, this::joinGroup);
+      group.offerMillis = context.clock().getMillis();
+      group.commitMillis = driver.getCommitMillis();
+      if (group.monitor.isWatching(supervisor) && driver.isLastEpochOpen()) {
+        // A view whose commits take longer than its interval would always have an open epoch.
+        supervisor.handleEvent(new TermEvent.ProgressCheckDue());
+        return;
+      }
+    }
+    supervisor.handleEvent(new TermEvent.EpochDue());
+  }
+
+  private Group joinGroup(ViewSupervisor supervisor) {
+    List<Long> tableIds =
+        supervisor.getScanKeys().stream().map(ScanKey::relationId).distinct().sorted().toList();
+    Group group =
+        groups.computeIfAbsent(
+            tableIds, _ -> new Group(tableIds, new InputMonitor(context, log, tableIds)));
+    group.monitor.addView(supervisor);
+    return group;
+  }
+
   void offerView(ViewSupervisor supervisor) {
-    removeView(supervisor);
-    if (!canBeIdle(supervisor)) {
+    endIdleness(supervisor);
+    Group group = groupsByView.get(supervisor);
+    if (group == null
+        || !canBeIdle(supervisor)
+        || !group.monitor.coversOffsets(
+            supervisor, getCommittedEpoch(supervisor).listRelationOffsets())) {
       return;
     }
-    List<PartitionRange> ends =
-        getCommittedEpoch(supervisor).listRelationOffsets().stream()
-            .map(
-                range ->
-                    new PartitionRange(range.relationId(), range.partition(), 0, range.endOffset()))
-            .toList();
     long nowMillis = context.clock().getMillis();
-    Group group = groups.computeIfAbsent(ends, Group::new);
-    group.offerMillis = nowMillis;
-    if (!group.isConfirmed) {
-      return;
-    }
     IdleView view =
         new IdleView(
             supervisor,
@@ -169,53 +205,49 @@ final class IdleViews {
     }
   }
 
-  /** Returns the view to its timer, if it is idle. */
+  /** Returns whether the view is idle, and stays so until an event ends that. */
+  boolean isIdleIndefinitely(ViewSupervisor supervisor) {
+    return views.get(supervisor) instanceof IdleView view && !view.usesTime;
+  }
+
+  /** Stops watching the view, and returns it to its timer if it is idle. */
   void removeView(ViewSupervisor supervisor) {
+    if (groupsByView.remove(supervisor) instanceof Group group) {
+      group.monitor.removeView(supervisor);
+      endIdleness(supervisor);
+    }
+  }
+
+  private void endIdleness(ViewSupervisor supervisor) {
     IdleView view = views.remove(supervisor);
     if (view == null) {
       return;
     }
+    view.isRemoved = true;
     view.group.views.remove(view);
-
+    services.handleIdlenessEnd(supervisor);
     if (!view.usesTime) {
       schedule.restoreView(supervisor);
     }
   }
 
   /**
-   * Returns whether a view whose timer has fired needs an epoch on its tasks, and then ends its
-   * idleness.
-   */
-  boolean needsEpoch(ViewSupervisor supervisor) {
-    if (views.containsKey(supervisor)
-        && getCommittedEpoch(supervisor).timeMicros() >= epochTimeMicros.getAsLong()) {
-      return false;
-    }
-    removeView(supervisor);
-    return true;
-  }
-
-  /**
    * An option takes effect with a barrier or its commit, so any change of a view's definition ends
    * its idleness.
    */
-  void checkDefinitions() {
-    resumeViews(
-        view ->
-            !Objects.equals(
-                view.definition,
-                context.state().getCatalog().getView(view.supervisor.getViewId())));
+  void checkDefinition(ViewSupervisor supervisor) {
+    IdleView view = views.get(supervisor);
+    long viewId = supervisor.getViewId();
+    if (view != null && !view.definition.equals(context.state().getCatalog().getView(viewId))) {
+      services.expediteEpochs(viewId);
+    }
   }
 
   /** Ends the idleness of the views that a change of the workers concerns. */
   void checkViews() {
-    resumeViews(view -> !canBeIdle(view.supervisor));
-  }
-
-  private void resumeViews(Predicate<IdleView> condition) {
     groups.values().stream()
         .flatMap(group -> group.views.stream())
-        .filter(condition)
+        .filter(view -> !canBeIdle(view.supervisor))
         .toList()
         .forEach(view -> services.expediteEpochs(view.supervisor.getViewId()));
   }
@@ -224,12 +256,12 @@ final class IdleViews {
     long nowMillis = context.clock().getMillis();
     for (Group group : List.copyOf(groups.values())) {
       if (group.isPolling) {
-        if (isPollOverdue(group)) {
-          resumeGroup(group);
+        if (isPollOverdue(group, group.commitMillis)) {
+          resumeViews(group.monitor.listWatchedViews());
         }
-      } else if (group.views.isEmpty()
+      } else if (!group.monitor.hasViews()
           && nowMillis - group.offerMillis >= CoordinatorTiming.IDLE_DELAY.getMillis()) {
-        groups.remove(group.ends);
+        groups.remove(group.tableIds);
       } else if (!group.isCommitting && nowMillis - group.pollMillis >= intervalMillis) {
         pollLog(group);
       }
@@ -247,73 +279,64 @@ final class IdleViews {
     context
         .loop()
         .observe(
-            fetchEnds(group),
-            ends -> {
+            group.monitor.startPoll(),
+            poll -> {
               group.isPolling = false;
-              if (!isStopped
-                  && ends.size() == group.ends.size()
-                  && ends.containsAll(group.ends)
-                  && !isPollOverdue(group)) {
-                group.isConfirmed = true;
-                commitEpochs(group, timeMicros, pollMicros);
-              } else {
-                resumeGroup(group);
+              if (isStopped) {
+                return;
               }
+              boolean isOverdue = isPollOverdue(group, group.commitMillis);
+              if (!isPollOverdue(group, 0)) {
+                group.commitMillis = 0;
+              }
+              resumeViews(isOverdue ? group.monitor.listWatchedViews() : poll.matches());
+              group.monitor.finishPoll(poll, !isOverdue);
+              commitEpochs(
+                  group, List.copyOf(group.views).iterator(), timeMicros, pollMicros, false);
             },
             _ -> {
               group.isPolling = false;
-              resumeGroup(group);
+              if (!isStopped) {
+                resumeViews(group.monitor.listWatchedViews());
+              }
             });
   }
 
-  private boolean isPollOverdue(Group group) {
+  private boolean isPollOverdue(Group group, long extensionMillis) {
     return context.clock().getMillis() - group.pollMillis
-        >= CoordinatorTiming.IDLE_POLL_TIMEOUT.getMillis();
-  }
-
-  private CompletableFuture<Set<PartitionRange>> fetchEnds(Group group) {
-    List<PartitionRead> reads = new ArrayList<>();
-    for (long tableId : group.ends.stream().map(PartitionRange::relationId).distinct().toList()) {
-      if (context.state().getCatalog().findRelationById(tableId) instanceof Relation.Table table) {
-        for (int partition = 0; partition < table.partitionCount(); partition++) {
-          reads.add(new PartitionRead(tableId, partition, PartitionRead.END, -1, List.of()));
-        }
-      }
-    }
-    return reads.isEmpty()
-        ? CompletableFuture.completedFuture(Set.of())
-        : log.fetch(reads)
-            .thenApply(
-                response ->
-                    IntStream.range(0, reads.size())
-                        .mapToObj(
-                            index ->
-                                new PartitionRange(
-                                    reads.get(index).tableId(),
-                                    reads.get(index).partition(),
-                                    0,
-                                    response.get(index).endOffset()))
-                        .collect(Collectors.toSet()));
+        >= CoordinatorTiming.IDLE_POLL_TIMEOUT.getMillis() + extensionMillis;
   }
 
   /** The first epochs start at once, because their input has already waited for the poll. */
-  private void resumeGroup(Group group) {
-    group.isConfirmed = false;
-    for (IdleView view : isStopped ? List.<IdleView>of() : List.copyOf(group.views)) {
-      services.expediteEpochs(view.supervisor.getViewId());
-      if (view.supervisor.getFreshness().includesDefault()) {
-        view.supervisor.handleEvent(new TermEvent.EpochDue());
+  private void resumeViews(Collection<ViewSupervisor> supervisors) {
+    for (ViewSupervisor supervisor : supervisors) {
+      if (views.containsKey(supervisor)) {
+        services.expediteEpochs(supervisor.getViewId());
+        if (supervisor.getFreshness().includesDefault()) {
+          supervisor.handleEvent(new TermEvent.EpochDue());
+        }
+      } else {
+        removeView(supervisor);
       }
     }
   }
 
-  private void commitEpochs(Group group, long timeMicros, long pollMicros) {
+  /**
+   * Commits the next record for {@code candidates}, the group's views at its poll, and then the
+   * remaining ones.
+   */
+  private void commitEpochs(
+      Group group,
+      Iterator<IdleView> candidates,
+      long timeMicros,
+      long pollMicros,
+      boolean isUrgent) {
     long nowMillis = context.clock().getMillis();
     List<IdleView> dueViews = new ArrayList<>();
-    int count = Math.min(group.views.size(), MAX_VIEWS_PER_RECORD);
-    for (IdleView view : group.views.stream().limit(count).toList()) {
-      if (count < group.views.size()) {
-        group.views.addLast(view);
+    while (!isStopped && candidates.hasNext() && dueViews.size() < MAX_VIEWS_PER_RECORD) {
+      IdleView view = candidates.next();
+      if (view.isRemoved) {
+        continue;
       }
       if (!view.driver.canBecomeIdle() || (nowMillis >= view.nextCheckMillis && !checkView(view))) {
         services.expediteEpochs(view.supervisor.getViewId());
@@ -322,7 +345,7 @@ final class IdleViews {
         // The polls are an interval apart, so the last one before the end of the pause counts.
         view.nextEpochMillis =
             nowMillis + view.supervisor.getFreshness().getPauseMillis() - intervalMillis;
-        view.driver.advanceTime(timeMicros);
+        view.driver.prepareIdleEpoch(timeMicros, group.monitor.getEnds());
         dueViews.add(view);
       }
     }
@@ -335,18 +358,19 @@ final class IdleViews {
         .proposer()
         .proposeChange(
             new Change.CommitIdleEpochs(
-                timeMicros, dueViews.stream().map(view -> view.supervisor.getViewId()).toList()),
-            false,
+                timeMicros,
+                dueViews.stream().map(view -> view.supervisor.getViewId()).toList(),
+                group.monitor.getEnds()),
+            isUrgent,
             _ -> {
               group.isCommitting = false;
               for (IdleView view : dueViews) {
                 if (view.driver.isActive()) {
-                  view.supervisor
-                      .getMeter()
-                      .recordIdleEpoch(context.clock().getMillis(), pollMicros);
+                  view.supervisor.handleIdleCommit(pollMicros);
                   services.handleViewChange(view.supervisor.getViewId());
                 }
               }
+              commitEpochs(group, candidates, timeMicros, pollMicros, true);
             });
   }
 
@@ -358,7 +382,8 @@ final class IdleViews {
       return false;
     }
     view.driver.announceToStandbys();
-    return true;
+    view.driver.refreshHolders();
+    return !view.isRemoved;
   }
 
   private static CommittedEpoch getCommittedEpoch(ViewSupervisor supervisor) {

@@ -7,8 +7,10 @@ import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.NodeTable;
 import io.termflow.coordinator.state.ViewRecord;
 import io.termflow.protocol.timing.CoordinatorTiming;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -40,7 +42,7 @@ final class JoinedWorkers {
   }
 
   /** Called once a second. Returns the workers to which tasks may move now. */
-  Set<String> pollTargetIds() {
+  Set<String> pollTargetIds(Collection<ViewSupervisor> activeViews) {
     ClusterState state = context.state();
     boolean hasViews = state.getViews().stream().anyMatch(view -> view.committed() != null);
     Set<Member> currentNodes = new HashSet<>();
@@ -66,7 +68,7 @@ final class JoinedWorkers {
       lastFaultMillis = nowMillis;
     }
     liveNodes = currentNodes;
-    recordDisplacedViews(nowMillis);
+    recordDisplacedViews(activeViews, nowMillis);
     return isClusterStable() ? Set.copyOf(pendingIds) : Set.of();
   }
 
@@ -94,11 +96,25 @@ final class JoinedWorkers {
     return context.membership().getDegradedWorkers().isDegraded(nodeId);
   }
 
-  private void recordDisplacedViews(long nowMillis) {
+  /** Records that the view has had tasks on {@code members} until now. */
+  void recordMembers(long viewId, List<Member> members) {
+    long nowMillis = context.clock().getMillis();
+    members.forEach(member -> lastSeenMillis.put(new Assignment(viewId, member), nowMillis));
+  }
+
+  private void recordDisplacedViews(Collection<ViewSupervisor> activeViews, long nowMillis) {
     NodeTable nodes = context.state().getNodes();
-    for (ViewRecord view : context.state().getViews()) {
-      view.members()
-          .forEach(member -> lastSeenMillis.put(new Assignment(view.viewId(), member), nowMillis));
+    // A view can stay dormant on a degraded or draining worker, but not on a dead one.
+    boolean includesDormantViews =
+        nodes.listWorkers().stream()
+            .anyMatch(
+                worker ->
+                    worker.isAlive() && (worker.isDraining() || isDegraded(worker.getNodeId())));
+    for (ViewRecord view :
+        includesDormantViews
+            ? context.state().getViews()
+            : activeViews.stream().map(ViewSupervisor::getView).toList()) {
+      recordMembers(view.viewId(), view.members());
     }
     lastSeenMillis
         .values()

@@ -25,9 +25,13 @@ final class LoadMeter {
   /** The cost of a few rows is extrapolated to at most this many times as many. */
   private static final int MAX_EXTRAPOLATION_FACTOR = 100;
 
+  /** The load of an idle task decays to zero, so that it stops changing its worker's sum. */
+  private static final double MIN_IDLE_BUSY_FRACTION = 1e-4;
+
   private final double[] busyFractions;
   private final DemandMeter demand = new DemandMeter();
   private SteadyRowRate rowRate = new SteadyRowRate();
+  private BacklogHistory backlog = new BacklogHistory();
   private long lastCommitMicros;
   private double recentMaxBusyFraction;
   private final long startMillis;
@@ -35,6 +39,7 @@ final class LoadMeter {
   private long freshMicros;
   private long latencyMillis;
   private boolean hasBacklog;
+  private boolean hasFetchedRows;
   private long peakLatencyMillis;
   private long minRowLimit;
   private long pauseMillis;
@@ -50,9 +55,10 @@ final class LoadMeter {
    * Returns whether most of many views commit so slowly that their epochs have become longer. The
    * machines are then saturated, and a task's busy time is mostly its wait for a processor.
    */
-  static boolean isClusterSaturated(List<LoadMeter> meters) {
+  static boolean isClusterSaturated(List<LoadMeter> meters, int dormantViewCount) {
     long slowCount = meters.stream().filter(LoadMeter::isSlow).count();
-    return slowCount > Math.max(MAX_ISOLATED_SLOW_VIEW_COUNT, meters.size() / 2);
+    return slowCount
+        > Math.max(MAX_ISOLATED_SLOW_VIEW_COUNT, (meters.size() + dormantViewCount) / 2);
   }
 
   /** Returns the meter of the next term, which continues the load, idle time and staleness. */
@@ -61,6 +67,7 @@ final class LoadMeter {
     Arrays.setAll(next.busyFractions, taskIndex -> getBusyFraction(taskIndex, taskCount));
     next.pauseMillis = pauseMillis;
     next.rowRate = rowRate;
+    next.backlog = backlog;
     next.minRowLimit = rowRate.estimateMissedRows(getIdleMillis(nowMillis));
     return next;
   }
@@ -91,7 +98,8 @@ final class LoadMeter {
     long rowCount =
         epoch.acknowledgements().stream().mapToLong(Acknowledge::rowCount).max().orElse(0);
     rowRate.recordEpoch(rowCount, (long) elapsedMillis, epoch.hasBacklog());
-    if (rowCount > 0) {
+    hasFetchedRows = rowCount > 0;
+    if (hasFetchedRows) {
       minRowLimit =
           Math.min(
               rowCount * MAX_EXTRAPOLATION_FACTOR,
@@ -106,25 +114,45 @@ final class LoadMeter {
           weight
               * (acknowledgement.busyMicros() / 1000.0 / elapsedMillis - busyFractions[taskIndex]);
     }
+    List<PartitionRange> unreadRanges = epoch.listUnreadRanges();
     demand.recordEpoch(
         new DemandMeter.Epoch(
             Math.max(epoch.startMicros(), lastCommitMicros),
             epoch.acknowledgements().stream().mapToLong(Acknowledge::busyMicros).sum(),
             epoch.commit().offsets().stream().mapToLong(PartitionRange::endOffset).sum(),
-            epoch.acknowledgements().stream().mapToLong(Acknowledge::backlogRowCount).sum()));
+            unreadRanges.stream()
+                .mapToLong(range -> Math.max(0, range.endOffset() - range.startOffset()))
+                .sum()));
     lastCommitMicros = wallMicros;
     hasBacklog = epoch.hasBacklog();
-    if (!hasBacklog && epoch.plan().freshMicros() != EpochPlan.UNCHANGED) {
-      freshMicros = epoch.plan().freshMicros();
+    freshMicros = computeFreshMicros(epoch);
+    if (hasBacklog) {
+      backlog.recordEpoch(epoch.plan().freshMicros(), epoch.commit().offsets(), unreadRanges);
+    } else if (epoch.plan().freshMicros() != EpochPlan.UNCHANGED) {
+      backlog.clear();
     }
   }
 
-  /** Records that the view had no new input at the wall time {@code checkedMicros}. */
-  void recordIdleEpoch(long nowMillis, long checkedMicros) {
+  /** Returns the wall time up to which {@code epoch}, which is not yet recorded, has all input. */
+  long computeFreshMicros(TermAction.ProposeCommit epoch) {
+    return epoch.hasBacklog() || epoch.plan().freshMicros() == EpochPlan.UNCHANGED
+        ? Math.max(freshMicros, backlog.findReachedMicros(epoch.commit().offsets()))
+        : epoch.plan().freshMicros();
+  }
+
+  /**
+   * Records that the view had no new input at the wall time {@code checkedMicros}. Returns whether
+   * that has changed a busy fraction.
+   */
+  boolean recordIdleEpoch(long nowMillis, long checkedMicros) {
     double elapsedMillis = (double) (nowMillis - lastEpochMillis);
-    double remainder = Math.exp(-elapsedMillis / SMOOTHING_MILLIS);
+    boolean hasChanged = false;
     for (int taskIndex = 0; taskIndex < busyFractions.length; taskIndex++) {
-      busyFractions[taskIndex] *= remainder;
+      if (busyFractions[taskIndex] > 0) {
+        double fraction = busyFractions[taskIndex] * Math.exp(-elapsedMillis / SMOOTHING_MILLIS);
+        busyFractions[taskIndex] = fraction < MIN_IDLE_BUSY_FRACTION ? 0 : fraction;
+        hasChanged = true;
+      }
     }
     rowRate.recordEpoch(0, (long) elapsedMillis, false);
     latencyMillis = 0;
@@ -132,6 +160,7 @@ final class LoadMeter {
     recentMaxBusyFraction = 0;
     lastEpochMillis = nowMillis;
     freshMicros = Math.max(freshMicros, checkedMicros);
+    return hasChanged;
   }
 
   /** Returns the measured load of the task, or its equal share at another {@code taskCount}. */
@@ -164,6 +193,11 @@ final class LoadMeter {
     return Arrays.stream(busyFractions).sum();
   }
 
+  /** Returns whether idle epochs have removed all traces of the view's last input. */
+  boolean hasNoLoad() {
+    return getTotalBusyFraction() == 0 && latencyMillis == 0 && !hasBacklog;
+  }
+
   /** See {@link DemandMeter}. */
   double getDemand() {
     return demand.getDemand();
@@ -172,6 +206,11 @@ final class LoadMeter {
   /** Returns whether commits take so long that the epochs have become longer. */
   boolean isSlow() {
     return 2 * latencyMillis > CoordinatorTiming.MIN_EPOCH_INTERVAL.getMillis();
+  }
+
+  /** Returns whether a row has passed the view's filters in the last epoch on its tasks. */
+  boolean hasFetchedRows() {
+    return hasFetchedRows;
   }
 
   /** Returns whether the last epoch left input unread. */

@@ -114,7 +114,7 @@ final class MemoryDemand {
         : committedBytes;
   }
 
-  private boolean isFailureRecent(long nowMillis) {
+  boolean isFailureRecent(long nowMillis) {
     return failureCount > 0
         && nowMillis - failureMillis
             < Math.min(

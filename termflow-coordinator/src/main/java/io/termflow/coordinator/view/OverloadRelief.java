@@ -72,6 +72,10 @@ final class OverloadRelief {
         .removeIf(millis -> nowMillis - millis >= CoordinatorTiming.LOAD_MOVE_INTERVAL.getMillis());
   }
 
+  boolean hasOverloadedWorker() {
+    return !overloadStartMillis.isEmpty();
+  }
+
   /** Returns the most useful move. {@code placer} must include the moves that have started. */
   @Nullable Move pollMove(List<ViewSupervisor> runningViews, Placer placer, long nowMillis) {
     List<Move> moves = new ArrayList<>();

@@ -132,6 +132,8 @@ final class ParallelismPolicy {
   private Map<Long, Long> urgentStartMillis = new HashMap<>();
   private Map<Long, Long> surplusStartMillis = new HashMap<>();
   private long lastDistortionMillis = Long.MIN_VALUE / 2;
+  private int dormantViewCount;
+  private int dormantTaskCount;
 
   ParallelismPolicy(int minTaskCount) {
     this.minTaskCount = minTaskCount;
@@ -143,6 +145,18 @@ final class ParallelismPolicy {
     return meanTasksPerWorker >= settings.denseTaskCount()
         ? Math.ceilDiv(defaultCount, 2)
         : defaultCount;
+  }
+
+  /** Returns whether a view keeps its parallelism for as long as it has no load. */
+  boolean isFinalWithoutLoad(ViewRecord view) {
+    return view.isParallelismFixed()
+        || (view.members().size() <= minTaskCount && view.getStateBytes() <= MAX_TASK_BYTES);
+  }
+
+  /** Sets the totals of the views that have no sample, but count towards the task budget. */
+  void setDormantViews(int viewCount, int taskCount) {
+    dormantViewCount = viewCount;
+    dormantTaskCount = taskCount;
   }
 
   /** Returns at most one view whose tasks should be halved. */
@@ -236,11 +250,12 @@ final class ParallelismPolicy {
                 >= CoordinatorTiming.URGENT_SETTLING_PERIOD.getMillis());
   }
 
-  private static List<Decision> chooseIncreases(
+  private List<Decision> chooseIncreases(
       List<Sample> dueViews, List<Sample> samples, int workerCount, double busyLimit) {
     // The budget keeps the number of views that one worker's death resets small.
     int spareTaskCount =
-        Math.max(4 * workerCount, 3 * samples.size())
+        Math.max(4 * workerCount, 3 * (samples.size() + dormantViewCount))
+            - dormantTaskCount
             - samples.stream().mapToInt(Sample::taskCount).sum();
     List<Decision> decisions = new ArrayList<>();
     for (Sample sample : dueViews) {

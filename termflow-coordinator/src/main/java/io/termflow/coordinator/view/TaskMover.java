@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNull;
 import io.termflow.coordinator.context.LeaderContext;
 import io.termflow.coordinator.placement.Placer;
 import io.termflow.coordinator.state.Change;
+import io.termflow.coordinator.state.Member;
 import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.ViewRecord;
 import io.termflow.protocol.model.ViewState;
 import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -32,6 +34,7 @@ final class TaskMover {
 
   private final LeaderContext context;
   private final Map<Long, ViewSupervisor> supervisors;
+  private final DormantViews dormantViews;
   private final Supplier<Placer> placerFactory;
   private final ParallelismPolicy parallelismPolicy;
   private final JoinedWorkers joinedWorkers;
@@ -47,12 +50,25 @@ final class TaskMover {
   TaskMover(
       LeaderContext context,
       Map<Long, ViewSupervisor> supervisors,
+      DormantViews dormantViews,
       Supplier<Placer> placerFactory) {
     this.context = context;
     parallelismPolicy = new ParallelismPolicy(context.schedulingSettings().defaultParallelism());
     this.supervisors = supervisors;
+    this.dormantViews = dormantViews;
     this.placerFactory = placerFactory;
     joinedWorkers = new JoinedWorkers(context);
+  }
+
+  /** Returns whether an idle view gives no reason for a move of its own. */
+  boolean canIgnoreIdleView(ViewSupervisor supervisor) {
+    return supervisor.getMeter().hasNoLoad()
+        && parallelismPolicy.isFinalWithoutLoad(supervisor.getView());
+  }
+
+  /** Follows the activation of a view that was dormant on {@code members}. */
+  void handleActivation(long viewId, List<Member> members) {
+    joinedWorkers.recordMembers(viewId, members);
   }
 
   /** Called once a second. */
@@ -70,17 +86,18 @@ final class TaskMover {
                   || supervisor.isRunning()
                   || nowMillis - move.getValue() > CoordinatorTiming.MOVE_TIMEOUT.getMillis();
             });
-    List<ViewSupervisor> runningViews =
-        supervisors.values().stream().filter(ViewSupervisor::isRunning).toList();
-    if (context.state().getNodes().getNodes().stream().anyMatch(NodeRecord::isDraining)) {
-      drainWorkers(runningViews);
+    List<ViewSupervisor> activeViews = selectRunningViews(dormantViews.getActiveViews());
+    if (context.state().getNodes().getNodes().stream()
+        .anyMatch(node -> node.isAlive() && node.isDraining())) {
+      drainWorkers(selectRunningViews(supervisors.values()));
     }
     Placer placer = placerFactory.get();
     int workerCount = placer.getTaskCounts().size();
     boolean isGeneralOverload =
-        new ClusterLoad(runningViews, placer, context.loop().getWallMicros()).isOverloaded();
-    overloadRelief.observeWorkers(runningViews, placer, isGeneralOverload, nowMillis);
-    Set<String> joinedIds = joinedWorkers.pollTargetIds();
+        new ClusterLoad(activeViews, dormantViews, placer, context.loop().getWallMicros())
+            .isOverloaded();
+    overloadRelief.observeWorkers(activeViews, placer, isGeneralOverload, nowMillis);
+    Set<String> joinedIds = joinedWorkers.pollTargetIds(dormantViews.getActiveViews());
     boolean isRebalancing = context.state().isRebalancing() || !joinedIds.isEmpty();
     if (!isRebalancing) {
       rebalancedViewIds.clear();
@@ -92,11 +109,15 @@ final class TaskMover {
     adjustParallelism(isGeneralOverload, workerCount, nowMillis);
     if (isRebalancing) {
       if (isPlacementSettled() || nowMillis >= rebalanceDeadlineMillis) {
-        rebalanceViews(runningViews, joinedIds);
+        rebalanceViews(selectRunningViews(supervisors.values()), joinedIds);
       }
-    } else if (joinedWorkers.isClusterStable()) {
-      relieveWorkers(runningViews, nowMillis);
+    } else if (joinedWorkers.isClusterStable() && overloadRelief.hasOverloadedWorker()) {
+      relieveWorkers(selectRunningViews(supervisors.values()), nowMillis);
     }
+  }
+
+  private static List<ViewSupervisor> selectRunningViews(Collection<ViewSupervisor> views) {
+    return views.stream().filter(ViewSupervisor::isRunning).toList();
   }
 
   private void relieveWorkers(List<ViewSupervisor> runningViews, long nowMillis) {
@@ -124,7 +145,7 @@ final class TaskMover {
 
   /** A view that fails forever must not keep the others from moving. */
   private boolean isAnyViewRecovering() {
-    return supervisors.values().stream()
+    return dormantViews.getActiveViews().stream()
         .anyMatch(
             supervisor ->
                 !supervisor.isRunning()
@@ -248,7 +269,7 @@ final class TaskMover {
     long wallMicros = context.loop().getWallMicros();
     // Views that are moving count towards the load, and the task budget.
     List<ParallelismPolicy.Sample> samples =
-        supervisors.values().stream()
+        dormantViews.getActiveViews().stream()
             .filter(
                 supervisor ->
                     supervisor.findActiveDriver() != null
@@ -258,6 +279,7 @@ final class TaskMover {
                     ParallelismPolicy.Sample.create(
                         supervisor, context.state().getNodes(), nowMillis, wallMicros))
             .toList();
+    parallelismPolicy.setDormantViews(dormantViews.getViewCount(), dormantViews.getTaskCount());
     boolean isRecovering = isAnyViewRecovering();
     parallelismPolicy
         .decideIncreases(samples, isRecovering || isGeneralOverload, workerCount, nowMillis)

@@ -6,6 +6,7 @@ import io.termflow.dataflow.failure.FailureReport;
 import io.termflow.protocol.message.TaskMessage.Acknowledge;
 import io.termflow.protocol.message.TaskMessage.Barrier;
 import io.termflow.protocol.message.TaskMessage.TaskFailed;
+import io.termflow.protocol.model.PartitionRange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,10 @@ sealed interface TermAction {
       implements TermAction {
     boolean hasBacklog() {
       return acknowledgements.stream().anyMatch(Acknowledge::hasBacklog);
+    }
+
+    List<PartitionRange> listUnreadRanges() {
+      return acknowledgements.stream().flatMap(task -> task.unreadRanges().stream()).toList();
     }
 
     /** Returns the time that the epoch's deltas take at the view's share of congested disks. */

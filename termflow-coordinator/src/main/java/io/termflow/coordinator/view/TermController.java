@@ -115,6 +115,10 @@ final class TermController {
     return phase == Phase.RUNNING && hasTermCommitted && openEpochs.isEmpty() && !isEpochDue;
   }
 
+  boolean hasOpenEpoch() {
+    return !openEpochs.isEmpty();
+  }
+
   /** Later epochs have at least this time. */
   void advanceTime(long timeMicros) {
     latestTimeMicros = Math.max(latestTimeMicros, timeMicros);
@@ -164,6 +168,7 @@ final class TermController {
         isEpochDue = true;
         checkProgress(activeMillis, actions);
       }
+      case TermEvent.ProgressCheckDue _ -> checkProgress(activeMillis, actions);
       case TermEvent.TaskAcknowledged(Acknowledge acknowledgement) ->
           collectAcknowledgement(acknowledgement, activeMillis, actions);
       case TermEvent.TaskAdvanced(TaskId task) -> {
@@ -240,10 +245,7 @@ final class TermController {
           return false;
         }
         // The previous leader may have failed before its pin was appended.
-        openEpoch(
-            new EpochPlan(barrier.timeMicros(), barrier.timeMicros(), barrier.input()),
-            barrier.timeMicros(),
-            actions);
+        openEpoch(EpochPlan.fromBarrier(barrier), barrier.timeMicros(), actions);
       }
     }
     return true;
@@ -362,7 +364,8 @@ final class TermController {
             open.plan().timeMicros(),
             List.copyOf(offsets),
             checkpoints,
-            failures.rowCount() == 0 ? null : failures.rows().getFirst()),
+            failures.rowCount() == 0 ? null : failures.rows().getFirst(),
+            0),
         acknowledgements,
         failures,
         open.startMicros(),

@@ -31,6 +31,7 @@ import io.termflow.protocol.message.TaskMessage.UpdateHolders;
 import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.Freshness;
+import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.WorkerEndpoint;
 import io.termflow.protocol.timing.CoordinatorTiming;
@@ -77,6 +78,11 @@ final class TermDriver {
   private long awaitedSinceMillis;
   private FailureReport failures = FailureReport.EMPTY;
 
+  /**
+   * See {@link Barrier#skippedOffsets}; empty once the tasks have committed an epoch after them.
+   */
+  private List<PartitionRange> skippedOffsets = List.of();
+
   TermDriver(
       LeaderContext context,
       ViewRecord view,
@@ -99,6 +105,12 @@ final class TermDriver {
         isNewTerm
             && (CheckpointLocations.needsRebuild(context.state(), view)
                 || (exceededLimitBytes > 0 && shouldStartEmpty(context, view, limitFailureCount)));
+    if (view.committed() instanceof CommittedEpoch committed
+        && committed.term() == view.term()
+        && committed.idleEpochCount() > 0) {
+      // The previous leader's last epochs can have been idle.
+      skippedOffsets = committed.listRelationOffsets();
+    }
     unfinishedReset = context.state().findResetInProgress(view.viewId());
     urgentCommitEndMillis =
         context.clock().getMillis() + CoordinatorTiming.URGENT_COMMIT_PERIOD.getMillis();
@@ -160,9 +172,20 @@ final class TermDriver {
     return isActive() && mayBarrierBeLast && !isPaused() && controller.isQuiescent();
   }
 
-  /** Call it before an idle epoch with {@code timeMicros} is proposed. */
-  void advanceTime(long timeMicros) {
+  /** Call it before an idle epoch with {@code timeMicros} and {@code ends} is proposed. */
+  void prepareIdleEpoch(long timeMicros, List<PartitionRange> ends) {
     controller.advanceTime(timeMicros);
+    skippedOffsets = ends;
+  }
+
+  /** Returns whether an epoch is open whose barrier has announced that it may be the last. */
+  boolean isLastEpochOpen() {
+    return mayBarrierBeLast && controller.hasOpenEpoch();
+  }
+
+  /** Returns the time from the barrier of the last epoch to its commit. */
+  long getCommitMillis() {
+    return commitMicros / 1000;
   }
 
   /**
@@ -391,7 +414,8 @@ final class TermDriver {
                       - getView().getIdleEpochCount(),
                   getFreshness(),
                   mayBarrierBeLast,
-                  context.state().getCatalog().listIndexKeys(initialView.viewId())));
+                  context.state().getCatalog().listIndexKeys(initialView.viewId()),
+                  skippedOffsets));
       case TermAction.DeployTask(int taskIndex) -> deployTask(taskIndex);
       case TermAction.EndTerm end -> endHandler.accept(end);
       case TermAction.ProposePin(Change.PinEpochs pin) -> proposePin(pin);
@@ -402,7 +426,7 @@ final class TermDriver {
           context
               .proposer()
               .proposeChange(
-                  proposal.commit(),
+                  proposal.commit().withFreshMicros(meter.computeFreshMicros(proposal)),
                   context.clock().getMillis() < urgentCommitEndMillis,
                   outcome -> {
                     if (outcome.isApplied()) {
@@ -415,6 +439,7 @@ final class TermDriver {
                       logCommit(proposal);
                       logResetEnd(proposal, eventMicros);
                       failures = proposal.failures();
+                      skippedOffsets = List.of();
                       services
                           .getCutPlanner()
                           .handleCommit(

@@ -14,6 +14,9 @@ sealed interface TermEvent {
   /** The view's timer fired, or a client waits for its input. */
   record EpochDue() implements TermEvent {}
 
+  /** Like {@link EpochDue}, but it starts no epoch. */
+  record ProgressCheckDue() implements TermEvent {}
+
   /** A message from the worker that runs the task that it names, in any term. */
   record TaskAcknowledged(Acknowledge acknowledgement) implements TermEvent {}
 

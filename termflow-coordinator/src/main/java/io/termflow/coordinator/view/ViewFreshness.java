@@ -1,37 +1,56 @@
 package io.termflow.coordinator.view;
 
+import static java.util.Objects.requireNonNull;
+
+import io.termflow.coordinator.cut.CutPlanner;
 import io.termflow.coordinator.state.ClusterState;
-import io.termflow.coordinator.state.ViewRecord;
 import io.termflow.protocol.model.Freshness;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 
 /** Derives the freshness of views from their own option and those of their dependents. */
 final class ViewFreshness {
-  private ViewFreshness() {}
+  private final ClusterState state;
+  private final CutPlanner cuts;
+  private final Map<Long, ViewSupervisor> supervisors;
 
-  /** Returns the freshness by view id; a view that is absent has the default. */
-  static Map<Long, Freshness> computeFreshness(ClusterState state) {
-    Map<Long, Freshness> freshnessByView = new HashMap<>();
-    if (state.getViews().stream()
-        .allMatch(view -> getOwnFreshness(state, view).equals(Freshness.DEFAULT))) {
-      return freshnessByView;
-    }
-    // Each view precedes its dependents.
-    for (ViewRecord view : List.copyOf(state.getViews()).reversed()) {
-      Freshness inputFreshness =
-          freshnessByView
-              .merge(view.viewId(), getOwnFreshness(state, view), Freshness::combineWith)
-              .deriveForInputs();
-      for (ViewRecord input : state.listInputViews(view.viewId())) {
-        freshnessByView.merge(input.viewId(), inputFreshness, Freshness::combineWith);
-      }
-    }
-    return freshnessByView;
+  ViewFreshness(ClusterState state, CutPlanner cuts, Map<Long, ViewSupervisor> supervisors) {
+    this.state = state;
+    this.cuts = cuts;
+    this.supervisors = supervisors;
   }
 
-  private static Freshness getOwnFreshness(ClusterState state, ViewRecord view) {
-    return Freshness.fromOption(state.getCatalog().getView(view.viewId()).freshnessMillis());
+  /**
+   * Updates the views {@code relationIds} and, where that changes them, their upstream views.
+   * Returns the views that have a new freshness, in the order of their ids.
+   *
+   * @param relationIds must include each view whose option or set of dependents has changed
+   */
+  List<Long> updateViews(Collection<Long> relationIds) {
+    List<Long> updatedIds = new ArrayList<>();
+    // A view's id is below those of its dependents.
+    for (TreeSet<Long> pendingIds = new TreeSet<>(relationIds); !pendingIds.isEmpty(); ) {
+      long viewId = pendingIds.removeLast();
+      ViewSupervisor supervisor = supervisors.get(viewId);
+      if (supervisor == null) {
+        continue;
+      }
+      Freshness freshness =
+          Freshness.fromOption(state.getCatalog().getView(viewId).freshnessMillis());
+      for (long dependentId : cuts.getDependentIds(viewId)) {
+        freshness =
+            freshness.combineWith(
+                requireNonNull(supervisors.get(dependentId)).getFreshness().deriveForInputs());
+      }
+      if (!freshness.equals(supervisor.getFreshness())) {
+        supervisor.setFreshness(freshness);
+        updatedIds.add(viewId);
+        state.listInputViews(viewId).forEach(input -> pendingIds.add(input.viewId()));
+      }
+    }
+    return updatedIds.reversed();
   }
 }

@@ -14,6 +14,7 @@ import io.termflow.coordinator.state.RowFailure;
 import io.termflow.coordinator.state.ViewInputs;
 import io.termflow.coordinator.state.ViewRecord;
 import io.termflow.logclient.LogClient;
+import io.termflow.protocol.catalog.RelationCatalog;
 import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.message.CatalogMessage.AttachKafkaSource;
 import io.termflow.protocol.message.CatalogMessage.CatalogChange;
@@ -38,8 +39,10 @@ import io.termflow.protocol.message.TaskMessage.TaskId;
 import io.termflow.protocol.message.TaskMessage.TaskProgress;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.Freshness;
+import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -48,12 +51,13 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The leader's views: routes events to their supervisors, and runs their timers and placements. */
-public final class ViewRegistry implements Membership.Listener {
+public final class ViewRegistry implements Membership.Listener, RelationCatalog.Listener {
 
   private static final int MAX_HOLDER_UPDATES_PER_TICK = 16;
 
@@ -89,8 +93,16 @@ public final class ViewRegistry implements Membership.Listener {
     /** The view's tasks have no open epoch, and know that none may follow. */
     void offerIdleView(long viewId);
 
+    void handleIdlenessEnd(ViewSupervisor supervisor);
+
     /** Places all views that need it, after the events that are pending. */
     void schedulePlacement();
+
+    /** The view's term has ended. Placements visit the view until it has another. */
+    void addUnplacedView(ViewSupervisor supervisor);
+
+    /** See {@link WorkerLoads#invalidateView}. */
+    void invalidateLoad(ViewSupervisor supervisor);
 
     Placer createPlacer();
 
@@ -115,17 +127,30 @@ public final class ViewRegistry implements Membership.Listener {
   /** The terms that wait for a barrier, or for their members' reports. */
   private final Set<TermDriver> waitingDrivers = new LinkedHashSet<>();
 
+  /** By id; includes every view without an active driver. */
+  private final Map<Long, ViewSupervisor> unplacedViews = new TreeMap<>();
+
+  /** The relations of the catalog change that is being applied, and their previous inputs. */
+  private final Set<Long> changedIds = new TreeSet<>();
+
+  private final DormantViews dormantViews = new DormantViews();
+  private final WorkerLoads workerLoads = new WorkerLoads();
   private final Services services = new RegistryServices();
   private final Map<String, Long> availableDiskBytes = new HashMap<>();
   private final TaskMover mover;
   private final WarmUpScheduler warmUps;
   private final CutPlanner cuts;
+  private final ViewFreshness freshness;
   private final EpochSchedule schedule;
   private final IdleViews idleViews;
   private final IdleCheckpointRepair idleRepair;
   private final ProgressMonitor progressMonitor;
   private @Nullable HolderSelector holderSelector;
+  private boolean isHolderSelectorOutdated;
+
+  /** Whether the workers have changed since the holders of all views were checked. */
   private boolean areHoldersOutdated;
+
   private boolean isPlacementScheduled;
   private boolean isStopped;
   private long nextMaintenanceMillis;
@@ -145,10 +170,11 @@ public final class ViewRegistry implements Membership.Listener {
             waitingDrivers,
             this::getTypicalLatencyMillis);
     idleRepair = new IdleCheckpointRepair(context, services);
-    warmUps = new WarmUpScheduler(context, supervisors.values());
-    mover = new TaskMover(context, supervisors, this::createPlacer);
+    warmUps = new WarmUpScheduler(context, dormantViews);
+    mover = new TaskMover(context, supervisors, dormantViews, this::createPlacer);
     PlannedViews plannedViews = new PlannedViews();
     cuts = new CutPlanner(context, log, plannedViews);
+    freshness = new ViewFreshness(context.state(), cuts, supervisors);
     idleViews = new IdleViews(context, log, services, schedule, plannedViews::getEpochTimeMicros);
   }
 
@@ -168,8 +194,8 @@ public final class ViewRegistry implements Membership.Listener {
   /** Takes over the views from the previous leader, whose workers still run their terms. */
   public void adoptViews() {
     context.state().getViews().forEach(this::addSupervisor);
-    updateFreshness();
-    cuts.synchronizeWithCatalog();
+    cuts.synchronizeViews(supervisors.keySet());
+    updateFreshness(supervisors.keySet());
     supervisors.values().forEach(supervisor -> supervisor.synchronizeWithRecord(false));
   }
 
@@ -182,29 +208,35 @@ public final class ViewRegistry implements Membership.Listener {
   private ViewSupervisor addSupervisor(ViewRecord view) {
     ViewSupervisor supervisor = new ViewSupervisor(context, services, view);
     supervisors.put(view.viewId(), supervisor);
+    unplacedViews.put(view.viewId(), supervisor);
+    dormantViews.activateView(supervisor);
     schedule.addView(supervisor);
-
     return supervisor;
+  }
+
+  @Override
+  public void handleRelationChange(long relationId, @Nullable Relation previous) {
+    changedIds.add(relationId);
+    if (previous != null) {
+      changedIds.addAll(RelationCatalog.listInputIds(previous));
+    }
   }
 
   /** Follows an applied change of the catalog. */
   public void handleCatalogChange(CatalogChange change, long createdId) {
     synchronizeSupervisors(change, createdId);
-    idleViews.checkDefinitions();
-    updateFreshness();
+    for (long relationId : changedIds) {
+      if (supervisors.get(relationId) instanceof ViewSupervisor supervisor) {
+        idleViews.checkDefinition(supervisor);
+      }
+    }
+    updateFreshness(changedIds);
+    changedIds.clear();
   }
 
-  private void updateFreshness() {
-    Map<Long, Freshness> freshnessByView = ViewFreshness.computeFreshness(context.state());
-    supervisors.forEach(
-        (viewId, supervisor) -> {
-          Freshness freshness = freshnessByView.getOrDefault(viewId, Freshness.DEFAULT);
-          if (!freshness.equals(supervisor.getFreshness())) {
-            supervisor.setFreshness(freshness);
-            // The tasks learn the freshness, and the standbys are assigned, with the next epoch.
-            services.expediteEpochs(viewId);
-          }
-        });
+  private void updateFreshness(Set<Long> relationIds) {
+    // The tasks learn the freshness, and the standbys are assigned, with the next epoch.
+    freshness.updateViews(relationIds).forEach(services::expediteEpochs);
   }
 
   private void synchronizeSupervisors(CatalogChange change, long createdId) {
@@ -215,11 +247,11 @@ public final class ViewRegistry implements Membership.Listener {
         ViewRecord view = context.state().findView(createdId);
         if (view != null) {
           ViewSupervisor supervisor = addSupervisor(view);
-          cuts.synchronizeWithCatalog();
-          context
-              .state()
-              .listInputViews(createdId)
-              .forEach(input -> services.expediteEpochs(input.viewId()));
+          cuts.synchronizeViews(List.of(createdId));
+          for (ViewRecord input : context.state().listInputViews(createdId)) {
+            changedIds.add(input.viewId());
+            services.expediteEpochs(input.viewId());
+          }
           supervisor.synchronizeWithRecord(true);
         }
       }
@@ -243,10 +275,7 @@ public final class ViewRegistry implements Membership.Listener {
       case CatalogMessage.SetErrorPolicy(long viewId, _) -> services.handleViewChange(viewId);
       case SetParallelism(long viewId, _) ->
           requireNonNull(supervisors.get(viewId)).synchronizeWithRecord(true);
-      case SetDraining _ -> {
-        invalidateHolders();
-        idleViews.checkViews();
-      }
+      case SetDraining _ -> handleDrainChange();
       case SetRetention _,
           CatalogMessage.SetPartitionCount _,
           AttachKafkaSource _,
@@ -261,6 +290,12 @@ public final class ViewRegistry implements Membership.Listener {
     }
   }
 
+  /** Follows the start or the end of a worker's drain. */
+  public void handleDrainChange() {
+    invalidateHolders();
+    idleViews.checkViews();
+  }
+
   /** The definition can have another parallelism and error policy. */
   private void handleNewDefinition(long relationId) {
     ViewSupervisor supervisor = supervisors.get(relationId);
@@ -271,10 +306,10 @@ public final class ViewRegistry implements Membership.Listener {
   }
 
   private void removeDroppedViews() {
-    List.copyOf(supervisors.keySet()).stream()
-        .filter(id -> context.state().findView(id) == null)
+    changedIds.stream()
+        .filter(id -> supervisors.containsKey(id) && context.state().findView(id) == null)
         .forEach(this::removeSupervisor);
-    cuts.synchronizeWithCatalog();
+    cuts.synchronizeViews(changedIds);
   }
 
   private void removeSupervisor(long viewId) {
@@ -282,6 +317,9 @@ public final class ViewRegistry implements Membership.Listener {
     idleViews.removeView(supervisor);
     schedule.removeView(supervisor);
     supervisor.stopDriver();
+    unplacedViews.remove(viewId);
+    workerLoads.removeView(supervisor);
+    dormantViews.removeView(supervisor);
 
     // Any worker may hold copies of the view's checkpoints.
     for (NodeRecord worker : context.state().getNodes().listWorkers()) {
@@ -468,8 +506,7 @@ public final class ViewRegistry implements Membership.Listener {
   }
 
   private void invalidateHolders() {
-    holderSelector = null;
-    areHoldersOutdated = true;
+    isHolderSelectorOutdated = true;
   }
 
   /** Called about every {@link CoordinatorTiming#TICK}. */
@@ -477,8 +514,8 @@ public final class ViewRegistry implements Membership.Listener {
     long nowMillis = context.clock().getMillis();
     while (schedule.pollDueView() instanceof ViewSupervisor supervisor) {
       supervisor.setOverloaded(progressMonitor.isOverloadGeneral());
-      if (!cuts.isPacingView(supervisor.getViewId()) && idleViews.needsEpoch(supervisor)) {
-        supervisor.handleEvent(new TermEvent.EpochDue());
+      if (!cuts.isPacingView(supervisor.getViewId())) {
+        idleViews.handleTimer(supervisor);
       }
       if (supervisor.needsPlacement()) {
         services.schedulePlacement();
@@ -495,8 +532,11 @@ public final class ViewRegistry implements Membership.Listener {
       // Quarantines and broken links expire without an event.
       context.brokenLinks().removeExpiredLinks(nowMillis);
       invalidateHolders();
+      refreshHolders(schedule.getViews());
+      dormantViews.deactivateViews(
+          view -> idleViews.isIdleIndefinitely(view) && mover.canIgnoreIdleView(view));
       mover.startMoves();
-      idleRepair.startCopies();
+      idleRepair.startCopies(dormantViews.getActiveViews());
       warmUps.startWarmUps();
       services.schedulePlacement();
     }
@@ -507,23 +547,40 @@ public final class ViewRegistry implements Membership.Listener {
     if (isStopped) {
       return;
     }
+    unplacedViews.values().removeIf(supervisor -> supervisor.findActiveDriver() != null);
     List<ViewSupervisor> waitingViews =
-        supervisors.values().stream().filter(ViewSupervisor::needsPlacement).toList();
+        unplacedViews.values().stream().filter(ViewSupervisor::needsPlacement).toList();
     if (!waitingViews.isEmpty()) {
       // The worker that a view leaves may have just been degraded, and must hold no new copies.
       invalidateHolders();
       Placer placer = createPlacer();
       waitingViews.forEach(supervisor -> supervisor.placeView(placer));
     }
+    updateHolderSelector();
     if (areHoldersOutdated) {
       areHoldersOutdated = false;
-      for (ViewSupervisor supervisor : supervisors.values()) {
-        TermDriver driver = supervisor.findActiveDriver();
-        if (driver != null) {
-          driver.refreshHolders();
-        }
+      refreshHolders(supervisors.values());
+    }
+  }
+
+  private static void refreshHolders(Collection<ViewSupervisor> views) {
+    for (ViewSupervisor supervisor : List.copyOf(views)) {
+      if (supervisor.findActiveDriver() instanceof TermDriver driver) {
+        driver.refreshHolders();
       }
     }
+  }
+
+  private HolderSelector updateHolderSelector() {
+    if (holderSelector == null || isHolderSelectorOutdated) {
+      HolderSelector current =
+          new HolderSelector(
+              context.state().getNodes().listWorkers(), context::isDeprioritized, this::isDiskFull);
+      areHoldersOutdated |= holderSelector == null || !current.hasSameWorkers(holderSelector);
+      holderSelector = current;
+      isHolderSelectorOutdated = false;
+    }
+    return holderSelector;
   }
 
   private Placer createPlacer() {
@@ -537,7 +594,7 @@ public final class ViewRegistry implements Membership.Listener {
             availableDiskBytes.getOrDefault(worker.getNodeId(), Long.MAX_VALUE));
       }
     }
-    supervisors.values().forEach(supervisor -> supervisor.forEachPlannedTask(placer::addTask));
+    workerLoads.addTasksTo(placer);
     return placer;
   }
 
@@ -585,14 +642,17 @@ public final class ViewRegistry implements Membership.Listener {
 
     @Override
     public HolderSelector getHolderSelector() {
-      if (holderSelector == null) {
-        holderSelector =
-            new HolderSelector(
-                context.state().getNodes().listWorkers(),
-                context::isDeprioritized,
-                ViewRegistry.this::isDiskFull);
-      }
-      return holderSelector;
+      return updateHolderSelector();
+    }
+
+    @Override
+    public void addUnplacedView(ViewSupervisor supervisor) {
+      unplacedViews.put(supervisor.getViewId(), supervisor);
+    }
+
+    @Override
+    public void invalidateLoad(ViewSupervisor supervisor) {
+      workerLoads.invalidateView(supervisor);
     }
 
     @Override
@@ -627,12 +687,17 @@ public final class ViewRegistry implements Membership.Listener {
 
     @Override
     public boolean isQuiet(long viewId) {
-      return idleViews.isQuiet(requireNonNull(supervisors.get(viewId)));
+      return idleViews.isCandidate(requireNonNull(supervisors.get(viewId)));
     }
 
     @Override
     public void offerIdleView(long viewId) {
       idleViews.offerView(requireNonNull(supervisors.get(viewId)));
+    }
+
+    @Override
+    public void handleIdlenessEnd(ViewSupervisor supervisor) {
+      mover.handleActivation(supervisor.getViewId(), dormantViews.activateView(supervisor));
     }
 
     @Override

@@ -62,6 +62,9 @@ final class ViewSupervisor {
   private @Nullable TermDriver driver;
   private LoadMeter meter;
   private Freshness freshness = Freshness.DEFAULT;
+  private @Nullable List<ScanKey> scanKeys;
+
+  /** Omits the tables of which every scan has key columns. */
   private List<PartitionRange> committedOffsets = List.of();
 
   /** When the view last committed new input, or was expedited. */
@@ -105,7 +108,7 @@ final class ViewSupervisor {
             0,
             context.clock().getMillis(),
             context.clock().getMillis(),
-            committed == null ? context.loop().getWallMicros() : committed.timeMicros());
+            committed == null ? context.loop().getWallMicros() : committed.getFreshMicros());
   }
 
   ViewRecord getView() {
@@ -212,7 +215,7 @@ final class ViewSupervisor {
 
   void handleEvent(TermEvent event) {
     if (driver != null) {
-      if (event instanceof TermEvent.EpochDue) {
+      if (event instanceof TermEvent.EpochDue || event instanceof TermEvent.ProgressCheckDue) {
         driver.checkForLoss();
       }
       driver.handleEvent(event);
@@ -227,6 +230,7 @@ final class ViewSupervisor {
   void synchronizeWithRecord(boolean isNewTerm) {
     ViewRecord view = getView();
     services.expediteEpochs(viewId);
+    services.invalidateLoad(this);
     if (view.term() != loggedTerm) {
       loggedTerm = view.term();
       ResetStatus reset = context.state().findResetInProgress(viewId);
@@ -241,7 +245,7 @@ final class ViewSupervisor {
       stopDriver();
     }
     if (!isProposing) {
-      plannedMembers = view.members();
+      setPlannedMembers(view.members());
     }
     if (view.state() == ViewState.SUSPENDED) {
       fenceOldMembers(view.term() + 1, List.of());
@@ -269,6 +273,7 @@ final class ViewSupervisor {
       unfencedMembers = driver.getMembers();
       previousMemberIds = unfencedMembers.stream().map(Member::nodeId).toList();
       driver = null;
+      services.addUnplacedView(this);
     }
   }
 
@@ -396,7 +401,7 @@ final class ViewSupervisor {
             && parallelism == view.parallelism()
             && isFixed == view.isParallelismFixed();
     if (plannedMembers.isEmpty() || isUnchanged) {
-      plannedMembers = view.members();
+      setPlannedMembers(view.members());
       return;
     }
     LOGGER.info("view {} prepares a move: {}", getName(), cause);
@@ -420,12 +425,18 @@ final class ViewSupervisor {
   }
 
   void handleCommit() {
-    List<PartitionRange> offsets = requireNonNull(getView().committed()).listRelationOffsets();
-    if (!offsets.equals(committedOffsets)) {
+    List<PartitionRange> allOffsets = requireNonNull(getView().committed()).listRelationOffsets();
+    List<PartitionRange> offsets =
+        getScanKeys().stream().allMatch(key -> key.columns().isEmpty())
+            ? allOffsets
+            : allOffsets.stream().filter(range -> hasUnfilteredScan(range.relationId())).toList();
+    if (!offsets.equals(committedOffsets)
+        || (offsets.size() < allOffsets.size() && (meter.hasFetchedRows() || meter.hasBacklog()))) {
       committedOffsets = offsets;
       lastActivityMillis = context.clock().getMillis();
     }
     demand.handleCommit();
+    services.invalidateLoad(this);
     unusedEpoch = move == null ? getView().getCommittedEpoch() : 0;
     if (move != null && findActiveDriver() != null) {
       move.handleCommit(requireNonNull(getView().committed()));
@@ -433,10 +444,29 @@ final class ViewSupervisor {
         // The cause of the move persists, and starts another.
         move.dropStandbys();
         move = null;
-        plannedMembers = getView().members();
+        setPlannedMembers(getView().members());
       } else if (move.isPrepared()) {
         handleEvent(new TermEvent.ResetRequired(move.getPlacement().cause()));
       }
+    }
+  }
+
+  private boolean hasUnfilteredScan(long tableId) {
+    return getScanKeys().stream()
+        .anyMatch(key -> key.relationId() == tableId && key.columns().isEmpty());
+  }
+
+  List<ScanKey> getScanKeys() {
+    if (scanKeys == null) {
+      scanKeys = ScanKey.listKeys(context.state().getCatalog(), viewId);
+    }
+    return scanKeys;
+  }
+
+  /** Follows an idle epoch, for which the log had no new input at {@code checkedMicros}. */
+  void handleIdleCommit(long checkedMicros) {
+    if (meter.recordIdleEpoch(context.clock().getMillis(), checkedMicros)) {
+      services.invalidateLoad(this);
     }
   }
 
@@ -448,6 +478,7 @@ final class ViewSupervisor {
   private void handleTermEnd(TermAction.EndTerm end) {
     ViewRecord view = getView();
     long nowMillis = context.clock().getMillis();
+    services.addUnplacedView(this);
     services.expediteEpochs(viewId);
     resetCause = truncateText(end.cause());
     if (view.state() == ViewState.RUNNING
@@ -462,6 +493,7 @@ final class ViewSupervisor {
     }
     if (end.failure() != null) {
       handleTaskFailure(view, end.failure());
+      services.invalidateLoad(this);
     }
     services.schedulePlacement();
   }
@@ -555,7 +587,7 @@ final class ViewSupervisor {
 
   private void suspendForCapacity(ViewRecord view, SqlState sqlState, String cause) {
     // Other views can be placed in the memory that this one leaves.
-    plannedMembers = List.of();
+    setPlannedMembers(List.of());
     suspendView(
         view,
         sqlState,
@@ -611,11 +643,11 @@ final class ViewSupervisor {
   private void planMembers(ViewRecord view, Placer placer, int parallelism, boolean isFixed) {
     forEachPlannedTask(placer::removeTask);
 
-    plannedMembers =
+    setPlannedMembers(
         placer.chooseMembers(
             taskCount -> createRequest(view, taskCount),
             parallelism,
-            isFixed ? parallelism : ParallelismPolicy.MAX_AUTOMATIC_PARALLELISM);
+            isFixed ? parallelism : ParallelismPolicy.MAX_AUTOMATIC_PARALLELISM));
     forEachPlannedTask(placer::addTask);
   }
 
@@ -733,6 +765,16 @@ final class ViewSupervisor {
                 services.schedulePlacement();
               }
             });
+  }
+
+  private void setPlannedMembers(List<Member> members) {
+    plannedMembers = members;
+    services.invalidateLoad(this);
+  }
+
+  /** Returns whether the load includes a memory demand, which expires without an event. */
+  boolean hasExpiringLoad() {
+    return demand.isFailureRecent(context.clock().getMillis());
   }
 
   /** Visits the worker and load of each task that the view has or is about to have. */

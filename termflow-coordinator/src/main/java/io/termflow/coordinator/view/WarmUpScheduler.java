@@ -44,7 +44,7 @@ final class WarmUpScheduler {
   private static final int MAX_REQUESTS_PER_SPARE_WORKER = 4;
 
   private final LeaderContext context;
-  private final Collection<ViewSupervisor> supervisors;
+  private final DormantViews dormantViews;
   private final Map<Member, Set<Integer>> warmShapes = new HashMap<>();
   private final Map<Long, Integer> shapesByView = new HashMap<>();
 
@@ -53,9 +53,9 @@ final class WarmUpScheduler {
 
   private int roundRequestLimit;
 
-  WarmUpScheduler(LeaderContext context, Collection<ViewSupervisor> supervisors) {
+  WarmUpScheduler(LeaderContext context, DormantViews dormantViews) {
     this.context = context;
-    this.supervisors = supervisors;
+    this.dormantViews = dormantViews;
   }
 
   /** Called once a second. */
@@ -64,12 +64,19 @@ final class WarmUpScheduler {
     warmShapes.keySet().removeIf(member -> !nodes.isAlive(member));
     shapesByView.keySet().removeIf(viewId -> context.state().findView(viewId) == null);
     receiverIds.clear();
+    Collection<ViewSupervisor> supervisors = dormantViews.getActiveViews();
     roundRequestLimit =
-        LoadMeter.isClusterSaturated(supervisors.stream().map(ViewSupervisor::getMeter).toList())
+        LoadMeter.isClusterSaturated(
+                supervisors.stream().map(ViewSupervisor::getMeter).toList(),
+                dormantViews.getViewCount())
             ? MAX_REQUESTS_PER_SATURATED_ROUND
             : MAX_REQUESTS_PER_ROUND;
     Map<String, Integer> taskCounts = new TreeMap<>();
-    nodes.listWorkers().forEach(worker -> taskCounts.put(worker.getNodeId(), 0));
+    nodes
+        .listWorkers()
+        .forEach(
+            worker ->
+                taskCounts.put(worker.getNodeId(), dormantViews.getTaskCount(worker.getNodeId())));
     supervisors.forEach(
         supervisor ->
             supervisor

@@ -11,6 +11,7 @@ import io.termflow.coordinator.placement.BrokenLinks;
 import io.termflow.coordinator.state.Change;
 import io.termflow.coordinator.state.ClusterState;
 import io.termflow.coordinator.state.Member;
+import io.termflow.coordinator.state.ViewRecord;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.plan.ScanSpec;
@@ -76,7 +77,7 @@ final class CutPlannerTest implements CutPlanner.Views {
                 CompletableFuture.completedFuture(
                     Collections.nCopies(((List<?>) arguments[0]).size(), end)));
     planner = new CutPlanner(context, log, this);
-    planner.synchronizeWithCatalog();
+    planner.synchronizeViews(state.getViews().stream().map(ViewRecord::viewId).toList());
   }
 
   @Test

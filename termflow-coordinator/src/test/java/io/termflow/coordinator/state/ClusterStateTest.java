@@ -10,6 +10,7 @@ import io.termflow.coordinator.TestNodes;
 import io.termflow.coordinator.TestRelations;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.dataflow.failure.FailedRow;
 import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.model.AccessLevel;
 import io.termflow.protocol.model.Checkpoint;
@@ -45,7 +46,7 @@ class ClusterStateTest {
     return new Change.PlaceView(VIEW_ID, currentTerm, MEMBERS, 2, "test", null);
   }
 
-  private static Change createCommit(
+  private static Change.CommitEpoch createCommit(
       long term, long epoch, long timeMicros, long endOffset, int taskCount) {
     return new Change.CommitEpoch(
         VIEW_ID,
@@ -54,6 +55,18 @@ class ClusterStateTest {
         timeMicros,
         List.of(new PartitionRange(TABLE_ID, 0, 0, endOffset)),
         Collections.nCopies(taskCount, new Checkpoint(List.of(), 0)));
+  }
+
+  @Test
+  void failingRowKeepsTheFreshTimeOfTheLastGoodEpoch() {
+    Change.CommitEpoch good = createCommit(1, 2, 900, 60, 2).withFreshMicros(100);
+    assertTrue(applyChange(good));
+    FailedRow row = new FailedRow(0, List.of(), SqlState.DIVISION_BY_ZERO, "division by zero", 1);
+    assertTrue(
+        applyChange(
+            new Change.CommitEpoch(
+                VIEW_ID, 1, 3, 900, good.offsets(), good.checkpoints(), row, 0)));
+    assertEquals(100, state.getRetainedEpochs().findFailure(VIEW_ID).freshMicros());
   }
 
   @Test

@@ -72,7 +72,7 @@ class TermControllerTest {
             0,
             0,
             false,
-            0,
+            List.of(),
             FailureReport.EMPTY));
   }
 
@@ -129,7 +129,14 @@ class TermControllerTest {
           task.openBarriers()
               .getFirst()
               .withSettings(
-                  Map.of(3L, 6), 0, false, Long.MAX_VALUE, Freshness.DEFAULT, false, List.of());
+                  Map.of(3L, 6),
+                  0,
+                  false,
+                  Long.MAX_VALUE,
+                  Freshness.DEFAULT,
+                  false,
+                  List.of(),
+                  List.of());
 
       sendEvent(
           controller,

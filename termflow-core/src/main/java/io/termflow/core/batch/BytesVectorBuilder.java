@@ -140,6 +140,11 @@ public final class BytesVectorBuilder extends VectorBuilder {
     }
   }
 
+  /** Returns the code of the last row. All rows must be from {@link #appendBytes}. */
+  public int getLastCode() {
+    return codes[rowCount - 1];
+  }
+
   /** Returns the size of the dictionary's data so far. */
   public int getDataLength() {
     return format == null ? offsets[entryCount] : rowCount * format.getLength();

@@ -10,6 +10,7 @@ import io.termflow.core.batch.Vector;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The one encoding of batches, for the log, the network and checkpoints. An array of integers is
@@ -90,11 +91,16 @@ public final class BatchCodec {
 
   private static void writeFlagsAndNulls(
       ByteWriter output, Vector vector, int rowCount, int extraFlags) {
-    boolean[] nulls = vector.nulls();
-    output.writeByte(
-        (nulls == null ? 0 : HAS_NULLS)
-            | (vector instanceof BytesVector ? IS_BYTES : 0)
-            | extraFlags);
+    writeFlagsAndNulls(
+        output,
+        vector.nulls(),
+        rowCount,
+        (vector instanceof BytesVector ? IS_BYTES : 0) | extraFlags);
+  }
+
+  static void writeFlagsAndNulls(
+      ByteWriter output, boolean @Nullable [] nulls, int rowCount, int flags) {
+    output.writeByte((nulls == null ? 0 : HAS_NULLS) | flags);
     if (nulls != null) {
       writeNulls(output, nulls, rowCount);
     }
@@ -114,15 +120,9 @@ public final class BatchCodec {
   }
 
   public static void writeLongs(ByteWriter output, long[] values, int count) {
-    long minimum = count == 0 ? 0 : values[0];
-    long maximum = minimum;
-    for (int index = 0; index < count; index++) {
-      minimum = Math.min(minimum, values[index]);
-      maximum = Math.max(maximum, values[index]);
-    }
-    int width = (Long.SIZE - Long.numberOfLeadingZeros(maximum - minimum) + 7) / 8;
-    output.writeVarLong(minimum);
-    output.writeByte(width);
+    EncodedVector.Bounds bounds = findBounds(values, count);
+    long minimum = bounds.minimum();
+    int width = writeBounds(output, minimum, bounds.maximum());
     if (width == 0) {
       return;
     }
@@ -133,6 +133,41 @@ public final class BatchCodec {
       ByteWriter.LONGS.set(buffer, position, values[index] - minimum);
     }
     output.truncate(position);
+  }
+
+  /** Like {@link #writeLongs}, for values whose exact bounds are known. */
+  static void writeInts(ByteWriter output, int[] values, int count, int minimum, int maximum) {
+    int width = writeBounds(output, minimum, maximum);
+    int start = output.reserveBytes(count * width + Integer.BYTES);
+    byte[] buffer = output.getBuffer();
+    if (width == 1) {
+      for (int index = 0; index < count; index++) {
+        buffer[start + index] = (byte) (values[index] - minimum);
+      }
+    } else if (width > 1) {
+      for (int index = 0; index < count; index++) {
+        ByteWriter.INTS.set(buffer, start + index * width, values[index] - minimum);
+      }
+    }
+    output.truncate(start + count * width);
+  }
+
+  static EncodedVector.Bounds findBounds(long[] values, int count) {
+    long minimum = count == 0 ? 0 : values[0];
+    long maximum = minimum;
+    for (int index = 0; index < count; index++) {
+      minimum = Math.min(minimum, values[index]);
+      maximum = Math.max(maximum, values[index]);
+    }
+    return new EncodedVector.Bounds(minimum, maximum);
+  }
+
+  /** Writes what precedes the differences of an array, and returns their width in bytes. */
+  static int writeBounds(ByteWriter output, long minimum, long maximum) {
+    int width = (Long.SIZE - Long.numberOfLeadingZeros(maximum - minimum) + 7) / 8;
+    output.writeVarLong(minimum);
+    output.writeByte(width);
+    return width;
   }
 
   public static long[] readLongs(ByteReader input, int count) {
@@ -149,19 +184,35 @@ public final class BatchCodec {
     int minimum = (int) input.readVarLong();
     int width = input.readByte();
     int position = input.skipBytes((long) count * width);
-    byte[] buffer = input.getBuffer();
     int[] values = new int[count];
-    if (width == 1) {
-      for (int index = 0; index < count; index++) {
-        values[index] = minimum + (buffer[position + index] & 0xFF);
-      }
-      return values;
-    }
-    for (int index = 0; index < count; index++) {
-      values[index] =
-          minimum + (int) ShortBytes.getFirstWord(buffer, position + index * width, width);
-    }
+    unpackInts(input.getBuffer(), position, width, minimum, values, 0, count);
     return values;
+  }
+
+  /** Like {@link #unpackLongs}, into {@code values[targetStart..)}. */
+  static void unpackInts(
+      byte[] buffer, int start, int width, int minimum, int[] values, int targetStart, int count) {
+    // A constant stride lets the compiler remove the bounds checks and unroll the loop.
+    int index = 0;
+    if (width == 1) {
+      for (; index < count; index++) {
+        values[targetStart + index] = minimum + (buffer[start + index] & 0xFF);
+      }
+    } else if (width == 2) {
+      for (; index < count; index++) {
+        values[targetStart + index] =
+            minimum + ((short) ByteWriter.SHORTS.get(buffer, start + 2 * index) & 0xFFFF);
+      }
+    } else if (width == 3) {
+      for (; index < count - 1; index++) {
+        values[targetStart + index] =
+            minimum + ((int) ByteWriter.INTS.get(buffer, start + 3 * index) & 0xFFFFFF);
+      }
+    }
+    for (; index < count; index++) {
+      values[targetStart + index] =
+          minimum + (int) ShortBytes.getFirstWord(buffer, start + index * width, width);
+    }
   }
 
   /**
@@ -174,10 +225,10 @@ public final class BatchCodec {
       Arrays.fill(values, 0, count, minimum);
       return;
     }
-    int position = start;
+    int index = unpackNarrowLongs(buffer, start, width, minimum, values, count);
+    int position = start + index * width;
     long mask = -1L >>> (Long.SIZE - 8 * width);
-    int wordCount = Math.min(count, (buffer.length - position - Long.BYTES + width) / width);
-    int index = 0;
+    int wordCount = Math.min(count, (buffer.length - start - Long.BYTES + width) / width);
     for (; index < wordCount; index++, position += width) {
       values[index] = minimum + ((long) ByteWriter.LONGS.get(buffer, position) & mask);
     }
@@ -188,6 +239,33 @@ public final class BatchCodec {
       }
       values[index] = minimum + difference;
     }
+  }
+
+  /** Has a loop with a constant stride for common widths, and returns how many values it set. */
+  private static int unpackNarrowLongs(
+      byte[] buffer, int start, int width, long minimum, long[] values, int count) {
+    int index = 0;
+    if (width == 1) {
+      for (; index < count; index++) {
+        values[index] = minimum + (buffer[start + index] & 0xFFL);
+      }
+    } else if (width == 2) {
+      for (; index < count; index++) {
+        values[index] =
+            minimum + ((short) ByteWriter.SHORTS.get(buffer, start + 2 * index) & 0xFFFFL);
+      }
+    } else if (width == 3) {
+      for (; index < count - 1; index++) {
+        values[index] =
+            minimum + ((int) ByteWriter.INTS.get(buffer, start + 3 * index) & 0xFFFFFFL);
+      }
+    } else if (width == 4) {
+      for (; index < count; index++) {
+        values[index] =
+            minimum + ((int) ByteWriter.INTS.get(buffer, start + 4 * index) & 0xFFFFFFFFL);
+      }
+    }
+    return index;
   }
 
   private static void writeNulls(ByteWriter output, boolean[] nulls, int rowCount) {

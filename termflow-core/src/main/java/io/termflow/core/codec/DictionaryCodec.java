@@ -42,19 +42,26 @@ final class DictionaryCodec {
     return new BytesDictionary(data, offsets, entryCount);
   }
 
-  static BytesVector readNumbers(ByteReader input, int rowCount, boolean @Nullable [] nulls) {
+  static NumberedText readFormat(ByteReader input) {
     int digitCount = input.readByte();
     int prefixLength = input.readVarInt();
     return new NumberedText(
-            input.getBuffer(), input.skipBytes(prefixLength), prefixLength, digitCount)
-        .createVector(BatchCodec.readInts(input, rowCount), rowCount, nulls);
+        input.getBuffer(), input.skipBytes(prefixLength), prefixLength, digitCount);
+  }
+
+  static BytesVector readNumbers(ByteReader input, int rowCount, boolean @Nullable [] nulls) {
+    return readFormat(input).createVector(BatchCodec.readInts(input, rowCount), rowCount, nulls);
+  }
+
+  static void writeFormat(ByteWriter output, NumberedText format) {
+    output.writeByte(format.getDigitCount());
+    output.writeVarLong(format.getPrefixLength());
+    output.writeRaw(format.getPrefix(), 0, format.getPrefixLength());
   }
 
   static void writeNumbers(
       ByteWriter output, NumberedText format, BytesVector vector, int rowCount) {
-    output.writeByte(format.getDigitCount());
-    output.writeVarLong(format.getPrefixLength());
-    output.writeRaw(format.getPrefix(), 0, format.getPrefixLength());
+    writeFormat(output, format);
     long[] numbers = new long[rowCount];
     format.parseValues(vector, rowCount, numbers, 0);
     BatchCodec.writeLongs(output, numbers, rowCount);
@@ -129,7 +136,7 @@ final class DictionaryCodec {
     int entryCount = vector.dictionary().entryCount();
     int[] offsets = vector.dictionary().offsets();
     byte[] data = vector.dictionary().data();
-    long[] values = new long[rowCount];
+    long[] values = new long[entryCount];
     for (int code = 0; code < entryCount; code++) {
       values[code] = (long) offsets[code + 1] - offsets[code] - prefixLength;
     }
@@ -148,10 +155,6 @@ final class DictionaryCodec {
       }
       output.truncate(position);
     }
-    int[] codes = vector.codes();
-    for (int row = 0; row < rowCount; row++) {
-      values[row] = codes[row];
-    }
-    BatchCodec.writeLongs(output, values, rowCount);
+    BatchCodec.writeInts(output, vector.codes(), rowCount, 0, Math.max(0, entryCount - 1));
   }
 }

@@ -7,8 +7,8 @@ import java.util.Map;
 /**
  * Every format that is stored on a disk, with its first released version and its latest one. This
  * build reads all versions in between, and writes the one of the active {@link FeatureVersion}. A
- * format includes the records that it encodes with {@link RecordCodec}. See docs/disk-formats.md
- * before changing one.
+ * format includes the records that it encodes with {@link RecordCodec}. See
+ * docs/internals/disk-formats.md before changing one.
  */
 public enum DiskFormat {
   CLUSTER_LAYOUT(2, 3),

@@ -7,7 +7,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 /**
  * The feature versions that this build supports, and the one that this process may send and write.
  * A feature version covers the messages, the plans and the disk formats. See docs/upgrades.md, and
- * docs/disk-formats.md before changing a constant.
+ * docs/internals/disk-formats.md before changing a constant.
  */
 public final class FeatureVersion {
   private static final int OLDEST = 1;

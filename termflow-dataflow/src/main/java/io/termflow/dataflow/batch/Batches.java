@@ -3,6 +3,7 @@ package io.termflow.dataflow.batch;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.BytesVector;
 import io.termflow.core.batch.LongVector;
+import io.termflow.core.batch.NumberedText;
 import io.termflow.core.batch.ShortBytes;
 import io.termflow.core.batch.Vector;
 import java.util.ArrayList;
@@ -73,14 +74,25 @@ public final class Batches {
     for (Vector column : batch.columns()) {
       if (column instanceof BytesVector bytes) {
         int dictionaryBytes = bytes.dictionary().getStart(bytes.dictionary().entryCount());
-        long rowBytes = 0;
-        for (int row = 0; row < batch.rowCount() && rowBytes < dictionaryBytes; row++) {
-          rowBytes += bytes.getEnd(row) - bytes.getStart(row);
-        }
-        byteCount += Math.min(rowBytes, dictionaryBytes);
+        byteCount +=
+            Math.min(countRowBytes(bytes, batch.rowCount(), dictionaryBytes), dictionaryBytes);
       }
     }
     return byteCount;
+  }
+
+  /**
+   * Returns the total length of the first {@code rowCount} values, or at least {@code maxBytes}.
+   */
+  private static long countRowBytes(BytesVector vector, int rowCount, int maxBytes) {
+    if (vector.dictionary().getFormat() instanceof NumberedText format) {
+      return (long) rowCount * format.getLength();
+    }
+    long rowBytes = 0;
+    for (int row = 0; row < rowCount && rowBytes < maxBytes; row++) {
+      rowBytes += vector.getEnd(row) - vector.getStart(row);
+    }
+    return rowBytes;
   }
 
   /** Returns whether two rows have the same physical values, with NULL equal to NULL. */

@@ -126,6 +126,9 @@ public final class Expressions {
   /** Returns an array with [key, value] for each member of a json object. */
   public static final String JSON_MEMBERS = "json_to_members";
 
+  /** Returns its jsonb argument, and fails unless that is an array of objects. */
+  public static final String CHECK_JSON_RECORDS = "check_json_records";
+
   /** Adds to a date or timestamp like {@code +}, but a result out of range is infinite. */
   public static final String ADD_SATURATING = "add_saturating";
 

@@ -230,6 +230,19 @@ public final class FunctionResolver {
     return TypeRules.findCommonType(construct, types);
   }
 
+  /**
+   * Returns the index of the best of {@code signatures} for a call of {@code name}, or -1 if none
+   * accepts {@code arguments}. With {@code includesBuiltIn}, it is also -1 if a built-in function
+   * is better, or has the same parameter types.
+   */
+  public static int selectSignature(
+      String name,
+      List<List<TypeKind>> signatures,
+      boolean includesBuiltIn,
+      List<Expression> arguments) {
+    return OverloadSelector.selectSignature(name, signatures, includesBuiltIn, arguments);
+  }
+
   public static boolean canCast(DataType source, DataType target, CastContext context) {
     return TypeRules.canCast(source.kind(), target.kind(), context);
   }

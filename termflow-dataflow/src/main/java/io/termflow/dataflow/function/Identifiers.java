@@ -35,4 +35,8 @@ public final class Identifiers {
         ? name
         : '"' + name.replace("\"", "\"\"") + '"';
   }
+
+  public static String quoteQualifiedName(String schemaName, String localName) {
+    return quoteIfNeeded(schemaName) + "." + quoteIfNeeded(localName);
+  }
 }

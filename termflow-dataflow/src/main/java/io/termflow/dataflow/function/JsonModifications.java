@@ -9,6 +9,7 @@ import static io.termflow.core.type.TypeKind.TEXT_ARRAY;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Value;
+import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.value.Json;
 import io.termflow.dataflow.value.Json.JsonArray;
 import io.termflow.dataflow.value.Json.JsonObject;
@@ -132,8 +133,19 @@ final class JsonModifications {
               .define(JSONB, JSONB)
               .markInfallible()
               .computeObject(row -> stripNulls(row.getJson(0)));
+      case Expressions.CHECK_JSON_RECORDS ->
+          functions.define(JSONB, JSONB).computeObject(row -> checkRecords(row.getJson(0)));
       default -> {}
     }
+  }
+
+  private static Json checkRecords(Json document) {
+    if (!(document instanceof JsonArray(List<Json> elements)
+        && elements.stream().allMatch(JsonObject.class::isInstance))) {
+      throw createError(
+          "jsonb_to_recordset needs an array of objects, and jsonb_to_record an object");
+    }
+    return document;
   }
 
   /** Defines a function whose optional fourth argument selects the action. */

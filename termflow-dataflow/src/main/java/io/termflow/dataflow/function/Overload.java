@@ -68,6 +68,10 @@ public final class Overload {
     return isVariadic ? argumentCount >= parameters.size() : argumentCount == parameters.size();
   }
 
+  boolean hasParametersOf(Overload other) {
+    return parameters.equals(other.parameters);
+  }
+
   TypeKind getParameter(int index) {
     return parameters.get(Math.min(index, parameters.size() - 1));
   }

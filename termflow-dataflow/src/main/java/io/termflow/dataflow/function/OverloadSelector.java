@@ -14,23 +14,24 @@ import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Chooses an overload as the chapter "Type Conversion" of PostgreSQL's manual describes. */
 final class OverloadSelector {
   private final List<TypeKind> kinds;
   private List<Overload> candidates;
 
-  private OverloadSelector(String name, List<Expression> arguments) {
+  private OverloadSelector(List<Overload> overloads, List<Expression> arguments) {
     kinds = arguments.stream().map(argument -> TypeRules.getBaseKind(argument.type())).toList();
     candidates =
-        Functions.listOverloads(name).stream()
+        overloads.stream()
             .filter(
                 overload -> overload.acceptsCount(kinds.size()) && acceptsKinds(overload, kinds))
             .toList();
   }
 
   static Overload selectOverload(String name, List<Expression> arguments) {
-    OverloadSelector selector = new OverloadSelector(name, arguments);
+    OverloadSelector selector = new OverloadSelector(Functions.listOverloads(name), arguments);
     if (selector.candidates.isEmpty()) {
       if (selector.existsInPostgres(name)) {
         throw TermflowException.createUnsupported(
@@ -47,6 +48,39 @@ final class OverloadSelector {
       throw createError(SqlState.AMBIGUOUS_FUNCTION, name, arguments);
     }
     return selector.candidates.getFirst();
+  }
+
+  /** See {@link FunctionResolver#selectSignature}. */
+  static int selectSignature(
+      String name,
+      List<List<TypeKind>> signatures,
+      boolean includesBuiltIn,
+      List<Expression> arguments) {
+    List<Overload> builtIn = includesBuiltIn ? Functions.listOverloads(name) : List.of();
+    List<Overload> declared =
+        signatures.stream().map(parameters -> new Overload(ANY, parameters)).toList();
+    OverloadSelector selector =
+        new OverloadSelector(
+            Stream.concat(
+                    builtIn.stream(),
+                    declared.stream()
+                        .filter(overload -> builtIn.stream().noneMatch(overload::hasParametersOf)))
+                .toList(),
+            arguments);
+    if (selector.candidates.stream().noneMatch(declared::contains)) {
+      return -1;
+    }
+    // The other rules do not distinguish text, varchar and char arguments.
+    selector.keepIfAny(
+        overload ->
+            IntStream.range(0, arguments.size())
+                .allMatch(
+                    index -> overload.getParameter(index) == arguments.get(index).type().kind()));
+    selector.narrowCandidates(/* isOperator= */ false);
+    if (selector.candidates.size() > 1) {
+      throw createError(SqlState.AMBIGUOUS_FUNCTION, name, arguments);
+    }
+    return declared.indexOf(selector.candidates.getFirst());
   }
 
   /** Recognizes the signatures that PostgreSQL has for {@code name}, beyond those defined here. */

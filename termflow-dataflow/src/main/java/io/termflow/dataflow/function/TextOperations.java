@@ -238,7 +238,7 @@ final class TextOperations {
     return result.toString();
   }
 
-  /** Implements format() with the specifiers %s, %L and %%. */
+  /** Implements format() with the specifiers %s, %I, %L and %%. */
   static String formatArguments(Arguments row) {
     String template = row.getString(0);
     StringBuilder result = new StringBuilder();
@@ -246,7 +246,7 @@ final class TextOperations {
     for (int index = 0; index < template.length(); index++) {
       if (template.charAt(index) != '%' || template.startsWith("%", ++index)) {
         result.append(template.charAt(index));
-      } else if (!template.startsWith("s", index) && !template.startsWith("L", index)) {
+      } else if (index == template.length() || "sIL".indexOf(template.charAt(index)) < 0) {
         throw TermflowException.createUnsupported(
             "format() specifier \"" + template.substring(index - 1) + "\"");
       } else if (++argument == row.getCount()) {
@@ -254,6 +254,12 @@ final class TextOperations {
             SqlState.INVALID_PARAMETER_VALUE, "too few arguments for format()");
       } else if (template.charAt(index) == 's') {
         result.append(row.isNull(argument) ? "" : row.formatArgument(argument));
+      } else if (template.charAt(index) == 'I') {
+        if (row.isNull(argument)) {
+          throw new TermflowException(
+              SqlState.NULL_VALUE_NOT_ALLOWED, "format() cannot use NULL as an identifier for %I");
+        }
+        result.append(Identifiers.quoteIfNeeded(row.formatArgument(argument)));
       } else {
         result.append(row.isNull(argument) ? "NULL" : quoteLiteral(row.formatArgument(argument)));
       }

@@ -46,6 +46,17 @@ public final class TableFunctionOperator implements Operator {
     limit = new RowCountLimit(context);
   }
 
+  /** Returns whether {@code node} yields the elements of an array or a document. */
+  public static boolean expandsValues(PlanNode node) {
+    return node instanceof PlanNode.TableFunction function
+        && function.kind() != PlanNode.TableFunction.Kind.GENERATE_SERIES
+        && function.kind() != PlanNode.TableFunction.Kind.UNNEST;
+  }
+
+  public boolean expandsValues() {
+    return expandsValues(function);
+  }
+
   @Override
   public void finishInputs() {
     limit.checkTotal();
@@ -100,7 +111,12 @@ public final class TableFunctionOperator implements Operator {
     Batch output = new Batch(count, columns, repeated.weights());
     limit.addRows(output);
     context.emitBatch(output);
-    input = row < batch.rowCount() ? batch : null;
+    if (row == batch.rowCount()) {
+      // All three reference the batch's values, whose credit the task is about to return.
+      input = null;
+      seriesFactory = null;
+      series = null;
+    }
   }
 
   private boolean appendNextValue(Batch batch, VectorBuilder values) {

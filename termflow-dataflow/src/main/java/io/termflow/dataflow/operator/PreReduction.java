@@ -40,9 +40,19 @@ public abstract class PreReduction implements Operator {
     table.clear();
   }
 
+  /** Returns the number of rows from which the table is emitted before the epoch ends. */
+  protected int getRowLimit() {
+    return MAX_ROW_COUNT;
+  }
+
   /** Returns false if merging a few hot keys is worth passing all rows through the table. */
   protected boolean mayBypass() {
     return true;
+  }
+
+  /** Returns whether {@code batch} bypasses the table, however well that reduces its input. */
+  protected boolean mustBypass(Batch batch) {
+    return false;
   }
 
   /** Returns what the consumer receives for input rows that bypass the table. */
@@ -55,14 +65,14 @@ public abstract class PreReduction implements Operator {
 
   @Override
   public final void addInput(int inputIndex, Batch batch) {
-    if (remainingBypassRowCount > 0) {
+    if (remainingBypassRowCount > 0 || mustBypass(batch)) {
       remainingBypassRowCount -= batch.rowCount();
       context.emitBatch(bypassRows(batch));
       return;
     }
     reduceRows(batch);
     inputRowCount += batch.rowCount();
-    if (table.getRowCount() >= MAX_ROW_COUNT) {
+    if (table.getRowCount() >= getRowLimit()) {
       finishInputs();
     }
   }

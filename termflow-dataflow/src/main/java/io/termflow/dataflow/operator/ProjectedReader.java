@@ -82,6 +82,21 @@ public final class ProjectedReader implements RowReader {
   }
 
   @Override
+  public boolean hasSameValue(
+      int column, RowStore store, int row, RowStore otherStore, int otherRow) {
+    if (column < baseColumnCount) {
+      return base.hasSameValue(column, store, row, otherStore, otherRow);
+    }
+    List<Integer> inputColumns = computations.get(column - baseColumnCount).inputColumns;
+    for (int index = 0; index < inputColumns.size(); index++) {
+      if (!base.hasSameValue(inputColumns.get(index), store, row, otherStore, otherRow)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  @Override
   public int getWeightColumn() {
     return base.getWeightColumn();
   }

@@ -2,6 +2,7 @@ package io.termflow.dataflow.operator;
 
 import io.termflow.core.batch.Batch;
 import io.termflow.core.type.DataType;
+import io.termflow.dataflow.batch.Batches;
 import io.termflow.dataflow.state.TableSpec;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,14 +12,27 @@ import java.util.List;
  * input.
  */
 public final class RowMerger extends PreReduction {
-  private final int columnCount;
+  private static final long LARGE_BATCH_BYTES = 1 << 20;
 
-  public RowMerger(OperatorContext context, List<DataType> types) {
+  private final int columnCount;
+  private final boolean bypassesLargeBatches;
+
+  /**
+   * Merged rows are emitted after the task has returned their credit. With {@code
+   * bypassesLargeBatches}, the consumer gets those of a large batch at once.
+   */
+  public RowMerger(OperatorContext context, List<DataType> types, boolean bypassesLargeBatches) {
     List<DataType> tableTypes = new ArrayList<>(types);
     tableTypes.add(TableSpec.WORD);
     super(
         context, new TableSpec(tableTypes).setKeyCount(types.size()).setWeightColumn(types.size()));
     columnCount = types.size();
+    this.bypassesLargeBatches = bypassesLargeBatches;
+  }
+
+  @Override
+  protected boolean mustBypass(Batch batch) {
+    return bypassesLargeBatches && Batches.countValueBytes(batch) > LARGE_BATCH_BYTES;
   }
 
   @Override

@@ -43,6 +43,9 @@ public abstract class TableOperator implements Operator {
   private @Nullable CandidateSet candidates;
   private boolean isExpiring;
 
+  /** Whether the input has ended, and the collection of the changes has not begun. */
+  private boolean isFlushing;
+
   /** Whether the result could have failing rows when the epoch began. */
   private boolean canImagesFail;
 
@@ -89,7 +92,8 @@ public abstract class TableOperator implements Operator {
               expressions.stream().map(Expression::type).toList(),
               resultColumns,
               keyColumns,
-              this::retainValidRows);
+              this::retainValidRows,
+              failureTable::hasResultFailed);
     } else {
       table = context.state().createTable(spec.setHistory(TableSpec.History.EPOCH));
       resultTable = null;
@@ -130,8 +134,13 @@ public abstract class TableOperator implements Operator {
     return false;
   }
 
-  /** Applies buffered input to the table, before the epoch's changes are collected. */
-  protected void flushInput() {}
+  /**
+   * Applies buffered input to the table, before the epoch's changes are collected. Returns false if
+   * that takes further steps, which the subclass runs before those of this class.
+   */
+  protected boolean flushInput() {
+    return true;
+  }
 
   /** Handles {@code rows[0..count)}, whose expiry is due. */
   protected void expireRows(int count) {
@@ -172,7 +181,14 @@ public abstract class TableOperator implements Operator {
 
   @Override
   public final void finishInputs() {
-    flushInput();
+    isFlushing = !flushInput();
+    if (!isFlushing) {
+      startEmission();
+    }
+  }
+
+  private void startEmission() {
+    isFlushing = false;
     canImagesFail = failureTable.hasResultFailed();
     if (sharedTable != null) {
       sharedTable.clearChanges();
@@ -186,7 +202,10 @@ public abstract class TableOperator implements Operator {
 
   @Override
   public boolean hasPendingWork() {
-    return isExpiring || nextChange >= 0 || (candidates != null && candidates.isScanning());
+    return isExpiring
+        || isFlushing
+        || nextChange >= 0
+        || (candidates != null && candidates.isScanning());
   }
 
   @Override
@@ -194,6 +213,10 @@ public abstract class TableOperator implements Operator {
     if (isExpiring) {
       expireRows(table.pollExpiredRows(getEpochSecond(), rows));
       isExpiring = table.hasExpiredRows(getEpochSecond());
+      return;
+    }
+    if (isFlushing) {
+      startEmission();
       return;
     }
     if (candidates != null && candidates.isScanning()) {

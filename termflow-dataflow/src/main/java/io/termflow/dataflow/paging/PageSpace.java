@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The pages of one task, standby or loaded result. */
 public final class PageSpace {
+  private static final int POOL_BYTES_PER_MERGE_BUFFER_BYTE = 32;
+
   /** The sets that have a page. */
   private final Set<PageSet> pageSets = new LinkedHashSet<>();
 
@@ -120,6 +122,14 @@ public final class PageSpace {
   /** Returns the memory limit of the buffer pool, or 0 if this space has none. */
   public long getPoolLimitBytes() {
     return pool == null ? 0 : pool.limitBytes;
+  }
+
+  /**
+   * Returns the memory that one operator may use to merge more of an epoch's rows than its minimum
+   * buffer holds; 0 without a buffer pool, and while pages of this space are spilled.
+   */
+  public long getMergeBufferBytes() {
+    return getSpilledBytes() > 0 ? 0 : getPoolLimitBytes() / POOL_BYTES_PER_MERGE_BUFFER_BYTE;
   }
 
   boolean isPoolFull() {

@@ -28,6 +28,10 @@ final class OrderedIndex {
   private final UndoLog undoLog;
   private final IndexKeyReader keyReader;
   private final KeyTree tree;
+
+  /** Whether all indexed columns are in the table's key, so that no update changes an entry. */
+  private final boolean hasOnlyKeyColumns;
+
   private long baseVersion;
   private long latestVersion;
 
@@ -55,6 +59,10 @@ final class OrderedIndex {
     undoLog = result.table().getUndoLog();
     keyReader = new IndexKeyReader(result, keys);
     tree = new KeyTree(result.table().getSpace());
+    hasOnlyKeyColumns =
+        keys.stream()
+            .allMatch(
+                key -> result.keyColumns().contains(result.readerColumns().get(key.column())));
     baseVersion = version;
     latestVersion = version;
   }
@@ -117,7 +125,10 @@ final class OrderedIndex {
       outdatedRows = new IntList();
       baseVersion = latestVersion;
     } else if (latestVersion < version) {
-      changedRows = undoLog.findChangedRows(latestVersion, version);
+      changedRows =
+          hasOnlyKeyColumns && !result.canHideRows().getAsBoolean()
+              ? undoLog.findInsertedOrDeletedRows(latestVersion, version)
+              : undoLog.findChangedRows(latestVersion, version);
       changedRowIndex = 0;
       nextVersion = version;
     } else {

@@ -6,6 +6,7 @@ import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.dataflow.state.GatherLimit;
 import io.termflow.dataflow.state.RowStore;
 import io.termflow.dataflow.state.UndoLog;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +22,8 @@ final class ResultCursor {
   private final RowSlice slice;
   private final List<Integer> outputColumns;
   private final ResultTable.RowFilter filter;
-  private final int @Nullable [] candidateRows;
-  private final int candidateCount;
+  private int @Nullable [] candidateRows;
+  private int candidateCount;
   private final int[] tableRows;
   private final int[] imageRows;
   private @Nullable TopRows topRows;
@@ -54,6 +55,26 @@ final class ResultCursor {
     remainingRowCount = scan.limit() < 0 || isTopK ? Long.MAX_VALUE : scan.limit();
     tableRows = new int[Math.min(candidateCount, Batch.TARGET_ROW_COUNT)];
     imageRows = new int[tableRows.length];
+  }
+
+  /** Returns whether the cursor visits all row ids, and has some left. */
+  boolean isScanningTable() {
+    return candidateRows == null && nextCandidate < candidateCount;
+  }
+
+  /**
+   * Continues a cursor for which {@link #isScanningTable} with those of {@code sortedRows} that it
+   * has not visited. They must include the rows of a complete result.
+   */
+  void restrictToRows(int[] sortedRows) {
+    candidateRows = sortedRows;
+    candidateCount = countRowsBelow(sortedRows, candidateCount);
+    nextCandidate = countRowsBelow(sortedRows, nextCandidate);
+  }
+
+  private static int countRowsBelow(int[] sortedRows, int row) {
+    int index = Arrays.binarySearch(sortedRows, row);
+    return index < 0 ? -index - 1 : index;
   }
 
   /** Returns more rows, possibly none; null at the end. */
@@ -94,9 +115,11 @@ final class ResultCursor {
       }
     }
     Batch batch = readRows(result.table(), tableRows, tableCount);
-    return imageCount == 0
-        ? batch
-        : Batch.concatenate(List.of(batch, readRows(undoLog.getImages(), imageRows, imageCount)));
+    if (imageCount == 0) {
+      return batch;
+    }
+    Batch images = readRows(undoLog.getImages(), imageRows, imageCount);
+    return batch.rowCount() == 0 ? images : Batch.concatenate(List.of(batch, images));
   }
 
   private Batch readRows(RowStore store, int[] rows, int candidateRowCount) {

@@ -14,6 +14,7 @@ import io.termflow.dataflow.plan.SortKey;
 import io.termflow.dataflow.state.StateStore;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -98,17 +99,15 @@ public final class VersionedResultStore implements ResultStore {
 
   @Override
   public Cursor openCursor(long epoch, ScanSpec scan, RowSlice slice) {
-    return new VersionCursor(getVersion(epoch), scan, slice, null);
+    long version = getVersion(epoch);
+    return new RetainingCursor(version, new VersionCursor(version, scan, slice)::readBatch);
   }
 
   @Override
   public Cursor openChangeCursor(long fromEpoch, long toEpoch, ScanSpec scan, RowSlice slice) {
     long fromVersion = getVersion(fromEpoch);
-    long toVersion = getVersion(toEpoch);
-    int[] rows = result.table().getUndoLog().findChangedRows(fromVersion, toVersion);
-    return new ChangeCursor(
-        new VersionCursor(fromVersion, scan, slice, rows),
-        new VersionCursor(toVersion, scan, slice, rows));
+    ChangeCursor changes = new ChangeCursor(result, fromVersion, getVersion(toEpoch), scan, slice);
+    return new RetainingCursor(fromVersion, changes::readBatch);
   }
 
   @Override
@@ -204,34 +203,15 @@ public final class VersionedResultStore implements ResultStore {
     result.table().getUndoLog().releaseVersionsBefore(version);
   }
 
-  /**
-   * Finds the candidate rows of a scan and then reads them. It retains its version until closed.
-   */
-  private final class VersionCursor implements Cursor {
+  /** Retains {@code version} and all later versions until it is closed. */
+  private final class RetainingCursor implements Cursor {
     private final long version;
-    private final ScanSpec scan;
-    private final RowSlice slice;
-    private final ScanFilter filter;
-    private @Nullable IndexScan indexScan;
-    private @Nullable ResultCursor rows;
-
-    /** A result that was loaded from a checkpoint has no task that would build its index. */
-    private boolean buildsIndex;
-
+    private final Supplier<@Nullable Batch> batches;
     private boolean isClosed;
 
-    /** With {@code selectedRows}, only those row ids are read. */
-    VersionCursor(long version, ScanSpec scan, RowSlice slice, int @Nullable [] selectedRows) {
+    RetainingCursor(long version, Supplier<@Nullable Batch> batches) {
       this.version = version;
-      this.scan = scan;
-      this.slice = slice;
-      filter = new ScanFilter(result, scan);
-      if (selectedRows == null && !scan.index().isEmpty()) {
-        OrderedIndex index = indexes.obtainIndex(scan.index());
-        buildsIndex = !index.isUsable();
-        indexScan = buildsIndex ? null : new IndexScan(result, index, version, scan, filter);
-      }
-      rows = indexScan == null ? openRows(selectedRows) : null;
+      this.batches = batches;
       cursorCountsByVersion.merge(version, 1, Integer::sum);
       result.table().getSpace().retainSpace();
     }
@@ -239,20 +219,7 @@ public final class VersionedResultStore implements ResultStore {
     @Override
     public @Nullable Batch readBatch() {
       Checks.checkState(!isClosed, "the result cursor is closed");
-      buildsIndex = buildsIndex && runIndexStep();
-      if (rows == null) {
-        if (requireNonNull(indexScan).runStep()) {
-          return NO_ROWS;
-        }
-        int[] candidateRows = indexScan.getRows();
-        rows =
-            indexScan.areRowsFiltered()
-                ? new ResultCursor(
-                    result, version, scan, slice, candidateRows, (_, _, count) -> count)
-                : openRows(candidateRows);
-        indexScan = null;
-      }
-      return rows.readBatch();
+      return batches.get();
     }
 
     @Override
@@ -263,6 +230,72 @@ public final class VersionedResultStore implements ResultStore {
             version, (_, count) -> count == 1 ? null : count - 1);
         releaseVersions();
         result.table().getSpace().releaseSpace();
+      }
+    }
+  }
+
+  /** Finds the candidate rows of a scan and then reads them. */
+  private final class VersionCursor {
+    private final long version;
+    private final ScanSpec scan;
+    private final RowSlice slice;
+    private final ScanFilter filter;
+    private @Nullable IndexScan indexScan;
+    private @Nullable ResultCursor rows;
+
+    /**
+     * The scan's index while it is incomplete. The cursor scans the table until then, and helps to
+     * build it, because a result that was loaded from a checkpoint has no task that would.
+     */
+    private @Nullable OrderedIndex incompleteIndex;
+
+    VersionCursor(long version, ScanSpec scan, RowSlice slice) {
+      this.version = version;
+      this.scan = scan;
+      this.slice = slice;
+      filter = new ScanFilter(result, scan);
+      if (!scan.index().isEmpty()) {
+        OrderedIndex index = indexes.obtainIndex(scan.index());
+        if (index.isUsable()) {
+          indexScan = new IndexScan(result, index, version, scan, filter);
+        } else {
+          incompleteIndex = index;
+        }
+      }
+      rows = indexScan == null ? openRows(null) : null;
+    }
+
+    @Nullable Batch readBatch() {
+      if (incompleteIndex != null) {
+        advanceIndex(incompleteIndex);
+      }
+      if (indexScan != null) {
+        if (indexScan.runStep()) {
+          return NO_ROWS;
+        }
+        int[] candidateRows = indexScan.getRows();
+        if (rows == null) {
+          rows =
+              indexScan.areRowsFiltered()
+                  ? new ResultCursor(
+                      result, version, scan, slice, candidateRows, (_, _, count) -> count)
+                  : openRows(candidateRows);
+        } else if (candidateRows != null) {
+          rows.restrictToRows(candidateRows);
+        }
+        indexScan = null;
+      }
+      return requireNonNull(rows).readBatch();
+    }
+
+    private void advanceIndex(OrderedIndex index) {
+      if (index.isUsable()) {
+        incompleteIndex = null;
+        if (requireNonNull(rows).isScanningTable()) {
+          indexScan = new IndexScan(result, index, version, scan, filter);
+        }
+      } else if (!runIndexStep()) {
+        incompleteIndex = null;
       }
     }
 

@@ -91,16 +91,24 @@ final class CheckpointChain {
     return dueBytes - unsweptBytes;
   }
 
+  boolean hasPlannedChanges() {
+    return hasChanges;
+  }
+
   /** Encodes one section of the planned delta; returns true when the delta is complete. */
   boolean writeStep() {
     for (; nextTableIndex < tables.size(); nextTableIndex++) {
       TableCheckpoint table = tables.get(nextTableIndex);
       boolean isResult = table.table.spec.isPartOfResult();
-      if (isResult != isResultChunk || output.getLength() >= TARGET_CHUNK_BYTES) {
+      if (isResult != isResultChunk) {
         finishChunk();
         isResultChunk = isResult;
       }
       if (table.writeSection(nextTableIndex, output, rows, words)) {
+        // A buffer that a wide row has grown is not retained between steps.
+        if (output.getLength() >= TARGET_CHUNK_BYTES) {
+          finishChunk();
+        }
         return false;
       }
     }

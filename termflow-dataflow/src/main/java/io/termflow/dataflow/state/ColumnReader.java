@@ -11,6 +11,12 @@ public record ColumnReader(List<Integer> tableColumns, int weightColumn) impleme
   }
 
   @Override
+  public boolean hasSameValue(
+      int column, RowStore store, int row, RowStore otherStore, int otherRow) {
+    return store.hasSameValue(row, tableColumns.get(column), otherStore, otherRow);
+  }
+
+  @Override
   public int getWeightColumn() {
     return weightColumn;
   }

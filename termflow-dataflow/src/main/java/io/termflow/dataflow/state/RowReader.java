@@ -14,6 +14,14 @@ public interface RowReader {
     return -1;
   }
 
+  /**
+   * Returns true only if {@code column} has identical values in two rows or images of one table.
+   */
+  default boolean hasSameValue(
+      int column, RowStore store, int row, RowStore otherStore, int otherRow) {
+    return false;
+  }
+
   default Batch readRows(List<Integer> columns, RowStore store, int[] rows, int count) {
     List<Vector> vectors = new ArrayList<>(columns.size());
     for (int column : columns) {

@@ -208,6 +208,11 @@ public final class StateStore {
     return chain.writeStep() && pool.collectGarbage();
   }
 
+  /** See {@code TaskProgram.getMaxDeltaValueBytes}. */
+  public long getMaxDeltaValueBytes() {
+    return chain.hasPlannedChanges() ? Math.max(pool.getMaxLength(), pool.getMaxBlobLength()) : 0;
+  }
+
   /** See {@code TaskProgram.pollPartialDelta}. */
   public @Nullable StateDelta pollPartialDelta() {
     return chain.pollPartialDelta();

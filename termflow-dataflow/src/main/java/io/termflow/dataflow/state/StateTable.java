@@ -420,7 +420,7 @@ public final class StateTable extends RowStore {
     rowCount--;
   }
 
-  /** Frees the rows of an empty table that never has rows again. */
+  /** Frees the rows of an empty table that never has rows again, or that {@link #clear} emptied. */
   public void freeUnusedPages() {
     truncateRows(0);
   }

@@ -21,6 +21,9 @@ public final class UndoLog {
 
   private static final int VALUE_SAMPLE_COUNT = 32;
 
+  /** Marks the {@link #rowWord} of a live image whose row was deleted in that epoch. */
+  private static final long DELETED_FLAG = 1L << Integer.SIZE;
+
   /** The changes of one epoch. */
   private static final class Segment {
     final long sequence;
@@ -131,18 +134,48 @@ public final class UndoLog {
 
   /** Returns the distinct row ids that changed between two retained versions. */
   public int[] findChangedRows(long fromVersion, long toVersion) {
-    IntList rows = new IntList();
+    int[] rows = findOldImages(fromVersion, toVersion);
+    Arrays.setAll(rows, index -> getRow(rows[index]));
+    return rows;
+  }
+
+  /** Returns the image at {@code fromVersion} of each row id of {@link #findChangedRows}. */
+  public int[] findOldImages(long fromVersion, long toVersion) {
+    IntList found = new IntList();
     for (Segment segment : retainedSegments) {
       boolean isBetween = segment.sequence > fromVersion && segment.sequence <= toVersion;
       for (int index = 0; isBetween && index < segment.changeCount; index++) {
         int image = getImage(segment, index);
         // Only a row's first change after fromVersion has a predecessor that is not after it.
         if (images.getWord(image, versionWord) >>> Integer.SIZE <= fromVersion) {
-          rows.add(getRow(image));
+          found.add(image);
         }
       }
     }
-    return Arrays.copyOf(rows.getArray(), rows.size());
+    return Arrays.copyOf(found.getArray(), found.size());
+  }
+
+  /**
+   * Returns the distinct row ids that were inserted or deleted between two retained versions. Any
+   * other has the same key in both.
+   */
+  public int[] findInsertedOrDeletedRows(long fromVersion, long toVersion) {
+    IntList rows = new IntList();
+    int segmentCount = 0;
+    for (Segment segment : retainedSegments) {
+      if (segment.sequence > fromVersion && segment.sequence <= toVersion) {
+        segmentCount++;
+        for (int index = 0; index < segment.changeCount; index++) {
+          int image = getImage(segment, index);
+          // The complement of an unused row id has the flag too.
+          if ((images.getWord(image, rowWord) & DELETED_FLAG) != 0) {
+            rows.add(getRow(image));
+          }
+        }
+      }
+    }
+    int[] found = Arrays.copyOf(rows.getArray(), rows.size());
+    return segmentCount > 1 ? Arrays.stream(found).sorted().distinct().toArray() : found;
   }
 
   /** Returns the number of images for which retaining {@code version} reserves memory. */
@@ -242,8 +275,15 @@ public final class UndoLog {
     }
   }
 
-  /** Releases the values of a row that is deleted; those of its key only with its images. */
+  /**
+   * Records a deletion after its {@link #saveRow}, and releases the row's values; those of its key
+   * only with its images.
+   */
   void releaseDeletedRow(int row) {
+    if (versionWord >= 0) {
+      int image = (int) table.getWord(row, versionWord);
+      images.setWord(image, rowWord, images.getWord(image, rowWord) | DELETED_FLAG);
+    }
     for (int column : otherBytesColumns) {
       table.pool.releaseId(table.getWord(row, column));
     }

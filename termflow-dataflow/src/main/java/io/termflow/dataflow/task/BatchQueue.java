@@ -3,6 +3,7 @@ package io.termflow.dataflow.task;
 import io.termflow.core.batch.Batch;
 import io.termflow.dataflow.operator.EvaluationQueue;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,9 @@ final class BatchQueue {
 
   /** The evaluations of the producer that have yet to add their batches. */
   final EvaluationQueue evaluations = new EvaluationQueue();
+
+  /** The exchanges from whose rows these batches are derived, without passing another. */
+  final BitSet sourceExchanges = new BitSet();
 
   /** Whether the producer has added the last batch of the epoch. */
   boolean isFinished;

@@ -14,6 +14,9 @@ final class ExchangeSender implements Operator {
   /** Keeps a message of large values far below the frame limit. */
   private static final long MAX_SENT_BYTES = 4 << 20;
 
+  /** Pending rows hold no credit, so large ones are not coalesced. */
+  private static final long MAX_PENDING_BYTES = 128 << 10;
+
   private final TaskProgram.ExchangeOutput output;
   private final int exchangeIndex;
   private final List<Integer> keys;
@@ -79,7 +82,8 @@ final class ExchangeSender implements Operator {
     pending.add(batch);
     pendingByteCounts[task] += byteCount;
     pendingRowCounts[task] += batch.rowCount();
-    if (pendingRowCounts[task] >= MIN_SENT_ROW_COUNT) {
+    if (pendingRowCounts[task] >= MIN_SENT_ROW_COUNT
+        || pendingByteCounts[task] >= MAX_PENDING_BYTES) {
       sendPendingRows(task);
     }
   }

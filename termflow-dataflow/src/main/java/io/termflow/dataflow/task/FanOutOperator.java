@@ -11,11 +11,18 @@ final class FanOutOperator implements Operator {
   private record Consumer(BatchQueue queue, int columnCount) {}
 
   private final List<Consumer> consumers = new ArrayList<>();
+  private final BatchQueue input;
+
+  FanOutOperator(BatchQueue input) {
+    this.input = input;
+  }
 
   /** Returns a new queue, which receives the first {@code columnCount} columns. */
   BatchQueue addConsumer(int columnCount) {
-    consumers.add(new Consumer(new BatchQueue(), columnCount));
-    return consumers.getLast().queue;
+    BatchQueue queue = new BatchQueue();
+    queue.sourceExchanges.or(input.sourceExchanges);
+    consumers.add(new Consumer(queue, columnCount));
+    return queue;
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.termflow.dataflow.task;
 import io.termflow.core.Checks;
 import io.termflow.core.batch.Batch;
 import io.termflow.dataflow.failure.FailureReport;
+import io.termflow.dataflow.join.TableFunctionOperator;
 import io.termflow.dataflow.operator.BackgroundEvaluator;
 import io.termflow.dataflow.operator.FailureTable;
 import io.termflow.dataflow.operator.OperatorContext;
@@ -11,6 +12,7 @@ import io.termflow.dataflow.result.VersionedResultStore;
 import io.termflow.dataflow.state.ChunkTranslator;
 import io.termflow.dataflow.state.StateDelta;
 import io.termflow.dataflow.state.StateStore;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,7 @@ final class OperatorProgram implements TaskProgram {
   private final FailureTable failures;
   private final List<BatchQueue> inputs;
   private final int sourceCount;
+  private final BitSet forwardedExchanges;
   private final List<OperatorDriver> drivers;
   private final VersionedResultStore result;
   private final Function<ExchangeOutput, TaskProgram> successorFactory;
@@ -52,6 +55,7 @@ final class OperatorProgram implements TaskProgram {
       FailureTable failures,
       List<BatchQueue> inputs,
       int sourceCount,
+      BitSet forwardedExchanges,
       List<OperatorDriver> drivers,
       VersionedResultStore result,
       Function<ExchangeOutput, TaskProgram> successorFactory) {
@@ -61,6 +65,7 @@ final class OperatorProgram implements TaskProgram {
     this.failures = failures;
     this.inputs = inputs;
     this.sourceCount = sourceCount;
+    this.forwardedExchanges = forwardedExchanges;
     this.drivers = drivers;
     this.result = result;
   }
@@ -68,6 +73,11 @@ final class OperatorProgram implements TaskProgram {
   @Override
   public int getExchangeCount() {
     return inputs.size() - sourceCount;
+  }
+
+  @Override
+  public boolean isFinalExchange(int exchangeIndex) {
+    return !forwardedExchanges.get(exchangeIndex);
   }
 
   @Override
@@ -218,6 +228,11 @@ final class OperatorProgram implements TaskProgram {
   }
 
   @Override
+  public long getMaxDeltaValueBytes() {
+    return phase == Phase.CHECKPOINTING ? state.getMaxDeltaValueBytes() : 0;
+  }
+
+  @Override
   public @Nullable StateDelta pollPartialDelta() {
     return state.pollPartialDelta();
   }
@@ -235,14 +250,18 @@ final class OperatorProgram implements TaskProgram {
   }
 
   @Override
-  public boolean hasSlowExpressions() {
-    return drivers.stream().anyMatch(driver -> driver.output.evaluations.hasSlowExpressions());
-  }
-
-  @Override
   public boolean hasSuperlinearExpressions() {
     return drivers.stream()
         .anyMatch(driver -> driver.output.evaluations.hasSuperlinearExpressions());
+  }
+
+  @Override
+  public boolean expandsValues() {
+    return drivers.stream()
+        .anyMatch(
+            driver ->
+                driver.operator instanceof TableFunctionOperator function
+                    && function.expandsValues());
   }
 
   @Override

@@ -45,6 +45,7 @@ import io.termflow.dataflow.window.NearestJoinOperator;
 import io.termflow.dataflow.window.PercentileOperator;
 import io.termflow.dataflow.window.WindowOperator;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -69,6 +70,7 @@ final class ProgramBuilder {
   private final Map<Object, RepeatedOutput> repeatedOutputs = new HashMap<>();
   private final List<BatchQueue> inputs = new ArrayList<>();
   private final List<OperatorDriver> drivers = new ArrayList<>();
+  private final BitSet forwardedExchanges = new BitSet();
 
   ProgramBuilder(
       DataflowPlan plan,
@@ -110,6 +112,7 @@ final class ProgramBuilder {
         failures.getTable(),
         inputs,
         plan.sources().size(),
+        forwardedExchanges,
         drivers,
         result,
         output -> buildSuccessor(output, result));
@@ -179,7 +182,7 @@ final class ProgramBuilder {
       BatchQueue output = buildOperators(node, null, lookupKeys);
       var repeated =
           new RepeatedOutput(
-              new FanOutOperator(),
+              new FanOutOperator(output),
               lookupKeys == null ? null : getLastTableOperator().getSharedTable());
       addOperator(List.of(output), null, _ -> repeated.fanOut);
       repeatedOutputs.put(identity, repeated);
@@ -282,7 +285,11 @@ final class ProgramBuilder {
           addOperator(
               List.copyOf(nodeInputs),
               null,
-              context -> new RowMerger(context, node.getInputs().getFirst().getOutputTypes())));
+              context ->
+                  new RowMerger(
+                      context,
+                      node.getInputs().getFirst().getOutputTypes(),
+                      TableFunctionOperator.expandsValues(node))));
     }
     return addOperator(
         nodeInputs,
@@ -387,7 +394,9 @@ final class ProgramBuilder {
         List.of(input),
         null,
         _ -> new ExchangeSender(exchangeOutput, exchangeIndex, keys, taskCount));
+    forwardedExchanges.or(input.sourceExchanges);
     inputs.add(new BatchQueue());
+    inputs.getLast().sourceExchanges.set(exchangeIndex);
     return inputs.getLast();
   }
 
@@ -396,6 +405,7 @@ final class ProgramBuilder {
       @Nullable List<Expression> resultColumns,
       Function<OperatorContext, Operator> factory) {
     BatchQueue output = new BatchQueue();
+    operatorInputs.forEach(input -> output.sourceExchanges.or(input.sourceExchanges));
     drivers.add(
         new OperatorDriver(
             factory.apply(createContext(output, resultColumns)), operatorInputs, output));

@@ -55,6 +55,9 @@ public interface TaskProgram {
 
   int getExchangeCount();
 
+  /** Returns whether no other exchange sends rows that are derived from this one's. */
+  boolean isFinalExchange(int exchangeIndex);
+
   /** Applies the next chunk of the task's chain. */
   void restoreChunk(byte[] chunk);
 
@@ -106,6 +109,12 @@ public interface TaskProgram {
   boolean isEpochComplete();
 
   /**
+   * Returns an upper bound for the size of one value in the delta that the next steps encode, or 0
+   * if they encode none.
+   */
+  long getMaxDeltaValueBytes();
+
+  /**
    * Returns the next 2 MiB or so of the running epoch's delta, or null if less is ready. Calling it
    * after each step keeps a large delta from accumulating in memory.
    */
@@ -120,11 +129,11 @@ public interface TaskProgram {
    */
   void recordFailingRows();
 
-  /** Returns whether any evaluation can move to the {@link BackgroundEvaluator}. */
-  boolean hasSlowExpressions();
-
-  /** Returns whether such an evaluation can take far longer than a few passes over its input. */
+  /** Returns whether an evaluation can take far longer than a few passes over its input. */
   boolean hasSuperlinearExpressions();
+
+  /** Returns whether an operator keeps an array or a document over many steps, to expand it. */
+  boolean expandsValues();
 
   /** From now on, {@code evaluator} takes over the evaluations that would prolong a step. */
   void setBackgroundEvaluator(BackgroundEvaluator evaluator);

@@ -22,6 +22,8 @@ final class ByteaFormat extends ValueFormat {
     if (end - start >= 2 && source[start] == '\\' && source[start + 1] == 'x') {
       parseHex(source, start + 2, end, value);
     } else {
+      // In COPY, a single backslash before xff yields that byte instead of the hex format.
+      Utf8.validate(source, start, end);
       parseEscapes(source, start, end, value);
     }
     parseBinary(value.getBuffer(), 0, value.getLength(), builder);

@@ -168,6 +168,7 @@ class RandomPlanTest {
           runEpoch();
           checkReads(tasks.loadResults(), tasks.getEpoch());
           checkSlices();
+          checkChangesOfOneColumn();
           if (restoresEveryEpoch || random.nextInt(4) == 0) {
             int taskCount = random.nextBoolean() ? tasks.getTaskCount() : random.nextInt(1, 5);
             tasks.restoreTasks(taskCount);
@@ -203,6 +204,33 @@ class RandomPlanTest {
       List<List<Value>> rows = new ArrayList<>();
       sum.emitBatches(batch -> ResultReads.appendRows(batch, rows));
       ResultReads.assertSameRows(requireNonNull(expectedRows.get(epoch)), rows);
+    }
+
+    /** The epoch selects the column that the scan returns, and the column that its filter reads. */
+    private void checkChangesOfOneColumn() {
+      List<DataType> types = plan.root().getOutputTypes();
+      long oldEpoch = expectedRows.firstKey();
+      int column = (int) (tasks.getEpoch() % types.size());
+      int filterColumn = (int) (tasks.getEpoch() / 2 % types.size());
+      Expression filter =
+          Expressions.createIsNotNull(new Expression.Column(filterColumn, types.get(filterColumn)));
+      ScanSpec scan = new ScanSpec(List.of(column), filter, List.of(), -1, "UTC");
+      expectedRows.forEach(
+          (epoch, expected) -> {
+            NetChanges sum = new NetChanges(List.of(types.get(column)));
+            for (ResultStore result : tasks.getResults()) {
+              addRows(sum, result.openCursor(oldEpoch, scan));
+              addRows(sum, result.openChangeCursor(oldEpoch, epoch, scan, RowSlice.ALL));
+            }
+            List<List<Value>> rows = new ArrayList<>();
+            sum.emitBatches(batch -> ResultReads.appendRows(batch, rows));
+            ResultReads.assertSameRows(
+                expected.stream()
+                    .filter(row -> !row.get(filterColumn).isNull())
+                    .map(row -> List.of(row.get(column)))
+                    .toList(),
+                rows);
+          });
     }
 
     private static void addRows(NetChanges sum, ResultStore.Cursor cursor) {
@@ -314,15 +342,14 @@ class RandomPlanTest {
       int limit = random.nextInt(1, 8);
       Comparator<List<Value>> comparator = PlanModel.createOrder(types, order);
       List<List<Value>> first = expected.stream().sorted(comparator).limit(limit).toList();
-      List<List<Value>> actual =
-          ResultReads.readRows(
-                  results, epoch, withIndex(ResultReads.createScan(plan, null, order, limit)))
-              .stream()
-              .sorted(comparator)
-              .toList();
-      for (int index = 0; index < first.size(); index++) {
-        assertEquals(
-            0, comparator.compare(first.get(index), actual.get(index)), "position " + index);
+      ScanSpec sortedScan = ResultReads.createScan(plan, null, order, limit);
+      for (ScanSpec scan : List.of(sortedScan, withIndex(sortedScan))) {
+        List<List<Value>> actual =
+            ResultReads.readRows(results, epoch, scan).stream().sorted(comparator).toList();
+        for (int index = 0; index < first.size(); index++) {
+          assertEquals(
+              0, comparator.compare(first.get(index), actual.get(index)), "position " + index);
+        }
       }
 
       if (!expected.isEmpty()) {

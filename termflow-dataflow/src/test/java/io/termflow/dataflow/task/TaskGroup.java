@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Runs all tasks of a plan on one thread, in a seeded random interleaving with backpressure. */
@@ -58,8 +59,21 @@ final class TaskGroup {
     restoreTasks(taskCount);
   }
 
+  /** Makes the first programs, and their successors, record a failing row instead of throwing. */
+  void recordFailingRows() {
+    programs.forEach(TaskProgram::recordFailingRows);
+  }
+
   long getEpoch() {
     return epoch;
+  }
+
+  /** Returns {@link TaskProgram#isFinalExchange} by exchange index. */
+  List<Boolean> listFinalExchanges() {
+    TaskProgram program = programs.getFirst();
+    return IntStream.range(0, program.getExchangeCount())
+        .mapToObj(program::isFinalExchange)
+        .toList();
   }
 
   int getTaskCount() {

@@ -69,6 +69,20 @@ class TaskProgramTest {
     return tasks.getChain(0).stream().mapToLong(chunk -> chunk.bytes().length).sum();
   }
 
+  @Test
+  void exchangeIsFinalUnlessItsRowsReachAnother() {
+    PlanNode direct = new PlanNode.Exchange(PAIRS, List.of(0));
+    PlanNode inner =
+        new PlanNode.Exchange(new PlanNode.Values(List.of(), PAIRS.getOutputTypes()), List.of(1));
+    PlanNode outer =
+        new PlanNode.Exchange(new PlanNode.Union(List.of(inner), List.of()), List.of(0));
+    DataflowPlan plan =
+        RandomPlans.createPlan(
+            new PlanNode.Union(List.of(direct, outer), List.of()), List.of(0), null);
+    assertEquals(
+        List.of(true, false, true), new TaskGroup(plan, 2, new Random(1)).listFinalExchanges());
+  }
+
   @ParameterizedTest
   @CsvSource({"false, -1130, 900", "true, -1130, 900", "true, -130, 40"})
   void roundsFloatSumsCorrectlyAfterRetractions(

@@ -18,9 +18,11 @@ import io.termflow.protocol.model.RelationAccess;
 import io.termflow.protocol.model.SqlRole;
 import io.termflow.sql.ast.AccessStatement;
 import io.termflow.sql.ast.AccessStatement.RoleName;
+import io.termflow.sql.ast.FunctionReference;
 import io.termflow.sql.ast.QualifiedName;
 import io.termflow.sql.ast.RelationKind;
 import io.termflow.sql.binder.Catalog;
+import io.termflow.sql.binder.FunctionNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +62,8 @@ public final class AccessEdit {
           change.isGrant() ? "GRANT ROLE" : "REVOKE ROLE";
       case AccessStatement.ChangePrivileges change ->
           change.change().isGrant() ? "GRANT" : "REVOKE";
+      case AccessStatement.ChangeFunctionPrivileges change ->
+          change.change().isGrant() ? "GRANT" : "REVOKE";
       case AccessStatement.AlterDefaultPrivileges _ -> "ALTER DEFAULT PRIVILEGES";
       case AccessStatement.CreateSchema _ -> "CREATE SCHEMA";
       case AccessStatement.RenameSchema _, AccessStatement.SetSchemaOwner _ -> "ALTER SCHEMA";
@@ -82,6 +86,8 @@ public final class AccessEdit {
       case AccessStatement.ChangeMembership change -> new RoleEdits(this).changeMembership(change);
       case AccessStatement.ChangePrivileges change ->
           new GrantEdits(this, change.change()).changePrivileges(change);
+      case AccessStatement.ChangeFunctionPrivileges change ->
+          new GrantEdits(this, change.change()).changeFunctionPrivileges(change.functions());
       case AccessStatement.AlterDefaultPrivileges alter ->
           new GrantEdits(this, alter.change()).alterDefaults(alter);
       case AccessStatement.CreateSchema create -> new SchemaEdits(this).createSchema(create);
@@ -214,9 +220,7 @@ public final class AccessEdit {
 
   /** Returns null if it does not exist and {@code isIfExists}. */
   @Nullable Relation findRelation(QualifiedName name, boolean isIfExists) {
-    if (name.parts().size() > 2) {
-      checkDatabase(String.join(".", name.parts().subList(0, name.parts().size() - 2)));
-    }
+    checkDatabaseOf(name);
     Relation relation = names.findRelation(name.getQualifier(), name.getName());
     if (relation != null
         && (SystemTables.isSystemTable(relation.id()) || relation.isReplacement())) {
@@ -238,7 +242,10 @@ public final class AccessEdit {
 
   /** Returns the relation of an ALTER statement, which the role must own, or null to skip it. */
   @Nullable Relation findOwnedRelation(AccessStatement.RelationTarget target) {
-    Relation relation = findRelation(target.name(), target.isIfExists());
+    Relation relation =
+        target.kind() == RelationKind.FUNCTION
+            ? getFunction(new FunctionReference(target.name(), target.parameterTypes()))
+            : findRelation(target.name(), target.isIfExists());
     if (relation != null) {
       authority.checkOwner(relation);
       // As in PostgreSQL, ALTER TABLE also applies to views.
@@ -250,6 +257,17 @@ public final class AccessEdit {
       }
     }
     return relation;
+  }
+
+  Relation getFunction(FunctionReference reference) {
+    checkDatabaseOf(reference.name());
+    return FunctionNames.getFunction(names, reference);
+  }
+
+  private static void checkDatabaseOf(QualifiedName name) {
+    if (name.parts().size() > 2) {
+      checkDatabase(String.join(".", name.parts().subList(0, name.parts().size() - 2)));
+    }
   }
 
   static void checkDatabase(String name) {

@@ -17,6 +17,7 @@ import io.termflow.protocol.model.RelationAccess;
 import io.termflow.protocol.model.Schema;
 import io.termflow.protocol.model.SqlRole;
 import io.termflow.sql.ast.AccessStatement;
+import io.termflow.sql.ast.FunctionReference;
 import io.termflow.sql.ast.QualifiedName;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -32,10 +33,7 @@ final class GrantEdits {
   }
 
   void changePrivileges(AccessStatement.ChangePrivileges statement) {
-    if (change.grantor() != null
-        && !edit.getRole(change.grantor()).equals(edit.authority.getRole())) {
-      throw TermflowException.createUnsupported("a grantor other than the current user");
-    }
+    checkGrantor();
     List<String> localNames = statement.names().stream().map(QualifiedName::getName).toList();
     switch (statement.kind()) {
       case null -> {
@@ -45,10 +43,11 @@ final class GrantEdits {
       case TABLE ->
           changeRelations(
               statement.isAllInSchemas()
-                  ? listRelationsIn(localNames)
+                  ? listRelationsIn(localNames, ObjectKind.TABLE)
                   : statement.names().stream()
                       .map(name -> requireNonNull(edit.findRelation(name, /* isIfExists= */ false)))
                       .toList());
+      case FUNCTION -> changeRelations(listRelationsIn(localNames, ObjectKind.FUNCTION));
       case SCHEMA -> {
         localNames.forEach(edit.getAccess()::getSchema);
         localNames.forEach(this::changeSchema);
@@ -60,20 +59,34 @@ final class GrantEdits {
     }
   }
 
+  void changeFunctionPrivileges(List<FunctionReference> functions) {
+    checkGrantor();
+    changeRelations(functions.stream().map(edit::getFunction).toList());
+  }
+
+  private void checkGrantor() {
+    if (change.grantor() != null
+        && !edit.getRole(change.grantor()).equals(edit.authority.getRole())) {
+      throw TermflowException.createUnsupported("a grantor other than the current user");
+    }
+  }
+
   private void checkUsage(List<String> schemas) {
     schemas.forEach(schema -> edit.authority.checkSchemaPrivilege(schema, Privilege.USAGE));
   }
 
-  private List<Relation> listRelationsIn(List<String> schemas) {
+  private List<Relation> listRelationsIn(List<String> schemas, ObjectKind kind) {
     checkUsage(schemas);
+    getMask(kind);
     return edit.listRelations().stream()
-        .filter(relation -> schemas.contains(relation.getSchemaName()))
+        .filter(
+            relation ->
+                relation.getObjectKind() == kind && schemas.contains(relation.getSchemaName()))
         .toList();
   }
 
   void changeRelations(List<Relation> relations) {
     List<String> grantees = listGrantees();
-    int mask = getMask(ObjectKind.TABLE);
     for (Relation relation : relations) {
       RelationAccess access = edit.getAccess(relation);
       edit.setAccess(
@@ -81,9 +94,9 @@ final class GrantEdits {
           access.withAcl(
               changeAcl(
                   access.acl(),
-                  ObjectKind.TABLE,
+                  relation.getObjectKind(),
                   grantees,
-                  mask,
+                  getMask(relation.getObjectKind()),
                   Authority.describeRelation(relation))));
     }
   }

@@ -54,7 +54,8 @@ final class OwnerEdits {
     edit.setAccess(
         relation,
         access.withAcl(
-            AclEditor.changeOwner(edit.getAccess(), access.acl(), ObjectKind.TABLE, owner)));
+            AclEditor.changeOwner(
+                edit.getAccess(), access.acl(), relation.getObjectKind(), owner)));
   }
 
   void setSchemaOwner(AccessStatement.SetSchemaOwner alter) {

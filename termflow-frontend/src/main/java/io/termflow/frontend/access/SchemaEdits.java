@@ -99,6 +99,13 @@ final class SchemaEdits {
   void moveRelation(AccessStatement.SetRelationSchema alter) {
     if (edit.findOwnedRelation(alter.target()) instanceof Relation relation) {
       authority.checkSchemaPrivilege(alter.schema(), Privilege.CREATE);
+      String name = Schema.qualifyName(alter.schema(), relation.getLocalName());
+      if (relation.isFunction()
+          && !name.equals(relation.name())
+          && edit.catalog.findRelation(name) != null) {
+        throw new TermflowException(
+            SqlState.DUPLICATE_FUNCTION, "function \"" + name + "\" already exists");
+      }
       edit.setAccess(relation, relation.getAccess().withSchema(alter.schema()));
     }
   }

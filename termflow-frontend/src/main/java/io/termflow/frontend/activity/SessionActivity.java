@@ -117,6 +117,17 @@ public final class SessionActivity implements AutoCloseable {
     }
     if (nextState == State.IDLE) {
       transactionStartMicros = 0;
+      if (registry.isDraining()) {
+        terminateIfIdle();
+      }
+    }
+  }
+
+  /** Ends the session unless it has a statement or transaction that can finish by itself. */
+  synchronized void terminateIfIdle() {
+    if (state == State.IDLE
+        || (state == State.ACTIVE && queryKind == QueryMetrics.Kind.SUBSCRIPTION)) {
+      terminateSession("terminating connection because the frontend is shutting down");
     }
   }
 

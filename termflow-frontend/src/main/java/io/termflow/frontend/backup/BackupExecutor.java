@@ -312,7 +312,8 @@ final class BackupExecutor {
             view.hasStrictInput(),
             /* hasUncertainZone= */ false,
             0,
-            relation.access()));
+            relation.access(),
+            relation.signature()));
   }
 
   private Snapshot takeSnapshot() {

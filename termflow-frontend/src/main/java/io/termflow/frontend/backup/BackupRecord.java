@@ -8,6 +8,7 @@ import io.termflow.protocol.message.LogMessage.ProducerPosition;
 import io.termflow.protocol.message.SourceMessage;
 import io.termflow.protocol.message.TaskMessage;
 import io.termflow.protocol.model.AccessEntry;
+import io.termflow.protocol.model.FunctionSignature;
 import io.termflow.protocol.model.InputBinding;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.RelationAccess;
@@ -99,7 +100,7 @@ public sealed interface BackupRecord {
   @StoredName("SavedProducers")
   record SavedProducers(List<ProducerPosition> producers) implements BackupRecord {}
 
-  /** A view without its plan, because a restore plans {@code query} again. */
+  /** A function, or a view without its plan, because a restore plans {@code query} again. */
   @StoredName("SavedView")
   record SavedView(
       String name,
@@ -118,7 +119,8 @@ public sealed interface BackupRecord {
       @Added boolean hasStrictInput,
       @Added boolean hasUncertainZone,
       @Added long freshnessMillis,
-      @Added @Nullable RelationAccess access)
+      @Added @Nullable RelationAccess access,
+      @Added @Nullable FunctionSignature signature)
       implements BackupRecord {}
 
   /**

@@ -39,7 +39,6 @@ import io.termflow.protocol.model.AccessEntry;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.InputBinding;
 import io.termflow.protocol.model.PartitionRange;
-import io.termflow.protocol.model.Predecessor;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.RelationAccess;
 import io.termflow.protocol.model.SqlRole;
@@ -58,7 +57,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -77,6 +75,8 @@ final class RestoreExecutor {
 
   /** By id in the source cluster; each has its new id and its saved retention and Kafka source. */
   private final Map<Long, Relation.Table> tables = new LinkedHashMap<>();
+
+  private final Map<Long, Long> savedIdsByOriginId = new HashMap<>();
 
   /** The final names of the views, by new id. */
   private final Map<Long, String> viewNames = new LinkedHashMap<>();
@@ -218,8 +218,9 @@ final class RestoreExecutor {
     // connector's error reports lack.
     Relation.Table saved =
         backedUp.kafka() == null
-            ? backedUp
+            ? backedUp.withOriginId(0)
             : backedUp.withSchema(backedUp.name(), backedUp.columns(), 0);
+    savedIdsByOriginId.put(backedUp.getOriginId(), backedUp.id());
     Relation.Table template = saved.withId(0).withRetention(-1).withKafka(null);
     tables.put(
         saved.id(),
@@ -269,7 +270,10 @@ final class RestoreExecutor {
     Relation.Table table = getTable(saved.tableId());
     var mutation = new RecordWriteId(saved.rowCount(), saved.outcomes());
     if (table.kafka() == null) {
-      String producer = WriteIdScope.translateProducer(saved.producer(), this::getNewId);
+      String producer =
+          WriteIdScope.translateProducer(
+              saved.producer(),
+              originId -> getNewId(savedIdsByOriginId.getOrDefault(originId, originId)));
       return producer == null
           ? CompletableFuture.completedFuture(null)
           : cluster.startWrite(
@@ -331,8 +335,7 @@ final class RestoreExecutor {
     CatalogVersion catalog = getCatalog();
     Relation.View view =
         ((Relation.View) saved.mapIds(this::getNewId))
-            .withPredecessor(
-                Predecessor.createInitial(catalog.getRelations(), ThreadLocalRandom.current()));
+            .withPredecessor(catalog.createInitialPredecessor());
     if (ViewDefinition.hasUncertainZone(view)
         && ViewDefinition.markUncertainZone(
                 view,
@@ -454,15 +457,15 @@ final class RestoreExecutor {
                 bindings,
                 listDependencyIds(saved),
                 saved.hasStrictInput(),
-                Objects.requireNonNullElse(saved.access(), RelationAccess.INITIAL))
+                Objects.requireNonNullElse(saved.access(), RelationAccess.INITIAL),
+                saved.signature())
             .createRelation(names)
             .withComments(saved.comment(), saved.columns());
     if (view instanceof Relation.View materialized) {
       view =
           materialized
               .withSchema(view.name(), view.columns(), saved.indexes())
-              .withPredecessor(
-                  Predecessor.createInitial(catalog.getRelations(), ThreadLocalRandom.current()))
+              .withPredecessor(catalog.createInitialPredecessor())
               .withStateLimit(saved.stateLimitBytes())
               .withFreshness(saved.freshnessMillis())
               .withErrorPolicy(saved.skipsFailingRows());
@@ -518,15 +521,15 @@ final class RestoreExecutor {
     var ranges = new InputRanges(session.services, execution.cancellation);
     for (ViewEpoch status : cluster.getEpochs(viewIds, execution.cancellation).views()) {
       ViewEpoch view = ranges.resolveConflict(status, /* isAllowed= */ false);
+      String error = String.valueOf(view.lastError()).replace(Relation.REPLACEMENT_SUFFIX, "");
       if (view.errorState() == SqlState.INPUT_RANGES_DIFFER) {
-        sendWarning(
-            "view " + viewNames.get(view.viewId()) + " cannot be read: " + view.lastError());
+        sendWarning("view " + viewNames.get(view.viewId()) + " cannot be read: " + error);
       } else if (view.state() == ViewState.SUSPENDED) {
         sendWarning(
             "view "
                 + viewNames.get(view.viewId())
                 + " is suspended, and the views that read it wait for it: "
-                + view.lastError());
+                + error);
       }
     }
   }

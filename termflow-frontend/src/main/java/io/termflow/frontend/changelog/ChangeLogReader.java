@@ -76,7 +76,8 @@ public final class ChangeLogReader {
                   position.completeOffset(),
                   List.of(SCAN),
                   List.of(),
-                  /* targetRowCount= */ 1),
+                  /* targetRowCount= */ 1,
+                  /* readsState= */ false),
               cancellation);
       for (Batch batch : data.batches().getFirst()) {
         for (int row = 0; row < batch.rowCount(); row++) {

@@ -49,8 +49,9 @@ final class RecorderMemory implements PartMemory, AutoCloseable {
 
   /** An abandoned read can release its rows after {@link #finishPart}. */
   @Override
-  public synchronized void reserveBytes(long byteCount) {
+  public synchronized boolean tryReserveBytes(long byteCount) {
     part.reserveBytes(Math.max(byteCount, -part.getReservedBytes()));
+    return true;
   }
 
   synchronized void finishPart() {

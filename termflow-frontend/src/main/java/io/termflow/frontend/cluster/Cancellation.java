@@ -29,6 +29,7 @@ public final class Cancellation {
   private volatile boolean isRequested;
   private volatile @Nullable String terminationReason;
   private volatile @Nullable CompletableFuture<?> awaitedFuture;
+  private @Nullable CompletableFuture<?> precondition;
   private long timeoutMillis;
   private long startNanos;
   private long lastCheckNanos = System.nanoTime();
@@ -99,6 +100,9 @@ public final class Cancellation {
     if (timeoutMillis > 0 && getRemainingMillis() <= 0) {
       throw createCanceled("statement timeout");
     }
+    if (precondition != null && precondition.isCompletedExceptionally()) {
+      throw TermflowException.from(precondition.exceptionNow());
+    }
     yieldIfDue();
   }
 
@@ -119,9 +123,27 @@ public final class Cancellation {
     return CancellationScope.runComputation(this::throwIfCanceled, computation);
   }
 
+  /**
+   * Returns the result of {@code operation} once {@code newPrecondition} has succeeded. Its failure
+   * ends the operation like a cancellation. Each {@link #await} of the operation also waits for it,
+   * so the thread parks once for both.
+   */
+  public <T> T runWithPrecondition(CompletableFuture<?> newPrecondition, Supplier<T> operation) {
+    T result;
+    precondition = newPrecondition;
+    try {
+      result = operation.get();
+    } finally {
+      precondition = null;
+    }
+    await(newPrecondition);
+    return result;
+  }
+
   /** Blocks until {@code future} completes or the statement is canceled. */
   public <T> T await(CompletableFuture<T> future) {
-    return await(future, POLL_MILLIS);
+    return await(
+        precondition == null ? future : precondition.thenCompose(_ -> future), POLL_MILLIS);
   }
 
   /** Like {@link #await}, after a write to the client. {@code future} is left running. */

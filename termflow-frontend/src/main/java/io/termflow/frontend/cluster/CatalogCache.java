@@ -1,28 +1,22 @@
 package io.termflow.frontend.cluster;
 
-import static java.util.Objects.requireNonNull;
-
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
-import io.termflow.protocol.message.CatalogMessage.CatalogSnapshot;
-import io.termflow.protocol.message.CatalogMessage.GetCatalog;
-import io.termflow.protocol.model.AccessCatalog;
-import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.message.CatalogMessage.CatalogUpdate;
+import io.termflow.protocol.message.CatalogMessage.GetCatalogUpdate;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.stream.Stream;
 
 /** The newest catalog that this frontend has seen. Each statement checks that it is current. */
 public final class CatalogCache {
   private static final long REFRESH_TIMEOUT_MILLIS = 1000;
 
   private final ClusterGateway cluster;
-  private final AtomicReference<CatalogVersion> cached =
-      new AtomicReference<>(
-          new CatalogVersion(-1, List.of(), AccessCatalog.create(List.of()), List.of()));
   private final Lock downloadLock = new ReentrantLock();
+
+  /** Written under {@link #downloadLock}. */
+  private volatile CatalogReplica replica = CatalogReplica.EMPTY;
 
   public CatalogCache(ClusterGateway cluster) {
     this.cluster = cluster;
@@ -30,7 +24,7 @@ public final class CatalogCache {
 
   /** The result can be stale. */
   public CatalogVersion getCached() {
-    return requireNonNull(cached.get());
+    return replica.catalog();
   }
 
   /** Returns a catalog that includes every change acknowledged before this call. */
@@ -61,29 +55,16 @@ public final class CatalogCache {
       cancellation.acquireLock(downloadLock);
       try {
         if (getCached().getVersion() < version) {
-          CatalogSnapshot snapshot = cluster.callCoordinator(new GetCatalog(), cancellation);
-          cached.accumulateAndGet(
-              getCached().createSuccessor(snapshot),
-              (current, next) -> next.getVersion() > current.getVersion() ? next : current);
+          CatalogUpdate update =
+              cluster.callCoordinator(new GetCatalogUpdate(replica.cursor()), cancellation);
+          if (update.version() > getCached().getVersion()) {
+            replica = replica.applyUpdate(update);
+          }
         }
       } finally {
         downloadLock.unlock();
       }
     }
     return getCached();
-  }
-
-  /** Avoids the download of all plans after each view of a long script, if no change intervened. */
-  public void addCreatedRelation(long version, Relation relation) {
-    CatalogVersion current = getCached();
-    if (current.getVersion() == version - 1) {
-      cached.compareAndSet(
-          current,
-          new CatalogVersion(
-              version,
-              Stream.concat(current.getRelations().stream(), Stream.of(relation)).toList(),
-              current.getAccess(),
-              current.getChangeLogs()));
-    }
   }
 }

@@ -3,10 +3,11 @@ package io.termflow.frontend.cluster;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.frontend.privilege.Authority;
-import io.termflow.protocol.message.CatalogMessage.CatalogSnapshot;
 import io.termflow.protocol.model.AccessCatalog;
 import io.termflow.protocol.model.Acl;
 import io.termflow.protocol.model.ChangeLog;
+import io.termflow.protocol.model.FunctionSignature;
+import io.termflow.protocol.model.Predecessor;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.Schema;
 import io.termflow.protocol.model.SqlRole;
@@ -20,8 +21,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
-import java.util.stream.Stream;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The tables, views, roles and schemas at one version of the catalog. It is immutable. */
@@ -31,23 +32,24 @@ public final class CatalogVersion {
   /** Null unless this is a transaction block's variant of that catalog. */
   private final @Nullable CatalogVersion committed;
 
-  private final List<Relation> relations;
+  private final RelationIndex relations;
   private final List<ChangeLog> changeLogs;
-  private final Map<String, Relation> relationsByName = new HashMap<>();
-  private final Map<Long, Relation> relationsById = new HashMap<>();
 
+  private final Map<List<String>, List<Relation.PlainView>> functionsBySchemaAndName =
+      new HashMap<>();
   private final AccessCatalog access;
   private final Map<String, Authority> authorities = new ConcurrentHashMap<>();
   private final Set<Long> authorizedViewIds = ConcurrentHashMap.newKeySet();
+  private volatile @Nullable Map<Long, List<Relation.Table>> tablesByOriginId;
 
   public CatalogVersion(
       long version, List<Relation> relations, AccessCatalog access, List<ChangeLog> changeLogs) {
-    this(version, relations, access, changeLogs, null);
+    this(version, new RelationIndex.Listed(relations), access, changeLogs, null);
   }
 
-  private CatalogVersion(
+  CatalogVersion(
       long version,
-      List<Relation> relations,
+      RelationIndex relations,
       AccessCatalog access,
       List<ChangeLog> changeLogs,
       @Nullable CatalogVersion committed) {
@@ -56,30 +58,14 @@ public final class CatalogVersion {
     this.access = access;
     this.version = version;
     this.relations = relations;
-    for (Relation relation : relations) {
-      relationsByName.put(relation.name(), relation);
-      relationsById.put(relation.id(), relation);
+    for (Relation relation : relations.listFunctions()) {
+      if (relation.signature() instanceof FunctionSignature signature
+          && signature.findFunctionName(relation.getLocalName()) instanceof String name) {
+        functionsBySchemaAndName
+            .computeIfAbsent(List.of(relation.getSchemaName(), name), _ -> new ArrayList<>())
+            .add((Relation.PlainView) relation);
+      }
     }
-  }
-
-  /**
-   * Shares the plans of materialized views with this version, which a prepared statement can
-   * retain. The plan of a view id never changes.
-   */
-  CatalogVersion createSuccessor(CatalogSnapshot snapshot) {
-    List<Relation> shared = new ArrayList<>(snapshot.relations().size());
-    for (Relation relation : snapshot.relations()) {
-      shared.add(
-          relation instanceof Relation.View view
-                  && relationsById.get(view.id()) instanceof Relation.View previous
-              ? view.withPlan(previous.plan())
-              : relation);
-    }
-    return new CatalogVersion(
-        snapshot.version(),
-        List.copyOf(shared),
-        AccessCatalog.create(snapshot.accessEntries()),
-        snapshot.changeLogs());
   }
 
   /** Returns this version as one transaction block sees it. */
@@ -90,7 +76,11 @@ public final class CatalogVersion {
   public CatalogVersion createProvisional(
       List<Relation> visibleRelations, AccessCatalog visibleAccess, List<ChangeLog> visibleLogs) {
     return new CatalogVersion(
-        version, visibleRelations, visibleAccess, visibleLogs, getCommitted());
+        version,
+        new RelationIndex.Listed(visibleRelations),
+        visibleAccess,
+        visibleLogs,
+        getCommitted());
   }
 
   /** Returns this version without the changes of a transaction block. */
@@ -109,7 +99,17 @@ public final class CatalogVersion {
   }
 
   public List<Relation> getRelations() {
-    return relations;
+    return relations.getRelations();
+  }
+
+  /** Returns the predecessor that gives a new view its epoch numbers. */
+  public Predecessor createInitialPredecessor() {
+    return Predecessor.createInitial(relations.listEpochRanges(), ThreadLocalRandom.current());
+  }
+
+  /** Returns {@link #getRelations} without the SQL functions. */
+  public List<Relation> listTablesAndViews() {
+    return getRelations().stream().filter(relation -> !relation.isFunction()).toList();
   }
 
   public AccessCatalog getAccess() {
@@ -137,7 +137,7 @@ public final class CatalogVersion {
 
   /** Returns the view whose changes {@code log} stores. */
   public Relation.View getViewOf(ChangeLog log) {
-    for (Relation relation : relations) {
+    for (Relation relation : getRelations()) {
       if (relation instanceof Relation.View view && view.getFirstViewId() == log.firstViewId()) {
         return view;
       }
@@ -169,16 +169,46 @@ public final class CatalogVersion {
   }
 
   public @Nullable Relation findRelation(String schema, String localName) {
-    Relation relation = relationsByName.get(Schema.qualifyName(schema, localName));
-    return relation != null && relation.getSchemaName().equals(schema) ? relation : null;
+    Relation relation = relations.findByName(Schema.qualifyName(schema, localName));
+    return relation != null && !relation.isFunction() && relation.getSchemaName().equals(schema)
+        ? relation
+        : null;
+  }
+
+  private @Nullable Relation findRelation(List<String> schemas, String localName) {
+    for (String schema : schemas) {
+      if (findRelation(schema, localName) instanceof Relation relation) {
+        return relation;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the overloads of the SQL function {@code name}. */
+  public List<Relation.PlainView> listFunctions(String schema, String name) {
+    return functionsBySchemaAndName.getOrDefault(List.of(schema, name), List.of());
+  }
+
+  /** Returns the tables that TRUNCATE has created, and that have this origin. */
+  public List<Relation.Table> listTablesWithOrigin(long originId) {
+    Map<Long, List<Relation.Table>> tables = tablesByOriginId;
+    if (tables == null) {
+      tables =
+          getRelations().stream()
+              .filter(relation -> relation instanceof Relation.Table table && table.originId() != 0)
+              .map(Relation.Table.class::cast)
+              .collect(Collectors.groupingBy(Relation.Table::originId));
+      tablesByOriginId = tables;
+    }
+    return tables.getOrDefault(originId, List.of());
   }
 
   public @Nullable Relation findRelation(String name) {
-    return relationsByName.get(name);
+    return relations.findByName(name);
   }
 
   public @Nullable Relation findRelation(long relationId) {
-    return relationsById.get(relationId);
+    return relations.findById(relationId);
   }
 
   /**
@@ -188,10 +218,10 @@ public final class CatalogVersion {
   public List<Relation> listWithOrphanedReplacements(List<Relation> dropped) {
     Map<Long, Relation> droppedById = new LinkedHashMap<>();
     dropped.forEach(relation -> droppedById.put(relation.id(), relation));
-    for (Relation relation : relations) {
+    for (Relation relation : getRelations()) {
       if (relation.isReplacement()
           && relation.listDependencyIds().stream().anyMatch(droppedById::containsKey)) {
-        Relation replaced = relation.findReplaced(relations);
+        Relation replaced = relation.findReplaced(getRelations());
         if (replaced == null || droppedById.containsKey(replaced.id())) {
           droppedById.putIfAbsent(relation.id(), relation);
         }
@@ -205,7 +235,7 @@ public final class CatalogVersion {
   }
 
   public Relation.@Nullable View findViewOrSuccessor(Relation.View view) {
-    for (Relation relation : relations) {
+    for (Relation relation : getRelations()) {
       if (relation instanceof Relation.View other
           && other.getFirstViewId() == view.getFirstViewId()) {
         return other;
@@ -224,7 +254,7 @@ public final class CatalogVersion {
     Set<Long> ids = new HashSet<>(view.listDependencyIds());
     List<Relation> upstream = new ArrayList<>();
     // Each view is listed after its inputs.
-    for (Relation relation : relations.reversed()) {
+    for (Relation relation : getRelations().reversed()) {
       if (ids.contains(relation.id())) {
         upstream.add(relation);
         ids.addAll(relation.listDependencyIds());
@@ -234,7 +264,7 @@ public final class CatalogVersion {
   }
 
   public Relation getRelation(long relationId) {
-    Relation relation = relationsById.get(relationId);
+    Relation relation = relations.findById(relationId);
     if (relation == null) {
       throw new TermflowException(
           SqlState.UNDEFINED_TABLE, "relation with id " + relationId + " does not exist");
@@ -248,18 +278,15 @@ public final class CatalogVersion {
    */
   public Relation.View getView(String name, List<String> searchPath) {
     QualifiedName parsed = QualifiedName.parseName(name);
-    Relation relation =
-        Stream.of(
-                searchPath.stream().map(schema -> findRelation(schema, name)),
-                Stream.ofNullable(parsed.getQualifier() == null ? null : relationsByName.get(name)),
-                (parsed.getQualifier() == null
-                        ? searchPath.stream()
-                        : Stream.of(parsed.getQualifier()))
-                    .map(schema -> findRelation(schema, parsed.getName())))
-            .flatMap(Function.identity())
-            .filter(Objects::nonNull)
-            .findFirst()
-            .orElse(null);
+    String qualifier = parsed.getQualifier();
+    Relation relation = findRelation(searchPath, name);
+    if (relation == null && qualifier != null) {
+      relation = relations.findByName(name);
+    }
+    if (relation == null) {
+      relation =
+          findRelation(qualifier == null ? searchPath : List.of(qualifier), parsed.getName());
+    }
     if (relation instanceof Relation.View view) {
       return view;
     }

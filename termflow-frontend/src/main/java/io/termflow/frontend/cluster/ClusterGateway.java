@@ -20,6 +20,7 @@ import io.termflow.protocol.message.CatalogMessage.CatalogChange;
 import io.termflow.protocol.message.CatalogMessage.CatalogChanged;
 import io.termflow.protocol.message.CatalogMessage.ChangeCatalog;
 import io.termflow.protocol.message.CatalogMessage.Epochs;
+import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
 import io.termflow.protocol.message.LogMessage.IndexRead;
 import io.termflow.protocol.message.LogMessage.IndexResults;
 import io.termflow.protocol.message.LogMessage.LogPositions;
@@ -203,7 +204,17 @@ public final class ClusterGateway {
   }
 
   public Epochs getEpochs(List<Long> viewIds, Cancellation cancellation) {
-    return call(readLoop, () -> epochClient.getEpochs(viewIds), cancellation);
+    return cancellation.await(requestEpochs(viewIds));
+  }
+
+  /** Does not block. The result completes on an event loop. */
+  public CompletableFuture<Epochs> requestEpochs(List<Long> viewIds) {
+    return epochClient.submitFromAnyThread(viewIds);
+  }
+
+  /** See {@link EpochClient#findRecentEpoch}. */
+  public @Nullable ViewEpoch findRecentEpoch(long viewId) {
+    return epochClient.findRecentEpoch(viewId);
   }
 
   public List<Batch> readView(

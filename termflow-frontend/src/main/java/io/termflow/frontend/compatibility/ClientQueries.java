@@ -96,9 +96,6 @@ public final class ClientQueries {
               "(SELECT nspname AS \"TABLE_SCHEM\", .* FROM pg_catalog.pg_namespace WHERE) nspname <> 'pg_toast' .*'pg_toast_temp_'\\)\\)(.*)",
               "$1 true$2"),
           createRule(
-              "SELECT typinput.{0,30}'pg_catalog.array_in'::regproc as is_array, typtype, typname, pg_type.oid FROM pg_catalog.pg_type (WHERE .* )?ORDER BY pg_catalog.pg_type_is_visible.*",
-              "SELECT typelem <> 0 AS is_array, typtype, typname, oid FROM pg_type $1"),
-          createRule(
               "select string_agg\\(word, ','\\) from pg_catalog.pg_get_keywords\\(\\) where word <> ALL .*",
               "SELECT 'conflict,copy,explain,flush,ilike,limit,materialized,offset,reset,show'"),
           createRule(

@@ -8,6 +8,7 @@ import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.model.AccessEntry;
 import io.termflow.protocol.model.ChangeLog;
+import io.termflow.protocol.model.FunctionSignature;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.Relation.ColumnDefinition;
 import io.termflow.protocol.model.Schema;
@@ -122,9 +123,15 @@ public final class DeferredDrops {
   }
 
   private Relation retainRelation(Relation old, CatalogVersion committed, Set<String> names) {
+    // The name of a function ends with its parameter types.
+    String suffix =
+        old.signature() instanceof FunctionSignature signature ? signature.formatName("") : "";
+    String baseName =
+        old.getLocalName().substring(0, old.getLocalName().length() - suffix.length());
     String localName =
         createName(
-            old.getLocalName(), name -> names.add(Schema.qualifyName(old.getSchemaName(), name)));
+                baseName, name -> names.add(Schema.qualifyName(old.getSchemaName(), name + suffix)))
+            + suffix;
     Relation retained = old.withName(Schema.qualifyName(old.getSchemaName(), localName));
     for (long inputId : old.listDependencyIds()) {
       var bindings = retained.listBindingsWith(committed.getRelation(inputId));

@@ -8,7 +8,6 @@ import io.termflow.frontend.service.Services;
 import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.message.CatalogMessage.CatalogChanged;
 import io.termflow.protocol.model.InputBinding;
-import io.termflow.protocol.model.Predecessor;
 import io.termflow.protocol.model.Relation;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -137,7 +136,6 @@ final class HiddenRelations {
       }
       Relation relation = template.mapIds(id -> id == staged.id() ? created.relationId() : id);
       relations.put(staged.id(), relation);
-      services.catalogCache().addCreatedRelation(created.version(), relation);
       services.catalogCache().getAtLeast(created.version(), new Cancellation());
       return;
     }
@@ -153,9 +151,7 @@ final class HiddenRelations {
               .withPredecessor(
                   isReplacement
                       ? null
-                      : Predecessor.createInitial(
-                          services.catalogCache().getCached().getRelations(),
-                          ThreadLocalRandom.current()));
+                      : services.catalogCache().getCached().createInitialPredecessor());
     };
   }
 

@@ -23,7 +23,8 @@ import java.util.stream.Collectors;
  * transaction's writes, which a role could otherwise read although their revocation precedes them.
  */
 final class Revocations {
-  private static final int READ_MASK = Privilege.createMask(Privilege.SELECT, Privilege.USAGE);
+  private static final int READ_MASK =
+      Privilege.createMask(Privilege.SELECT, Privilege.USAGE, Privilege.EXECUTE);
 
   private Revocations() {}
 
@@ -52,7 +53,7 @@ final class Revocations {
       Acl acl =
           later == null
               ? old.acl()
-              : restrictAcl(old.acl(), later.getAccess().acl(), ObjectKind.TABLE, staged);
+              : restrictAcl(old.acl(), later.getAccess().acl(), relation.getObjectKind(), staged);
       if (!acl.equals(old.acl())) {
         relations.add(new RelationAccessChange(relation.id(), old, old.withAcl(acl)));
       }

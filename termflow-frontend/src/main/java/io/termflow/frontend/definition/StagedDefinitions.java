@@ -336,6 +336,26 @@ public final class StagedDefinitions implements TableResolver {
     return changes.stream().anyMatch(change -> change.affectedIds().contains(table.id()));
   }
 
+  /** Returns the staged successor of each committed table that TRUNCATE has replaced. */
+  public Map<Relation.Table, Relation.Table> listTruncatedTables() {
+    CatalogVersion catalog = rebaseChanges(services.catalogCache().getCached());
+    Map<Relation.Table, Relation.Table> successors = new HashMap<>();
+    for (StagedChange staged : changes) {
+      if (staged.change() instanceof CatalogMessage.ReplaceViews
+          && staged.boundRelations().getFirst() instanceof Relation.Table truncated
+          && !ProvisionalIds.isProvisional(truncated)) {
+        catalog.listTablesWithOrigin(truncated.getOriginId()).stream()
+            .filter(ProvisionalIds::isProvisional)
+            .forEach(
+                successor ->
+                    successors.put(
+                        (Relation.Table) catalog.getCommitted().getRelation(truncated.id()),
+                        successor));
+      }
+    }
+    return successors;
+  }
+
   /** Returns the first committed table among {@code relations} whose new name is only staged. */
   public Relation.@Nullable Table findRenamedTable(List<Relation> relations) {
     for (Relation relation : relations) {

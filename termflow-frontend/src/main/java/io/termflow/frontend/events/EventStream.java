@@ -65,8 +65,17 @@ final class EventStream implements ChangeStream {
     return EventStream.class;
   }
 
+  /**
+   * The headers wait for the first output. An epoch on which the query fails would otherwise get
+   * the status 200 after each reconnection, and a browser would retry it forever.
+   */
   @Override
-  public void beginStream() {
+  public void beginStream() {}
+
+  private void sendHeadersOnce() {
+    if (hasBegun) {
+      return;
+    }
     hasBegun = true;
     exchange.getResponseHeaders().set("Content-Type", "text/event-stream");
     // Tells nginx not to buffer the response.
@@ -106,6 +115,7 @@ final class EventStream implements ChangeStream {
 
   private void beginEvent() {
     if (!isInEvent) {
+      sendHeadersOnce();
       isInEvent = true;
       runWrite(() -> exchange.getResponseBody().write(EVENT_START));
     }
@@ -125,6 +135,7 @@ final class EventStream implements ChangeStream {
 
   @Override
   public void flush() {
+    sendHeadersOnce();
     runWrite(() -> exchange.getResponseBody().flush());
   }
 
@@ -156,9 +167,6 @@ final class EventStream implements ChangeStream {
         runWrite(() -> exchange.getResponseBody().write(body.toByteArray()));
       }
     } else if (!isInEvent) {
-      if (!hasBegun) {
-        beginStream();
-      }
       sendText(
           "event: failure\ndata: "
               + new String(body.toByteArray(), StandardCharsets.UTF_8)
@@ -167,6 +175,7 @@ final class EventStream implements ChangeStream {
   }
 
   private void sendText(String text) {
+    sendHeadersOnce();
     runWrite(() -> exchange.getResponseBody().write(Utf8.encode(text)));
   }
 

@@ -149,7 +149,8 @@ public final class SubscribeHandler implements HttpHandler {
   private void serveRequest(HttpExchange exchange, EventStream stream, WriteTimeouts.Watch watch) {
     if (!isServingSql.getAsBoolean()) {
       throw new TermflowException(
-          SqlState.CANNOT_CONNECT_NOW, "the frontend has not registered with a coordinator");
+          SqlState.CANNOT_CONNECT_NOW,
+          "the frontend has not registered with a coordinator, or is shutting down");
     }
     Cancellation cancellation = new Cancellation();
     SqlRole role = admitRole(exchange, cancellation);
@@ -259,8 +260,8 @@ public final class SubscribeHandler implements HttpHandler {
 
     List<StatementCache.ParsedStatement> statements =
         services.statementCache().parseStatements(sql);
-    if (statements.getFirst().node instanceof StatementNode.Unsupported(String message)) {
-      throw new TermflowException(SqlState.FEATURE_NOT_SUPPORTED, message);
+    if (statements.getFirst().node instanceof StatementNode.Unsupported unsupported) {
+      throw unsupported.createError();
     }
     if (statements.size() != 1
         || !(statements.getFirst().node instanceof StatementNode.Query(QueryNode query))) {

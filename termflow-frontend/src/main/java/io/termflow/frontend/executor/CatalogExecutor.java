@@ -40,12 +40,12 @@ import io.termflow.protocol.message.CatalogMessage.Epochs;
 import io.termflow.protocol.message.CatalogMessage.HoldChannels;
 import io.termflow.protocol.message.CatalogMessage.MoveState;
 import io.termflow.protocol.message.CatalogMessage.ReplacePlainView;
+import io.termflow.protocol.message.CatalogMessage.SetInputSettings;
 import io.termflow.protocol.message.CatalogMessage.SetParallelism;
 import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
 import io.termflow.protocol.model.InputBinding;
 import io.termflow.protocol.model.KafkaSource;
 import io.termflow.protocol.model.PartitionRange;
-import io.termflow.protocol.model.Predecessor;
 import io.termflow.protocol.model.Relation;
 import io.termflow.sql.ast.QualifiedName;
 import io.termflow.sql.binder.BoundStatement;
@@ -54,7 +54,6 @@ import io.termflow.sql.planner.QueryPlan;
 import io.termflow.sql.planner.ViewReadPlan;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -179,6 +178,76 @@ final class CatalogExecutor {
     return Result.fromTag("CREATE TABLE");
   }
 
+  Result createTableAs(BoundStatement.CreateTableAs create) {
+    String command = "CREATE TABLE AS";
+    session.checkWritable(command);
+    Relation.Table table = create.create().table();
+    boolean isIfNotExists = create.create().isIfNotExists();
+    if (create.hasData() && isIfNotExists) {
+      // A retry would skip the write that has the id, and so apply the later ones again.
+      checkNoWriteId("CREATE TABLE IF NOT EXISTS ... AS with termflow.write_id");
+    }
+    execution.forceStaging();
+    if (!create.hasData()) {
+      createRelation(table, 0, isIfNotExists);
+      return Result.fromTag(command);
+    }
+    // It consumes the write id also if the table cannot be created.
+    WriteExecutor writer = new WriteExecutor(execution);
+    CatalogChanged created = createRelation(table, 0, isIfNotExists);
+    return created == null
+        ? Result.fromTag(command)
+        : writer.executeTableQuery(table.withId(created.relationId()), create.query());
+  }
+
+  private void checkNoWriteId(String construct) {
+    if (session.getPendingWriteId().takeId() != null || transaction.isCoveredByWriteId()) {
+      throw TermflowException.createUnsupported(construct);
+    }
+  }
+
+  /** A stream cannot retract rows, so an empty table replaces it, and copies replace its views. */
+  Result truncateStream(Relation.Table table) {
+    String command = "TRUNCATE TABLE";
+    session.checkWritable(command);
+    // A retry would remove the rows that other sessions have written since.
+    checkNoWriteId(
+        "TRUNCATE with termflow.write_id of table \""
+            + table.name()
+            + "\", which has no primary key,");
+    execution.forceStaging();
+    createReplacement(command, /* allowsRemovedRows= */ false)
+        .replaceDefinition(
+            table,
+            new Relation.Table(
+                    0,
+                    table.name(),
+                    table.columns(),
+                    List.of(),
+                    table.getWritablePartitionCount(),
+                    table.retentionMillis())
+                .withAccess(table.access())
+                .withOriginId(
+                    ProvisionalIds.isProvisional(table) ? table.originId() : table.getOriginId()));
+    return Result.fromTag(command);
+  }
+
+  Result setInputSettings(BoundStatement.SetInputSettings alter) {
+    session.checkWritable("ALTER TABLE");
+    if (alter.endpoint() instanceof KafkaSource.Endpoint endpoint) {
+      KafkaService.checkSameTopic(
+          new GatewayContext(cluster, execution.cancellation), alter.table(), endpoint);
+    }
+    return applyChange(
+        "ALTER TABLE",
+        new SetInputSettings(
+            alter.table().id(),
+            alter.settings(),
+            alter.removedNames(),
+            alter.endpoint(),
+            alter.readerCount()));
+  }
+
   Result createView(BoundStatement.CreateView create) {
     session.checkWritable(CREATE_VIEW);
     for (Relation input : create.query().relations()) {
@@ -203,10 +272,7 @@ final class CatalogExecutor {
       return Result.fromTag(CREATE_VIEW);
     }
     List<String> unboundedStates = Planner.findUnboundedState(plan, this::getRelation);
-    view =
-        view.withPredecessor(
-            Predecessor.createInitial(
-                execution.plan.catalog().getRelations(), ThreadLocalRandom.current()));
+    view = view.withPredecessor(execution.plan.catalog().createInitialPredecessor());
     CatalogChanged created = createRelation(view, create.parallelism(), create.isIfNotExists());
     if (created != null) {
       retainChanges(create);
@@ -224,7 +290,6 @@ final class CatalogExecutor {
         PendingRowCheck.checkView(session, create.name());
       } else {
         Relation.View createdView = view.withId(created.relationId());
-        session.services.catalogCache().addCreatedRelation(created.version(), createdView);
         awaitNewView(createdView, created.version(), create.allowsRemovedRows());
       }
     } else if (!awaitExistingRelation(create.name())) {
@@ -314,32 +379,37 @@ final class CatalogExecutor {
     }
   }
 
-  private void replaceView(
-      BoundStatement.CreateView create, Relation.View replaced, Relation.View view) {
+  private ViewReplacement createReplacement(String command, boolean allowsRemovedRows) {
     ViewReplacement replacement =
         new ViewReplacement(
             session.services,
             execution.plan.catalog(),
             execution.cancellation,
             session.client::sendNotice,
-            create.allowsRemovedRows());
+            allowsRemovedRows);
     replacement.setErrorFilter(session::filterError);
     if (execution.isStaged()) {
       replacement.stageChanges(
           (change, bound) -> {
-            long relationId = changeCatalog(CREATE_VIEW, change, bound).relationId();
-            if (create.allowsRemovedRows() && change instanceof CatalogMessage.CreateRelation) {
+            long relationId = changeCatalog(command, change, bound).relationId();
+            if (allowsRemovedRows && change instanceof CatalogMessage.CreateRelation) {
               transaction.getDefinitions().allowRemovedRows(relationId);
             }
             return relationId;
           });
     }
+    return replacement;
+  }
+
+  private void replaceView(
+      BoundStatement.CreateView create, Relation.View replaced, Relation.View view) {
     List<PartitionRange> ranges =
-        replacement.replaceView(
-            replaced,
-            view,
-            create.parallelism(),
-            /* keepsErrorPolicy= */ create.skipsFailingRows() == null);
+        createReplacement(CREATE_VIEW, create.allowsRemovedRows())
+            .replaceView(
+                replaced,
+                view,
+                create.parallelism(),
+                /* keepsErrorPolicy= */ create.skipsFailingRows() == null);
     if (execution.isStaged()) {
       PendingRowCheck.checkView(session, create.name());
     } else if (!create.allowsRemovedRows()) {
@@ -422,11 +492,44 @@ final class CatalogExecutor {
 
   Result createPlainView(BoundStatement.CreatePlainView create) {
     checkReadsNoReplacement(create.view().inputIds());
+    String command = create.view().isFunction() ? "CREATE FUNCTION" : "CREATE VIEW";
+    if (create.replaced() instanceof Relation.PlainView replaced
+        && !create.view().inputIds().contains(replaced.id())
+        && hasDependent(replaced)) {
+      session.checkWritable(command);
+      if (!UnchangedDefinition.isUnchanged(execution.plan.catalog(), replaced, create.view())) {
+        createReplacement(command, /* allowsRemovedRows= */ false)
+            .replaceDefinition(replaced, create.view());
+        checkPendingRows(replaced);
+      }
+      return Result.fromTag(command);
+    }
     return applyChange(
-        "CREATE VIEW",
+        command,
         create.replaced() == null
             ? new CreateRelation(create.view(), 0)
             : new ReplacePlainView(create.replaced().id(), create.view()));
+  }
+
+  private boolean hasDependent(Relation input) {
+    return execution.plan.catalog().getRelations().stream()
+        .anyMatch(relation -> relation.listDependencyIds().contains(input.id()));
+  }
+
+  /**
+   * Checks the copies of the materialized views that call {@code function} on the transaction's
+   * writes.
+   */
+  private void checkPendingRows(Relation function) {
+    if (execution.isStaged()) {
+      for (Relation relation : execution.plan.catalog().getRelations()) {
+        if (relation instanceof Relation.View
+            && !relation.isReplacement()
+            && relation.listDependencyIds().contains(function.id())) {
+          PendingRowCheck.checkView(session, relation.name());
+        }
+      }
+    }
   }
 
   Result dropRelations(BoundStatement.DropRelations drop) {

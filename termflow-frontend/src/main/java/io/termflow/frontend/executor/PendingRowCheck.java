@@ -54,10 +54,7 @@ final class PendingRowCheck {
 
   /** Returns false if the frontend cannot run the query, for example within its memory limit. */
   private static boolean tryEvaluate(Session session, Relation view) {
-    String name =
-        Identifiers.quoteIfNeeded(view.getSchemaName())
-            + "."
-            + Identifiers.quoteIfNeeded(view.getLocalName());
+    String name = Identifiers.quoteQualifiedName(view.getSchemaName(), view.getLocalName());
     try (MemoryPool.Reservation memory = session.createReservation()) {
       BatchSource rows =
           new QueryExecutor(session.bindQuery("TABLE " + name, memory)).computeRows();

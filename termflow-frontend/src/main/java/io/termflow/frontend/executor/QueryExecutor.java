@@ -161,10 +161,8 @@ final class QueryExecutor {
 
   private ResultRows computeResult() {
     if (block != null) {
-      Stream.concat(execution.plan.namedRelations().stream(), execution.views.views().stream())
-          .filter(
-              relation -> !(relation instanceof Relation.View view && definitions.isHidden(view)))
-          .forEach(relation -> block.pinName(relation, execution.plan.catalog()));
+      pinNames(block, execution.plan.namedRelations());
+      pinNames(block, execution.views.views());
     }
     execution.views.views().forEach(execution::checkPlanDefects);
     session.getTransaction().prepareRead(query.relations());
@@ -174,8 +172,8 @@ final class QueryExecutor {
     if (session.isInBlock()) {
       execution.awaitRebuilds();
     }
-    List<Relation.View> unpinnedViews =
-        execution.views.views().stream().filter(view -> execution.findPin(view) == null).toList();
+    List<Relation.View> unpinnedViews = new ArrayList<>(execution.views.views());
+    unpinnedViews.removeIf(view -> execution.findPin(view) != null);
     sendViewWarnings();
     long deadlineMillis = cluster.getMonotonicMillis() + STATEMENT_RETRY_MILLIS;
     while (true) {
@@ -201,6 +199,14 @@ final class QueryExecutor {
         if (execution.awaitRebuilds()) {
           deadlineMillis = cluster.getMonotonicMillis() + STATEMENT_RETRY_MILLIS;
         }
+      }
+    }
+  }
+
+  private void pinNames(TransactionBlock openBlock, List<? extends Relation> relations) {
+    for (Relation relation : relations) {
+      if (!(relation instanceof Relation.View view && definitions.isHidden(view))) {
+        openBlock.pinName(relation, execution.plan.catalog());
       }
     }
   }

@@ -12,6 +12,7 @@ import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.message.CatalogMessage.ResetView;
 import io.termflow.protocol.message.CatalogMessage.SetPartitionCount;
 import io.termflow.protocol.message.CatalogMessage.SetRetention;
+import io.termflow.protocol.model.Relation;
 import io.termflow.sql.ast.UtilityStatement;
 import io.termflow.sql.binder.BoundStatement;
 import java.util.List;
@@ -53,6 +54,12 @@ public final class StatementDispatcher implements StatementExecutor {
       case BoundStatement.Delete delete -> new WriteExecutor(execution).executeDelete(delete);
       case BoundStatement.CopyFrom copy -> new WriteExecutor(execution).executeCopyFrom(copy);
       case BoundStatement.CreateTable create -> new CatalogExecutor(execution).createTable(create);
+      case BoundStatement.CreateTableAs create ->
+          new CatalogExecutor(execution).createTableAs(create);
+      case BoundStatement.Truncate(Relation.Table table) ->
+          table.primaryKey().isEmpty()
+              ? new CatalogExecutor(execution).truncateStream(table)
+              : new WriteExecutor(execution).executeTruncate(table);
       case BoundStatement.CreateView create -> new CatalogExecutor(execution).createView(create);
       case BoundStatement.CreatePlainView create ->
           new CatalogExecutor(execution).createPlainView(create);
@@ -69,11 +76,7 @@ public final class StatementDispatcher implements StatementExecutor {
               .applyChange(
                   "ALTER TABLE", new SetPartitionCount(alter.table().id(), alter.partitionCount()));
       case BoundStatement.SetInputSettings alter ->
-          new CatalogExecutor(execution)
-              .applyChange(
-                  "ALTER TABLE",
-                  new CatalogMessage.SetInputSettings(
-                      alter.table().id(), alter.settings(), alter.removedNames()));
+          new CatalogExecutor(execution).setInputSettings(alter);
       case BoundStatement.CreateSink create -> new SinkExecutor(execution).createSink(create);
       case BoundStatement.CreateSource create -> new SourceExecutor(execution).createSource(create);
       case BoundStatement.CreateSourceTable create ->

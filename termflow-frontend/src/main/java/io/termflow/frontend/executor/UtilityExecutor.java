@@ -60,6 +60,8 @@ final class UtilityExecutor {
         yield Result.fromTag("ROLLBACK");
       }
       case UtilityStatement.NoOperation(String tag) -> Result.fromTag(tag);
+      case UtilityStatement.FetchCursor fetch -> session.getCursors().fetchRows(fetch);
+      case UtilityStatement.CloseCursor close -> closeCursor(close.name());
       case UtilityStatement.Flush _ -> flushViews();
       case UtilityStatement.ChangeAccess change ->
           new AccessExecutor(session, change).executeStatement();
@@ -154,6 +156,7 @@ final class UtilityExecutor {
       isCommitted = isCommit;
     } finally {
       settings.finishTransaction(isCommitted);
+      session.getCursors().finishTransaction(isCommitted);
       if (isInBlock || isCommit) {
         session.getPendingWriteId().finishTransaction(isCommitted);
       }
@@ -171,11 +174,21 @@ final class UtilityExecutor {
     return Result.fromTag("DEALLOCATE");
   }
 
+  private Result closeCursor(@Nullable String name) {
+    if (name == null) {
+      session.getCursors().closeAll();
+      return Result.fromTag("CLOSE CURSOR ALL");
+    }
+    session.getCursors().closeCursor(name);
+    return Result.fromTag("CLOSE CURSOR");
+  }
+
   private Result discardState(String target) {
     if (!target.equals("ALL")) {
       return Result.fromTag("DISCARD " + target);
     }
     session.checkOutsideTransaction("DISCARD ALL");
+    session.getCursors().closeAll();
     session.getPreparedStatements().removeAll();
     setRole("session_authorization", null, false);
     return resetAll("DISCARD ALL");

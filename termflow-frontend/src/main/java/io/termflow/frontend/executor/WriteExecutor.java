@@ -42,6 +42,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs INSERT, UPDATE, DELETE and COPY FROM. Each sends one mutation, after all rows are valid. */
@@ -76,6 +77,18 @@ final class WriteExecutor {
   }
 
   Result executeInsert(BoundStatement.Insert insert) {
+    return insertRows("INSERT 0", insert);
+  }
+
+  /** Fills {@code table}, which the statement has staged, with the rows of its query. */
+  Result executeTableQuery(Relation.Table table, BoundStatement.Query query) {
+    return insertRows(
+        Result.SELECT_TAG,
+        new BoundStatement.Insert(
+            table, new BoundStatement.QueryRows(query, List.of()), null, List.of()));
+  }
+
+  private Result insertRows(String tag, BoundStatement.Insert insert) {
     Relation.Table table = insert.table();
     ConflictAction conflict = insert.onConflict();
     session.checkWritable("INSERT");
@@ -122,7 +135,7 @@ final class WriteExecutor {
       returning.evaluateRows(
           rows.stream().map(batch -> batch.selectColumns(returning.getReadColumns())).toList());
     }
-    return appendRows("INSERT 0", table, returning);
+    return appendRows(tag, table, returning);
   }
 
   /** Returns the relations that the statement's query reads, also through materialized views. */
@@ -187,6 +200,23 @@ final class WriteExecutor {
         "DELETE",
         delete.table(),
         new DeleteRows(substituteFilter(delete.filter()), timeZone));
+  }
+
+  /** Deletes all rows of a table with a primary key. */
+  Result executeTruncate(Relation.Table table) {
+    String tag = "TRUNCATE TABLE";
+    session.checkWritable(tag);
+    Supplier<String> deferredTag =
+        executeMutation("TRUNCATE", tag, table, new DeleteRows(null, timeZone)).deferredTag();
+    // The tag has no row count, but a deferred one still reports the statement's error.
+    return deferredTag == null
+        ? Result.fromTag(tag)
+        : Result.fromTag(tag)
+            .withDeferredTag(
+                () -> {
+                  var _ = deferredTag.get();
+                  return tag;
+                });
   }
 
   Result executeCopyFrom(BoundStatement.CopyFrom copy) {
@@ -342,8 +372,7 @@ final class WriteExecutor {
   }
 
   private boolean hasQueryInput() {
-    return execution.plan.binding().statement() instanceof BoundStatement.Insert insert
-        && insert.source() instanceof BoundStatement.QueryRows;
+    return execution.plan.query() != null;
   }
 
   /**

@@ -7,13 +7,17 @@ import io.termflow.protocol.message.SourceMessage;
 import io.termflow.protocol.message.StatusMessage.ClusterProgress;
 import io.termflow.protocol.model.Address;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntFunction;
 
 /** The requests behind the dashboard and the metrics. Each blocks for a few seconds at most. */
 interface ClusterProbe {
-  /** {@code planLines} are those of EXPLAIN, with inputs indented below their operator. */
-  record ViewDefinition(String query, List<String> planLines) {}
+  /**
+   * @param sqlName the qualified name, quoted for a statement
+   * @param planLines those of EXPLAIN, with inputs indented below their operator
+   */
+  record ViewDefinition(String sqlName, String query, List<String> planLines) {}
 
   /** {@code endOffset} is the sum over the table's partitions. */
   record TableEnd(long tableId, String name, long endOffset) {}
@@ -31,6 +35,9 @@ interface ClusterProbe {
   List<SourceMessage.SourceStatus> getSources();
 
   ViewDefinition getViewDefinition(long catalogVersion, long viewId);
+
+  /** Returns, by the id of a materialized view, the names of the relations that it reads. */
+  Map<Long, List<String>> getInputNames(long catalogVersion);
 
   List<TableEnd> getTableEnds(long catalogVersion);
 

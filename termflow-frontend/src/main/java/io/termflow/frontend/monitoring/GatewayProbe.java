@@ -1,5 +1,6 @@
 package io.termflow.frontend.monitoring;
 
+import io.termflow.dataflow.function.Identifiers;
 import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.cluster.CatalogCache;
 import io.termflow.frontend.cluster.CatalogVersion;
@@ -15,7 +16,6 @@ import io.termflow.protocol.message.StatusMessage.ClusterProgress;
 import io.termflow.protocol.message.StatusMessage.GetClusterProgress;
 import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.Relation;
-import io.termflow.sql.binder.ViewDefinition;
 import io.termflow.sql.planner.Planner;
 import java.util.HashMap;
 import java.util.List;
@@ -77,7 +77,28 @@ record GatewayProbe(
   public ViewDefinition getViewDefinition(long catalogVersion, long viewId) {
     CatalogVersion catalog = catalogCache.getAtLeast(catalogVersion, createTimeout());
     Relation.View view = (Relation.View) catalog.getRelation(viewId);
-    return new ViewDefinition(view.query(), Planner.explainPlan(view.plan(), catalog::getRelation));
+    return new ViewDefinition(
+        Identifiers.quoteQualifiedName(view.getSchemaName(), view.getLocalName()),
+        view.query(),
+        Planner.explainPlan(view.plan(), catalog::getRelation));
+  }
+
+  @Override
+  public Map<Long, List<String>> getInputNames(long catalogVersion) {
+    CatalogVersion catalog = catalogCache.getAtLeast(catalogVersion, createTimeout());
+    Map<Long, List<String>> inputNames = new HashMap<>();
+    for (Relation relation : catalog.getRelations()) {
+      if (relation instanceof Relation.View) {
+        inputNames.put(
+            relation.id(),
+            relation.listDependencyIds().stream()
+                .map(catalog::getRelation)
+                .filter(input -> !input.isFunction())
+                .map(Relation::name)
+                .toList());
+      }
+    }
+    return inputNames;
   }
 
   @Override

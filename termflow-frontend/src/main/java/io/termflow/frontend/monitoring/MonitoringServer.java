@@ -106,13 +106,16 @@ public final class MonitoringServer implements AutoCloseable {
     overview =
         new CachedValue<>(
             STATUS_LIFETIME,
-            () ->
-                encodeJson(
-                    Overview.create(
-                        progress.getValue(),
-                        probe.getSinks(),
-                        probe.getSources(),
-                        probe.getSqlAddress())));
+            () -> {
+              ClusterProgress latest = progress.getValue();
+              return encodeJson(
+                  Overview.create(
+                      latest,
+                      probe.getInputNames(latest.catalogVersion()),
+                      probe.getSinks(),
+                      probe.getSources(),
+                      probe.getSqlAddress()));
+            });
     ClusterMetrics clusterMetrics = new ClusterMetrics(probe, progress);
     metrics =
         new CachedValue<>(
@@ -239,7 +242,8 @@ public final class MonitoringServer implements AutoCloseable {
     } else if (path.equals("/readyz")) {
       return isServingSql.getAsBoolean()
           ? readiness.getValue()
-          : Response.ofText(503, "the frontend has not registered with a coordinator");
+          : Response.ofText(
+              503, "the frontend has not registered with a coordinator, or is shutting down");
     }
     Response refusal = checkAccess(exchange);
     if (refusal != null) {
@@ -249,12 +253,14 @@ public final class MonitoringServer implements AutoCloseable {
     return switch (path) {
       case "/" -> readAsset("index.html", "text/html");
       case "/dashboard.css" -> readAsset("dashboard.css", "text/css");
-      case "/dashboard.js",
+      case "/advice.js",
+          "/dashboard.js",
           "/detail.js",
           "/elements.js",
           "/navigation.js",
           "/requests.js",
           "/resets.js",
+          "/sample.js",
           "/sinks.js",
           "/sources.js",
           "/views.js" ->

@@ -36,6 +36,8 @@ record Overview(
 
   /**
    * @param linkId identifies the view in links; unlike {@code id}, it survives a replacement
+   * @param freshnessMillis 0 without the option
+   * @param failedRowCount the rows that suspend the view, or that it skips
    * @param reason null for a view that is running and fresh
    */
   record View(
@@ -46,7 +48,11 @@ record Overview(
       long term,
       long epoch,
       long stalenessMillis,
+      long freshnessMillis,
+      double busyCores,
       long stateBytes,
+      long failedRowCount,
+      List<String> inputNames,
       List<String> workers,
       @Nullable String reason) {}
 
@@ -55,6 +61,7 @@ record Overview(
       String id,
       Role role,
       String host,
+      String address,
       NodeState state,
       boolean isLeader,
       List<String> resetViewNames) {}
@@ -77,6 +84,7 @@ record Overview(
 
   static Overview create(
       ClusterProgress progress,
+      Map<Long, List<String>> inputNames,
       List<SinkMessage.SinkStatus> sinks,
       List<SourceMessage.SourceStatus> sources,
       Address sqlAddress) {
@@ -89,6 +97,7 @@ record Overview(
     List<View> views = new ArrayList<>();
     for (int index = 0; index < status.views().size(); index++) {
       ViewStatus view = status.views().get(index);
+      ViewProgress viewProgress = progress.views().get(index);
       views.add(
           new View(
               view.viewId(),
@@ -98,11 +107,17 @@ record Overview(
               view.term(),
               view.committedEpoch(),
               view.stalenessMillis(),
+              view.freshnessMillis(),
+              viewProgress.busyCores(),
               view.stateBytes(),
+              viewProgress.failedRows().isEmpty()
+                  ? 0
+                  : viewProgress.failedRows().getFirst().totalRowCount(),
+              inputNames.getOrDefault(view.viewId(), List.of()),
               view.taskNodeIds(),
               explainStaleness(
                   view,
-                  progress.views().get(index),
+                  viewProgress,
                   resetCauses.get(view.name()),
                   logOutage,
                   progress.wallMicros())));
@@ -118,6 +133,7 @@ record Overview(
                         node.node().nodeId(),
                         node.node().role(),
                         node.node().hostId(),
+                        node.node().address().toString(),
                         node.state(),
                         node.isLeader(),
                         node.state() == NodeState.DEAD

@@ -23,7 +23,8 @@ final class ResetTimeline {
 
   /**
    * Resets with one cause. {@code endMillis} is the present while some are in progress. {@code
-   * suspendedCount} counts those that ended in a suspension which still lasts.
+   * suspendedCount} counts those that ended in a suspension which still lasts, and {@code
+   * supersededCount} the others that a later reset ended.
    */
   record Group(
       String cause,
@@ -32,6 +33,7 @@ final class ResetTimeline {
       int resetCount,
       int inProgressCount,
       int suspendedCount,
+      int supersededCount,
       List<String> viewNames) {}
 
   /**
@@ -133,6 +135,8 @@ final class ResetTimeline {
         group.size(),
         countInProgress(group),
         countSuspended(group),
+        (int) group.stream().filter(reset -> reset.outcome() == ResetOutcome.SUPERSEDED).count()
+            - countSuspended(group),
         group.stream().map(ResetStatus::viewName).distinct().toList());
   }
 

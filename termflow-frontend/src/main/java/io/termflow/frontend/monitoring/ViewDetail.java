@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 record ViewDetail(
     long id,
+    String sqlName,
     String query,
     List<Operator> operators,
     List<Task> tasks,
@@ -110,6 +111,7 @@ record ViewDetail(
     }
     return new ViewDetail(
         viewId,
+        definition.sqlName(),
         definition.query(),
         parseOperators(definition.planLines(), blockingActivity.orElse(null)),
         tasks,

@@ -116,7 +116,7 @@ public final class Authority {
    */
   public int getPrivileges(Relation relation) {
     if (isAdministrator()) {
-      return ObjectKind.TABLE.getAllPrivileges();
+      return relation.getObjectKind().getAllPrivileges();
     }
     if (relation.id() < 0) {
       return Privilege.SELECT.getMask();
@@ -124,13 +124,16 @@ public final class Authority {
     Acl acl = relation.getAccess().acl();
     return relationPrivileges.computeIfAbsent(
         relation.id(),
-        _ -> relation.isReplacement() && !isOwner(acl) ? 0 : getPrivileges(acl, ObjectKind.TABLE));
+        _ ->
+            relation.isReplacement() && !isOwner(acl)
+                ? 0
+                : getPrivileges(acl, relation.getObjectKind()));
   }
 
-  /** Returns whether it has SELECT on {@code relation}, and USAGE on its schema. */
+  /** Returns whether it has SELECT or EXECUTE on {@code relation}, and USAGE on its schema. */
   public boolean canRead(Relation relation) {
     return isAdministrator()
-        || (Privilege.SELECT.isIn(getPrivileges(relation))
+        || (relation.getReadPrivilege().isIn(getPrivileges(relation))
             && canUseSchema(relation.getSchemaName()));
   }
 

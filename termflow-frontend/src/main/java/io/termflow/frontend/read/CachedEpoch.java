@@ -4,7 +4,6 @@ import io.termflow.client.read.ViewReader.TaskRows;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.BytesVector;
 import io.termflow.core.batch.Vector;
-import io.termflow.core.budget.HeapSizes;
 import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.frontend.query.BatchSource;
 import io.termflow.protocol.model.CommittedEpoch;
@@ -112,7 +111,7 @@ public final class CachedEpoch {
         || encodedBytes > MAX_RESULT_BYTES
         || !tryReserveBytes(
             ENTRY_BYTES
-                + (queries.contains(key.query()) ? 0 : HeapSizes.estimateBytes(key.query()))
+                + (queries.contains(key.query()) ? 0 : usage.getQueryBytes(key.query()))
                 + key.estimateBytes()
                 + retainedBytes
                 + encodedBytes)) {

@@ -1,8 +1,12 @@
 package io.termflow.frontend.read;
 
+import io.termflow.core.budget.HeapSizes;
 import io.termflow.frontend.metrics.MetricSet;
 import io.termflow.protocol.model.CommittedEpoch;
+import io.termflow.sql.planner.PreparedQuery;
+import java.util.Collections;
 import java.util.Map;
+import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -92,8 +96,21 @@ public final class ResultCache {
     final long capacityBytes;
     private final AtomicLong usedBytes = new AtomicLong();
 
+    /** Measuring a plan takes longer than running it, and every epoch needs the size again. */
+    private final Map<PreparedQuery, Long> queryBytes =
+        Collections.synchronizedMap(new WeakHashMap<>());
+
     Usage(long capacityBytes) {
       this.capacityBytes = capacityBytes;
+    }
+
+    long getQueryBytes(PreparedQuery query) {
+      Long byteCount = queryBytes.get(query);
+      if (byteCount == null) {
+        byteCount = HeapSizes.estimateBytes(query);
+        queryBytes.put(query, byteCount);
+      }
+      return byteCount;
     }
 
     boolean tryReserveBytes(long byteCount) {

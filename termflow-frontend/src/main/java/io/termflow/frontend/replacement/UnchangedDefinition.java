@@ -18,9 +18,10 @@ import io.termflow.protocol.model.ViewState;
 import io.termflow.sql.binder.BoundStatement;
 import io.termflow.sql.binder.ViewDefinition;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
-/** Decides whether CREATE OR REPLACE MATERIALIZED VIEW can keep the view that it names. */
+/** Decides whether CREATE OR REPLACE can keep what it names. */
 public final class UnchangedDefinition {
   private UnchangedDefinition() {}
 
@@ -43,6 +44,25 @@ public final class UnchangedDefinition {
         && (ProvisionalIds.isProvisional(view)
             || !(needsRepair(services, catalog, view, cancellation)
                 || wouldSuspend(services, create, view, cancellation)));
+  }
+
+  /**
+   * Returns whether {@code definition} has the options and columns of the function or plain view
+   * {@code stored}, and a body with the same meaning.
+   */
+  public static boolean isUnchanged(
+      CatalogVersion catalog, Relation.PlainView stored, Relation.PlainView definition) {
+    return Objects.equals(stored.signature(), definition.signature())
+        && stored.query().equals(definition.query())
+        && listColumnNames(stored).equals(listColumnNames(definition))
+        && stored.timeZone().equals(definition.timeZone())
+        && stored.listNamedInputIds().equals(definition.listNamedInputIds())
+        && ViewDefinition.hasSameQuery(
+            stored, definition, SessionCatalog.createForStoredViews(catalog));
+  }
+
+  private static List<String> listColumnNames(Relation relation) {
+    return relation.columns().stream().map(Relation.ColumnDefinition::name).toList();
   }
 
   /** Such a statement fails like a replacement, and changes nothing. */

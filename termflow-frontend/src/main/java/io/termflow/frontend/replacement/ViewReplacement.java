@@ -41,11 +41,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs CREATE OR REPLACE MATERIALIZED VIEW. The new definition, and a copy of every dependent view,
- * run as ordinary views under reserved names. Once all have caught up, one catalog change gives
- * them the old views' names. Until then a failure leaves the old views untouched. All are bound to
- * one version of the catalog; what other statements alter in the old views is carried over at the
- * switch.
+ * Runs CREATE OR REPLACE of a materialized view, or of a function or plain view with dependents.
+ * The new definition, and a copy of every dependent view, run as ordinary views under reserved
+ * names. Once all have caught up, one catalog change gives them the old views' names. Until then a
+ * failure leaves the old views untouched. All are bound to one version of the catalog; what other
+ * statements alter in the old views is carried over at the switch.
  */
 public final class ViewReplacement {
   /** Sends a change to the coordinator, or stages it. */
@@ -171,6 +171,14 @@ public final class ViewReplacement {
     return readRanges.getOrDefault(replaced.id(), List.of());
   }
 
+  /**
+   * Replaces a SQL function, a plain view or, after {@link #stageChanges}, a table, and computes
+   * its views again.
+   */
+  public void replaceDefinition(Relation replaced, Relation definition) {
+    replaceWithDependents(List.of(replaced), definition, 0, List.of());
+  }
+
   /** Replaces {@code view} with a new plan of its own query. */
   void replanView(Relation.View view) {
     replanViews(List.of(view));
@@ -195,8 +203,10 @@ public final class ViewReplacement {
   /**
    * {@code definition} replaces the first of {@code oldViews}, and the others keep their queries.
    */
-  private void checkInputIsRetained(List<Relation> oldViews, Relation.View definition) {
-    checkRetainedRows(oldViews.getFirst(), definition);
+  private void checkInputIsRetained(List<Relation> oldViews, Relation definition) {
+    if (definition instanceof Relation.View view) {
+      checkRetainedRows(oldViews.getFirst(), view);
+    }
     for (Relation dependent : oldViews.subList(1, oldViews.size())) {
       if (dependent instanceof Relation.View view) {
         checkRetainedRows(view, view);
@@ -239,11 +249,11 @@ public final class ViewReplacement {
 
   /** {@code definition} replaces the first of {@code views}, and the others keep their queries. */
   private void replaceWithDependents(
-      List<Relation.View> views,
-      Relation.View definition,
+      List<? extends Relation> views,
+      Relation definition,
       int parallelism,
       List<ViewProperty> keptProperties) {
-    Relation.View replaced = views.getFirst();
+    Relation replaced = views.getFirst();
     List<Relation> oldViews = listWithDependents(views);
     for (Relation view : oldViews) {
       if (definition.listDependencyIds().contains(view.id())) {
@@ -256,7 +266,11 @@ public final class ViewReplacement {
                 + "\"");
       }
     }
-    checkInputIsRetained(oldViews, definition);
+    // The rows that retention has removed from a replaced table do not count. The commit checks the
+    // other inputs.
+    if (!(replaced instanceof Relation.Table)) {
+      checkInputIsRetained(oldViews, definition);
+    }
     dropAbandonedReplacements(oldViews, replaced);
     try {
       createReplacement(replaced, definition, parallelism);
@@ -276,7 +290,7 @@ public final class ViewReplacement {
         switchViews(properties, switcher);
       }
     } catch (TermflowException failure) {
-      for (Relation.View view : views) {
+      for (Relation view : views) {
         if (!isStaged && replacements.get(view.id()) instanceof Relation replacement) {
           dropAfterFailure(replacement, failure);
         }
@@ -292,6 +306,12 @@ public final class ViewReplacement {
               failure)
           : failure;
     }
+    if (replaced instanceof Relation.View oldView && definition instanceof Relation.View newView) {
+      reportDroppedIndexes(oldView, newView);
+    }
+  }
+
+  private void reportDroppedIndexes(Relation.View replaced, Relation.View definition) {
     List<String> keptNames =
         replaced.mapIndexes(definition).stream().map(Relation.Index::name).toList();
     replaced.indexes().stream()
@@ -473,7 +493,7 @@ public final class ViewReplacement {
   }
 
   /** The catalog lists each view after its inputs. */
-  private List<Relation> listWithDependents(List<Relation.View> roots) {
+  private List<Relation> listWithDependents(List<? extends Relation> roots) {
     Set<Long> rootIds = roots.stream().map(Relation::id).collect(Collectors.toSet());
     Map<Long, Relation> views =
         new LinkedHashMap<>(Map.of(roots.getFirst().id(), roots.getFirst()));
@@ -523,7 +543,7 @@ public final class ViewReplacement {
                 .withFreshness(
                     (view.freshnessMillis() > 0 ? view : (Relation.View) replaced)
                         .freshnessMillis())
-            : ((Relation.PlainView) definition).withSchema(name, definition.columns());
+            : definition.withName(name);
     List<Relation> boundRelations =
         relation.listDependencyIds().stream()
             .map(oldCatalog::findRelation)
@@ -532,11 +552,7 @@ public final class ViewReplacement {
     long id =
         catalogWriter.applyChange(
             new CatalogMessage.CreateRelation(relation, parallelism), boundRelations);
-    replacements.put(
-        replaced.id(),
-        relation instanceof Relation.View view
-            ? view.withId(id)
-            : ((Relation.PlainView) relation).withId(id));
+    replacements.put(replaced.id(), relation.withId(id));
   }
 
   private static int mapPosition(Relation replaced, int position, Relation replacement) {

@@ -62,6 +62,7 @@ public final class Privileges {
           BoundStatement.Skipped _ -> {}
       case BoundStatement.Insert _,
           BoundStatement.Update _,
+          BoundStatement.Truncate _,
           BoundStatement.Delete _,
           BoundStatement.CopyFrom _ -> {
         TableWrite write = requireNonNull(findWrite(binding.statement()));
@@ -72,13 +73,25 @@ public final class Privileges {
       // As in PostgreSQL, the inputs of a plain view are checked at each use.
       case BoundStatement.CreatePlainView create -> {
         checkCreation(authority, create.view().getSchemaName(), create.replaced());
-        return;
+        // A replacement computes the materialized views that use it, and feeds their sinks.
+        if (create.replaced() == null
+            || !(create.view().isFunction() || isMaterialized(create.replaced(), catalog))) {
+          return;
+        }
       }
       default -> checkDefinition(authority, catalog, binding.statement());
     }
     for (Relation relation : binding.readRelations()) {
       checkRead(authority, catalog, relation);
     }
+  }
+
+  /** Returns whether a materialized view uses {@code view}, also through other plain views. */
+  private static boolean isMaterialized(Relation view, CatalogVersion catalog) {
+    return catalog.getRelations().stream()
+        .anyMatch(
+            other ->
+                other instanceof Relation.View && other.listDependencyIds().contains(view.id()));
   }
 
   /** {@code privileges} is the mask that a write to {@code table} needs, apart from SELECT. */
@@ -95,6 +108,8 @@ public final class Privileges {
                       ? 0
                       : Privilege.UPDATE.getMask()));
       case BoundStatement.CopyFrom copy -> new TableWrite(copy.table(), Privilege.INSERT.getMask());
+      case BoundStatement.Truncate truncate ->
+          new TableWrite(truncate.table(), Privilege.TRUNCATE.getMask());
       case BoundStatement.Update update ->
           new TableWrite(update.table(), Privilege.UPDATE.getMask());
       case BoundStatement.Delete delete ->
@@ -112,6 +127,8 @@ public final class Privileges {
     switch (statement) {
       case BoundStatement.CreateTable create when create.table().kafka() == null ->
           checkCreation(authority, create.table().getSchemaName(), null);
+      case BoundStatement.CreateTableAs create ->
+          checkDefinition(authority, catalog, create.create());
       case BoundStatement.CreateView create ->
           checkCreation(authority, create.access().schema(), create.replaced());
       case BoundStatement.DropRelations drop ->
@@ -156,13 +173,28 @@ public final class Privileges {
    * of new rows to a role whose privilege was revoked.
    */
   public static void checkRead(Authority authority, CatalogVersion catalog, Relation relation) {
-    authority.checkPrivileges(relation, Privilege.SELECT.getMask());
+    authority.checkPrivileges(relation, relation.getReadPrivilege().getMask());
+    if (relation.isFunction() && !authority.isAdministrator()) {
+      checkBodyInputs(authority, catalog, relation);
+    }
     if (relation instanceof Relation.Table
         || (relation instanceof Relation.View && authority.readsAllData())
         || catalog.getAuthorizedViewIds().contains(relation.id())) {
       return;
     }
     checkInputs(catalog, relation);
+  }
+
+  /**
+   * A function reads with its caller's privileges. {@link #checkInputs} also requires its owner's,
+   * who could otherwise replace the body to read through another role's view.
+   */
+  private static void checkBodyInputs(Authority caller, CatalogVersion catalog, Relation function) {
+    for (long inputId : function.listNamedInputIds()) {
+      if (findInput(catalog, inputId) instanceof Relation input) {
+        checkRead(caller, catalog, input);
+      }
+    }
   }
 
   /** Like {@link #checkRead}, for a view whose schema no binding has just checked. */

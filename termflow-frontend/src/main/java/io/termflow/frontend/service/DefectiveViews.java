@@ -11,7 +11,6 @@ import io.termflow.protocol.model.Relation;
 import io.termflow.sql.analysis.PlanDefect;
 import io.termflow.sql.analysis.PlanDefect.RowErrors;
 import io.termflow.sql.binder.ViewDefinition;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +25,7 @@ public final class DefectiveViews {
   /** Why {@code view} and its dependents cannot be read. */
   public record Defect(Relation.View view, String message) {}
 
-  /** For each view, those of itself and its upstream views whose defects can prevent reads. */
+  /** The results of {@link #listSuspects} for the views that were read at one catalog version. */
   private record Suspects(CatalogVersion catalog, Map<Long, List<Relation.View>> byViewId) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(DefectiveViews.class);
@@ -68,10 +67,10 @@ public final class DefectiveViews {
   public List<Relation.View> listSuspects(CatalogVersion catalog, long viewId) {
     Suspects suspects = cachedSuspects;
     if (suspects == null || !suspects.catalog().isEquivalentTo(catalog)) {
-      suspects = new Suspects(catalog, collectSuspects(catalog));
+      suspects = new Suspects(catalog, new ConcurrentHashMap<>());
       cachedSuspects = suspects;
     }
-    return suspects.byViewId().getOrDefault(viewId, List.of());
+    return collectSuspects(suspects, viewId);
   }
 
   /** A view reports its failing rows with the first commit of each term and leader. */
@@ -141,23 +140,23 @@ public final class DefectiveViews {
     }
   }
 
-  /** The catalog lists each view after its inputs. */
-  private Map<Long, List<Relation.View>> collectSuspects(CatalogVersion catalog) {
-    Map<Long, List<Relation.View>> suspectsByViewId = new HashMap<>();
-    for (Relation relation : catalog.getRelations()) {
-      if (relation instanceof Relation.View view) {
-        Map<Long, Relation.View> suspects = new LinkedHashMap<>();
-        if (!describeDefects(catalog, view, RowErrors.WITH_OVERFLOW).isEmpty()) {
-          suspects.put(view.id(), view);
-        }
-        for (DataflowPlan.Source source : view.plan().sources()) {
-          suspectsByViewId
-              .getOrDefault(source.relationId(), List.of())
-              .forEach(input -> suspects.put(input.id(), input));
-        }
-        suspectsByViewId.put(view.id(), List.copyOf(suspects.values()));
-      }
+  private List<Relation.View> collectSuspects(Suspects cache, long viewId) {
+    List<Relation.View> cached = cache.byViewId().get(viewId);
+    if (cached != null) {
+      return cached;
     }
-    return suspectsByViewId;
+    if (!(cache.catalog().findRelation(viewId) instanceof Relation.View view)) {
+      return List.of();
+    }
+    Map<Long, Relation.View> suspects = new LinkedHashMap<>();
+    if (!describeDefects(cache.catalog(), view, RowErrors.WITH_OVERFLOW).isEmpty()) {
+      suspects.put(viewId, view);
+    }
+    for (DataflowPlan.Source source : view.plan().sources()) {
+      collectSuspects(cache, source.relationId()).forEach(input -> suspects.put(input.id(), input));
+    }
+    List<Relation.View> result = List.copyOf(suspects.values());
+    cache.byViewId().put(viewId, result);
+    return result;
   }
 }

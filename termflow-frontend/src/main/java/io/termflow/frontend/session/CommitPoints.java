@@ -176,6 +176,8 @@ final class CommitPoints {
             && (statement instanceof BoundStatement.Insert
                 || statement instanceof BoundStatement.Update
                 || statement instanceof BoundStatement.Delete
+                || statement instanceof BoundStatement.Truncate
+                || statement instanceof BoundStatement.CreateTableAs
                 || statement instanceof BoundStatement.CopyFrom);
     boolean altersWrittenTable =
         block.hasSavepoints()
@@ -227,6 +229,7 @@ final class CommitPoints {
     switch (execution.plan.binding().statement()) {
       case BoundStatement.Update update -> relations.add(update.table());
       case BoundStatement.Delete delete -> relations.add(delete.table());
+      case BoundStatement.Truncate truncate -> relations.add(truncate.table());
       case BoundStatement.Insert insert when insert.onConflict() != null ->
           relations.add(insert.table());
       default -> {}
@@ -257,6 +260,7 @@ final class CommitPoints {
           case BoundStatement.Insert insert -> insert.table();
           case BoundStatement.Update update -> update.table();
           case BoundStatement.Delete delete -> delete.table();
+          case BoundStatement.Truncate truncate -> truncate.table();
           case BoundStatement.CopyFrom copy -> copy.table();
           case BoundStatement.CreateView create -> create.replaced();
           case BoundStatement.SetErrorPolicy alter -> alter.view();

@@ -53,6 +53,9 @@ public final class Execution {
   /** Whether other executions can share {@link #plan}, whose text is then short. */
   public final boolean isPlanShared;
 
+  /** Set if the catalog and the epochs are not confirmed yet. The statement must then run in it. */
+  @Nullable OptimisticRead optimisticRead;
+
   private @Nullable Epochs epochs;
   private @Nullable Boolean isStaged;
 
@@ -110,6 +113,11 @@ public final class Execution {
     return isStaged;
   }
 
+  /** Stages the definitions of a statement whose several changes must commit together. */
+  public void forceStaging() {
+    isStaged = true;
+  }
+
   /**
    * Returns whether the statement has only been staged, so that its failure has changed nothing.
    */
@@ -141,6 +149,10 @@ public final class Execution {
   public long loadEpochs() {
     epochs = cluster.getEpochs(views.viewIds(), cancellation);
     return epochs.catalogVersion();
+  }
+
+  void setEpochs(Epochs newEpochs) {
+    epochs = newEpochs;
   }
 
   /** Returns the epoch to read, and pins it in a transaction. */

@@ -76,6 +76,7 @@ public final class Session implements AutoCloseable {
   private final CreatedTables createdTables = new CreatedTables();
   private final PendingWriteId pendingWriteId = new PendingWriteId();
   private final PreparedStatements preparedStatements;
+  private final Cursors cursors;
 
   public Session(
       Services services,
@@ -94,6 +95,7 @@ public final class Session implements AutoCloseable {
     this.cancellation = cancellation;
     preparedStatements = new PreparedStatements(services.memoryPool().createSessionReservation());
     binder = new StatementBinder(this, services.catalogCache());
+    cursors = new Cursors(this);
     speculation = new Speculation(this, binder);
     transaction = new Transaction(this);
     commitPoints = new CommitPoints(this, speculation);
@@ -118,6 +120,10 @@ public final class Session implements AutoCloseable {
 
   public PreparedStatements getPreparedStatements() {
     return preparedStatements;
+  }
+
+  public Cursors getCursors() {
+    return cursors;
   }
 
   public PendingWriteId getPendingWriteId() {
@@ -185,6 +191,7 @@ public final class Session implements AutoCloseable {
 
   public void rollBackToSavepoint(String name) {
     restoredSavepoint = getBlock("ROLLBACK TO SAVEPOINT").rollBackToSavepoint(name);
+    cursors.rollBackToSavepoint(restoredSavepoint);
   }
 
   private TransactionBlock getBlock(String command) {
@@ -214,6 +221,7 @@ public final class Session implements AutoCloseable {
     transaction.abortChanges();
     if (!isInBlock()) {
       settings.finishTransaction(false);
+      cursors.finishTransaction(false);
     }
   }
 
@@ -223,6 +231,7 @@ public final class Session implements AutoCloseable {
     pendingWriteId.finishBatch();
     if (!isInBlock()) {
       settings.finishTransaction(true);
+      cursors.finishTransaction(true);
       pendingWriteId.finishTransaction(true);
       createdTables.finishTransaction(services.catalogCache());
     }
@@ -273,6 +282,9 @@ public final class Session implements AutoCloseable {
     beginStatement(statement);
     if (statement.parsed.node instanceof UtilityStatement.ShowVariable show) {
       return ResultColumns.describeShow(show.name());
+    }
+    if (statement.parsed.node instanceof UtilityStatement.FetchCursor fetch && !fetch.isMove()) {
+      return cursors.getColumns(fetch.name());
     }
     if (!requiresCatalog(statement)) {
       return null;
@@ -372,9 +384,16 @@ public final class Session implements AutoCloseable {
       }
       return executor.executeUtility(this, utility);
     }
+    if (statement.parsed.node instanceof StatementNode.DeclareCursor declare) {
+      cursors.checkDeclaration(declare);
+    }
     MemoryPool.Reservation memory = createReservation();
     try {
       Result result = bindAndDispatch(statement, parameters, memory);
+      if (statement.parsed.node instanceof StatementNode.DeclareCursor declare) {
+        return cursors.addCursor(
+            declare, new Result(result.commandTag(), result.columns(), result.rows(), memory));
+      }
       speculation.checkResult(result, memory.getReservedBytes());
       if (isDescribed) {
         statement.describedColumns = result.columns();
@@ -413,7 +432,7 @@ public final class Session implements AutoCloseable {
   public Execution bindQuery(String sql, MemoryPool.Reservation memory) {
     PreparedStatement query =
         new PreparedStatement(services.statementCache().parseStatements(sql).getFirst(), List.of());
-    return binder.createExecution(query, List.of(), memory);
+    return binder.createExecution(query, List.of(), memory, /* allowsOptimisticRead= */ false);
   }
 
   /** Repeats a statement that a concurrent catalog change has failed before it had any effect. */
@@ -422,12 +441,19 @@ public final class Session implements AutoCloseable {
     StatementNode node = requireNonNull(statement.parsed.node);
     WriteId writeId = pendingWriteId.peekId();
     boolean allowsEvaluation = true;
-    while (true) {
-      Execution bound = memory.runStep(() -> binder.createExecution(statement, parameters, memory));
+    for (int attempt = 0; ; attempt++) {
+      // Otherwise continuous catalog changes could repeat the statement forever.
+      boolean allowsOptimisticRead = attempt == 0;
+      Execution bound =
+          memory.runStep(
+              () -> binder.createExecution(statement, parameters, memory, allowsOptimisticRead));
+      OptimisticRead optimisticRead = bound.optimisticRead;
       if (hasUncheckedBegin()) {
         batch.releaseResponses();
       }
-      authorizeStatement(bound);
+      if (optimisticRead == null) {
+        authorizeStatement(bound);
+      }
       if (statement.hasReturning()) {
         checkResultType(
             statement,
@@ -443,10 +469,20 @@ public final class Session implements AutoCloseable {
               : memory.runStep(() -> binder.bindToRunningViews(statement, parameters, bound));
       if (execution.plan.binding().statement() instanceof BoundStatement.CreateTable create) {
         createdTables.recordStatement(create.table().name(), execution.plan.catalog());
+      } else if (execution.plan.binding().statement()
+          instanceof BoundStatement.CreateTableAs create) {
+        createdTables.recordStatement(create.create().table().name(), execution.plan.catalog());
       }
       StagedDefinitions.Position start = transaction.getDefinitions().getPosition();
       try {
-        Result result = executor.executeStatement(execution);
+        Result result =
+            optimisticRead == null
+                ? executor.executeStatement(execution)
+                : optimisticRead.runQuery(
+                    () -> {
+                      authorizeStatement(execution);
+                      return executor.executeStatement(execution);
+                    });
         commitPoints.finishStatement(execution);
         if (statement.parsed.definitionDigest != 0) {
           transaction.recordDefinition(statement.parsed.definitionDigest);
@@ -479,6 +515,7 @@ public final class Session implements AutoCloseable {
   public void close() {
     transaction.discardChanges();
     preparedStatements.removeAll();
+    cursors.closeAll();
   }
 
   public void checkWritable(String command) {
@@ -498,7 +535,9 @@ public final class Session implements AutoCloseable {
     }
   }
 
-  /** The binding has just validated the plan's catalog. */
+  /**
+   * The binding has just validated the plan's catalog, or an {@link OptimisticRead} is going to.
+   */
   private void authorizeStatement(Execution execution) {
     CatalogVersion catalog = execution.plan.catalog();
     Authority authority = Privileges.getAuthority(settings, catalog);

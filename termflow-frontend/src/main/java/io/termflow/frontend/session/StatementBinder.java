@@ -59,25 +59,28 @@ final class StatementBinder {
     }
   }
 
-  Execution createExecution(
-      PreparedStatement statement, List<RawParameter> parameters, MemoryPool.Reservation memory) {
-    long startMicros = session.services.cluster().getWallMicros();
-    session.getSettings().setStatementStartMicros(startMicros);
-    long nowMicros = session.getTransaction().getStartMicros(startMicros);
-    return createExecution(statement, parameters, nowMicros, memory);
-  }
-
+  /** With {@code allowsOptimisticRead}, the result can have an {@link Execution#optimisticRead}. */
   Execution createExecution(
       PreparedStatement statement,
       List<RawParameter> parameters,
-      long nowMicros,
-      MemoryPool.Reservation memory) {
+      MemoryPool.Reservation memory,
+      boolean allowsOptimisticRead) {
+    long startMicros = session.services.cluster().getWallMicros();
+    session.getSettings().setStatementStartMicros(startMicros);
+    long nowMicros = session.getTransaction().getStartMicros(startMicros);
     StatementPlan plan = bindWithCachedCatalog(statement);
     // A wait for the coordinator can receive input that is newer than its response.
     long receiveCount = session.client.getReceiveCount();
     Execution execution;
     try {
       execution = new Execution(session, statement, plan, parameters, nowMicros, memory);
+      if (allowsOptimisticRead) {
+        execution.optimisticRead =
+            OptimisticRead.tryCreate(execution, () -> roleCheckReceiveCount = receiveCount);
+        if (execution.optimisticRead != null) {
+          return execution;
+        }
+      }
       // The inserts of a batch that had arrived before a check share its result.
       boolean isChecked =
           statement.isWrite()
@@ -165,6 +168,8 @@ final class StatementBinder {
   private static boolean readsRows(@Nullable StatementNode node) {
     return node instanceof StatementNode.Query
         || node instanceof StatementNode.CopyTo
+        || node instanceof StatementNode.DeclareCursor
+        || node instanceof StatementNode.CreateTableAs
         || node instanceof StatementNode.Insert;
   }
 

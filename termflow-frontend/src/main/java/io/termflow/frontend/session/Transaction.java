@@ -247,7 +247,7 @@ public final class Transaction {
       scope =
           session.getCreatedTables().hasStatement(table.name())
               ? WriteIdScope.fromTableName(writeId, table.name())
-              : WriteIdScope.fromTableId(writeId, definitions.prepareWrite(table).id());
+              : WriteIdScope.fromTableId(writeId, definitions.prepareWrite(table).getOriginId());
     }
     return pending;
   }

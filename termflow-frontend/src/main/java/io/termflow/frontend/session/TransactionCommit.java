@@ -14,11 +14,15 @@ import io.termflow.frontend.definition.ViewBuilder;
 import io.termflow.frontend.security.AuditLog;
 import io.termflow.frontend.security.Privileges;
 import io.termflow.frontend.write.PendingWrites;
+import io.termflow.frontend.write.TruncatedWriteIds;
 import io.termflow.frontend.write.UnknownOutcomes;
 import io.termflow.protocol.message.LogMessage.RecordWriteId;
 import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.model.Relation;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,12 +79,22 @@ final class TransactionCommit {
       return;
     }
     session.getCancellation().restartTimeout();
+    // The views of a table that is truncated and filled must not fail because it was empty between.
+    Map<Boolean, List<PendingWrites>> stagedWritesByRefill =
+        stagedWrites.stream()
+            .collect(
+                Collectors.partitioningBy(
+                    pending -> requireNonNull(pending.getTable()).originId() != 0));
+    writes.commitTables(requireNonNull(stagedWritesByRefill.get(true)));
+    List<PendingWrites> laterWrites = requireNonNull(stagedWritesByRefill.get(false));
     ViewBuilder views = session.getTransaction().createViewBuilder();
     // The views fail the commit only on the rows that precede them.
     views.buildViews();
     views.runCommit(
-        tableWrites.stream().map(pending -> requireNonNull(pending.getTable()).id()).toList(),
-        () -> writeAndPublish(views, stagedWrites, visibleWrites));
+        Stream.concat(laterWrites.stream(), visibleWrites.stream())
+            .map(pending -> requireNonNull(pending.getTable()).id())
+            .toList(),
+        () -> writeAndPublish(views, laterWrites, visibleWrites));
     IndexBuilds.awaitNewIndexes(session.services, catalog, session.getCancellation());
   }
 
@@ -91,6 +105,7 @@ final class TransactionCommit {
       writes.commitTables(stagedWrites);
       views.awaitViews();
     }
+    copyTruncatedWriteIds();
     if (!visibleWrites.isEmpty()) {
       definitions.getCatalog(session.services.catalogCache().getCurrent(cancellation));
       commitVisibleWrites(visibleWrites, /* publishesDefinitions= */ true);
@@ -108,6 +123,19 @@ final class TransactionCommit {
     }
     AuditLog.recordCommit(session.getSettings(), "ok");
     hasVisibleEffect = true;
+  }
+
+  /** Follows the writes to the new tables, which would otherwise repeat those of the old ones. */
+  private void copyTruncatedWriteIds() {
+    definitions
+        .listTruncatedTables()
+        .forEach(
+            (truncated, successor) ->
+                TruncatedWriteIds.copyIds(
+                    session.services.cluster(),
+                    truncated,
+                    definitions.prepareWrite(successor),
+                    session.getCancellation()));
   }
 
   /** A block's own revocations wait for its commit, because a rollback must undo them. */

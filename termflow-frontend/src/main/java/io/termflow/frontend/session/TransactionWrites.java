@@ -43,6 +43,9 @@ final class TransactionWrites {
 
   /** Omits the tables whose statements have all failed or been rolled back. */
   List<PendingWrites> listWrites() {
+    if (writesByTable.isEmpty()) {
+      return List.of();
+    }
     return writesByTable.values().stream()
         .filter(writes -> writes.getStatementCount() > 0)
         .toList();

@@ -90,6 +90,18 @@ public final class PreparedStatement {
     return parsed.node != null && !parsed.node.returning().isEmpty();
   }
 
+  /** Such a statement also must not run when it is only described. */
+  public boolean isFetch() {
+    return parsed.node instanceof UtilityStatement.FetchCursor fetch && !fetch.isMove();
+  }
+
+  /** Returns whether it opens, moves or closes a cursor, so that it cannot run a second time. */
+  public boolean changesCursor() {
+    return parsed.node instanceof StatementNode.DeclareCursor
+        || parsed.node instanceof UtilityStatement.FetchCursor
+        || parsed.node instanceof UtilityStatement.CloseCursor;
+  }
+
   public boolean isWrite() {
     return !parsed.writeText.isEmpty();
   }
@@ -105,6 +117,7 @@ public final class PreparedStatement {
   public boolean returnsRows() {
     StatementNode node = parsed.node;
     return isQuery()
+        || isFetch()
         || hasReturning()
         || node instanceof StatementNode.Explain
         || node instanceof StatementNode.ExplainView

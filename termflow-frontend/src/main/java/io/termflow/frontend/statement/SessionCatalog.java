@@ -4,9 +4,11 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
+import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.function.CastContext;
 import io.termflow.dataflow.function.FunctionResolver;
+import io.termflow.dataflow.function.Identifiers;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.value.ArrayValue;
 import io.termflow.frontend.cluster.CatalogVersion;
@@ -17,8 +19,10 @@ import io.termflow.frontend.security.Privileges;
 import io.termflow.frontend.settings.Settings;
 import io.termflow.frontend.system.AccessTables;
 import io.termflow.frontend.system.Descriptions;
+import io.termflow.frontend.system.EarlierColumns;
 import io.termflow.frontend.system.EpochTable;
 import io.termflow.frontend.system.Lookups;
+import io.termflow.frontend.system.PostgresTypes;
 import io.termflow.frontend.system.PrivilegeFunctions;
 import io.termflow.frontend.system.SystemTables;
 import io.termflow.protocol.model.Acl;
@@ -108,7 +112,8 @@ public final class SessionCatalog implements Catalog {
             view.inputBindings(),
             view.comment(),
             view.hasStrictInput(),
-            view.access())
+            view.access(),
+            null)
         : relation;
   }
 
@@ -131,6 +136,16 @@ public final class SessionCatalog implements Catalog {
   }
 
   @Override
+  public int getSystemTableVersion() {
+    return EarlierColumns.CURRENT_VERSION;
+  }
+
+  @Override
+  public int countSystemColumns(Relation table, int version) {
+    return EarlierColumns.countColumns(table, version);
+  }
+
+  @Override
   public boolean hasSchema(String schema) {
     return Schema.SYSTEM_NAMES.contains(schema) || catalog.getAccess().findSchema(schema) != null;
   }
@@ -141,10 +156,9 @@ public final class SessionCatalog implements Catalog {
   }
 
   @Override
-  public Acl createAcl(String schema) {
+  public Acl createAcl(String schema, ObjectKind kind) {
     dependsOnRole = true;
-    return AclEditor.createAcl(
-        catalog.getAccess(), authority.getRole().name(), schema, ObjectKind.TABLE);
+    return AclEditor.createAcl(catalog.getAccess(), authority.getRole().name(), schema, kind);
   }
 
   @Override
@@ -170,18 +184,30 @@ public final class SessionCatalog implements Catalog {
 
   @Override
   public @Nullable Relation findRelation(@Nullable String schema, String name) {
+    for (String candidate : listSearchedSchemas(schema)) {
+      if (findStoredRelation(candidate, name) instanceof Relation relation) {
+        return relation;
+      }
+    }
+    return null;
+  }
+
+  @Override
+  public List<Relation.PlainView> listFunctions(@Nullable String schema, String name) {
+    return listSearchedSchemas(schema).stream()
+        .flatMap(candidate -> catalog.listFunctions(candidate, name).stream())
+        .toList();
+  }
+
+  /** Fails with 42501 without USAGE on {@code schema}, which is null for an unqualified name. */
+  private List<String> listSearchedSchemas(@Nullable String schema) {
     if (schema != null
         && catalog.getAccess().findSchema(schema) != null
         && usedSchemas.add(schema)
         && !isRestoring) {
       authority.checkSchemaPrivilege(schema, Privilege.USAGE);
     }
-    for (String candidate : schema == null ? searchPath : List.of(schema)) {
-      if (findStoredRelation(candidate, name) instanceof Relation relation) {
-        return relation;
-      }
-    }
-    return null;
+    return schema == null ? searchPath : List.of(schema);
   }
 
   @Override
@@ -277,6 +303,17 @@ public final class SessionCatalog implements Catalog {
         .toList();
   }
 
+  /** The names are qualified, and quoted as by quote_ident. */
+  private Map<String, String> listOidsByName() {
+    Map<String, String> oidsByName = new HashMap<>();
+    for (Relation relation : listRelations()) {
+      oidsByName.put(
+          Identifiers.quoteQualifiedName(relation.getSchemaName(), relation.getLocalName()),
+          String.valueOf(SystemTables.getOid(relation.id())));
+    }
+    return oidsByName;
+  }
+
   private @Nullable Expression findOtherFunction(String name, List<Expression> arguments) {
     if (isRestoring && (name.equals("current_setting") || name.equals("regclass"))) {
       return Expressions.createNull(name.equals("regclass") ? DataType.BIGINT : DataType.TEXT);
@@ -312,7 +349,9 @@ public final class SessionCatalog implements Catalog {
                   listRelations(), arguments.getFirst(), Expressions.createNumber("0"));
       case "col_description/2" ->
           Descriptions.createLookup(listRelations(), arguments.getFirst(), arguments.getLast());
-      case "shobj_description/2" -> Expressions.createNull(DataType.TEXT);
+      // The catalogs hold expressions as text.
+      case "pg_get_expr/2", "pg_get_expr/3" -> arguments.getFirst();
+      case "pg_get_partkeydef/1", "shobj_description/2" -> Expressions.createNull(DataType.TEXT);
       case "pg_table_is_visible/1" ->
           Lookups.createMembership(arguments.getFirst(), listVisibleOids());
       case "current_setting/1" ->
@@ -321,11 +360,15 @@ public final class SessionCatalog implements Catalog {
       case "current_setting/2" ->
           findSetting(getConstant(name, arguments.getFirst()).getString(), arguments.get(1));
       case "pg_typeof/1" -> Expressions.createText(arguments.getFirst().type().kind().getSqlName());
+      case "regproc/1" -> findIoFunction(arguments.getFirst());
       // The statement is bound again with the parameter's value.
       case "regclass/1" ->
           arguments.getFirst() instanceof Expression.Parameter
               ? Expressions.createNull(DataType.BIGINT)
-              : findOid(getConstant(name, arguments.getFirst()));
+              : arguments.getFirst() instanceof Expression.Call call
+                      && call.type().kind() == TypeKind.TEXT
+                  ? Lookups.createOidLookup(call, listOidsByName())
+                  : findOid(getConstant(name, arguments.getFirst()));
       default -> null;
     };
   }
@@ -337,6 +380,15 @@ public final class SessionCatalog implements Catalog {
                 ? settings.findValue(name)
                 : settings.getValue(name)),
         DataType.TEXT);
+  }
+
+  /** The regproc columns of pg_type are text, so a constant that is compared with them is too. */
+  private static @Nullable Expression findIoFunction(Expression argument) {
+    if (!(argument instanceof Expression.Literal(Value.BytesValue value, _))) {
+      return null;
+    }
+    String name = value.getString().replaceFirst("^pg_catalog\\.", "");
+    return PostgresTypes.isIoFunction(name) ? Expressions.createText(name) : null;
   }
 
   private Expression findOid(Value name) {

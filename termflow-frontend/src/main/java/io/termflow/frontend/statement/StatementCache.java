@@ -25,7 +25,7 @@ public final class StatementCache {
     /** Null for an empty query string. */
     public final @Nullable StatementNode node;
 
-    /** The text of an INSERT, UPDATE, DELETE or COPY FROM; empty for any other statement. */
+    /** The text of a {@link StatementNode#isWrite write}; empty for any other statement. */
     public final String writeText;
 
     /** The {@link RequestDigest} of a definition's text; 0 for any other statement. */
@@ -48,13 +48,7 @@ public final class StatementCache {
         @Nullable StatementNode node, String text, String auditText, String sql) {
       this.node = node;
       this.auditText = auditText;
-      writeText =
-          node instanceof StatementNode.Insert
-                  || node instanceof StatementNode.Update
-                  || node instanceof StatementNode.Delete
-                  || node instanceof StatementNode.CopyFrom
-              ? text
-              : "";
+      writeText = node != null && node.isWrite() ? text : "";
       definitionDigest =
           switch (node) {
             case null -> 0;
@@ -68,6 +62,7 @@ public final class StatementCache {
                         List.of())
                     .getValue();
             case StatementNode.Query _,
+                StatementNode.DeclareCursor _,
                 StatementNode.CopyTo _,
                 StatementNode.Explain _,
                 StatementNode.ExplainView _,
@@ -79,7 +74,8 @@ public final class StatementCache {
       activityText = SessionActivity.truncateQuery(auditText.isEmpty() ? text : auditText);
       kind =
           switch (node) {
-            case StatementNode.Query _, StatementNode.CopyTo _ -> QueryMetrics.Kind.READ;
+            case StatementNode.Query _, StatementNode.CopyTo _, StatementNode.DeclareCursor _ ->
+                QueryMetrics.Kind.READ;
             case StatementNode.Subscribe _ -> QueryMetrics.Kind.SUBSCRIPTION;
             case null, default ->
                 writeText.isEmpty() ? QueryMetrics.Kind.OTHER : QueryMetrics.Kind.WRITE;

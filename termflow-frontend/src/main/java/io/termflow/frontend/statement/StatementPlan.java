@@ -67,6 +67,8 @@ public record StatementPlan(
     SessionCatalog names = new SessionCatalog(catalog, settings);
     if (node instanceof StatementNode.Query
         || node instanceof StatementNode.CopyTo
+        || node instanceof StatementNode.DeclareCursor
+        || node instanceof StatementNode.CreateTableAs
         || node instanceof StatementNode.Insert
         || node instanceof StatementNode.Update
         || node instanceof StatementNode.Delete) {
@@ -87,6 +89,7 @@ public record StatementPlan(
           case BoundStatement.Query select -> select;
           case BoundStatement.CopyTo copy -> copy.query();
           case BoundStatement.Insert(_, BoundStatement.QueryRows rows, _, _) -> rows.query();
+          case BoundStatement.CreateTableAs create when create.hasData() -> create.query();
           case BoundStatement.Explain explain when !explain.isView() -> explain.query();
           default -> null;
         };

@@ -244,7 +244,11 @@ public final class AccessTables {
     return createRow(
         getOid(access.getRole(entry.owner())),
         entry.schema() == null ? 0 : getOid(access.getSchema(entry.schema())),
-        entry.kind() == ObjectKind.SCHEMA ? "n" : "r",
+        switch (entry.kind()) {
+          case SCHEMA -> "n";
+          case FUNCTION -> "f";
+          case TABLE, DATABASE -> "r";
+        },
         createArray(entry.grants().stream().map(AccessTables::formatGrant)));
   }
 

@@ -48,7 +48,7 @@ final class CatalogTables {
           define(
               PG_CATALOG,
               "pg_class",
-              "oid bigint, relname, relnamespace bigint, relkind, relowner bigint, relam bigint, relpersistence, relhasindex boolean, relispartition boolean, relacl text_array",
+              "oid bigint, relname, relnamespace bigint, relkind, relowner bigint, relam bigint, relpersistence, relhasindex boolean, relispartition boolean, relacl text_array, relnatts smallint",
               snapshot ->
                   listRelations(snapshot)
                       .map(
@@ -72,7 +72,8 @@ final class CatalogTables {
                                   AccessTables.formatAcl(
                                       AccessTables.getAcl(relation, snapshot.getAccess()),
                                       ObjectKind.TABLE,
-                                      snapshot.getAccess())))),
+                                      snapshot.getAccess()),
+                                  relation.columns().size()))),
           define(
               PG_CATALOG,
               "pg_attribute",
@@ -81,7 +82,7 @@ final class CatalogTables {
           define(
               PG_CATALOG,
               "pg_type",
-              "oid bigint, typname, typnamespace bigint, typlen smallint, typtype, typrelid bigint, typbasetype bigint, typelem bigint, typarray bigint, typdelim, typreceive",
+              "oid bigint, typname, typnamespace bigint, typlen smallint, typtype, typrelid bigint, typbasetype bigint, typelem bigint, typarray bigint, typdelim, typreceive, typinput, typcategory",
               snapshot ->
                   Arrays.stream(TypeKind.values())
                       .map(kind -> describeType(kind, snapshot.getAccess()))),
@@ -180,7 +181,7 @@ final class CatalogTables {
           define(
               INFORMATION_SCHEMA,
               "columns",
-              "table_catalog, table_schema, table_name, column_name, ordinal_position integer, column_default, is_nullable, data_type, udt_name, character_maximum_length integer, numeric_precision integer, numeric_scale integer",
+              "table_catalog, table_schema, table_name, column_name, ordinal_position integer, column_default, is_nullable, data_type, udt_name, character_maximum_length integer, numeric_precision integer, numeric_scale integer, is_generated",
               snapshot ->
                   listColumns(snapshot)
                       .filter(column -> isAccessible(column.relation(), snapshot))
@@ -300,7 +301,7 @@ final class CatalogTables {
         type.getModifier(),
         PostgresTypes.getLength(type),
         column.definition().isNotNull(),
-        formatDefault(column),
+        formatDefault(column.definition()),
         keyIndex < 0 ? null : keyIndex + 1);
   }
 
@@ -318,7 +319,7 @@ final class CatalogTables {
         definition.defaultValue() != null,
         false,
         "",
-        "");
+        definition.generation() == null ? "" : "s");
   }
 
   private static List<?> describeStandardColumn(RelationColumn column) {
@@ -331,7 +332,7 @@ final class CatalogTables {
         column.relation().getLocalName(),
         column.definition().name(),
         column.index() + 1,
-        formatDefault(column),
+        formatDefault(column.definition()),
         column.definition().isNotNull() ? "NO" : "YES",
         type.kind().isArray() ? "ARRAY" : type.kind().getSqlName(),
         PostgresTypes.getInternalName(type.kind()),
@@ -339,7 +340,8 @@ final class CatalogTables {
             ? type.precision()
             : null,
         isNumeric ? type.precision() : null,
-        isNumeric ? type.scale() : null);
+        isNumeric ? type.scale() : null,
+        column.definition().generation() == null ? "NEVER" : "ALWAYS");
   }
 
   private static List<?> describeType(TypeKind kind, AccessCatalog access) {
@@ -354,15 +356,17 @@ final class CatalogTables {
         kind.isArray() ? kind.getElementKind().getOid() : 0,
         kind.isArray() || kind == TypeKind.UNKNOWN ? 0 : kind.getArrayKind().getOid(),
         String.valueOf(ArrayText.getDelimiter(kind)),
-        PostgresTypes.getReceiveFunction(kind));
+        PostgresTypes.getIoFunction(kind, "recv"),
+        PostgresTypes.getIoFunction(kind, "in"),
+        PostgresTypes.getCategory(kind));
   }
 
-  private static @Nullable String formatDefault(RelationColumn column) {
-    Expression value = column.definition().defaultValue();
+  static @Nullable String formatDefault(Relation.ColumnDefinition column) {
+    Expression value = column.defaultValue();
     return value == null ? null : Expressions.formatExpression(value, String::valueOf);
   }
 
-  private static List<Integer> getPrimaryKey(Relation relation) {
+  static List<Integer> getPrimaryKey(Relation relation) {
     // The table of a source can have a key that no statement sees.
     return relation instanceof Relation.Table table
             && table.listVisiblePositions().containsAll(table.primaryKey())
@@ -378,7 +382,7 @@ final class CatalogTables {
     return snapshot.getAccess().getOwner(relation.getAccess().acl());
   }
 
-  private static boolean isAccessible(Relation relation, SystemSnapshot snapshot) {
+  static boolean isAccessible(Relation relation, SystemSnapshot snapshot) {
     return snapshot.getAuthority().getPrivileges(relation) != 0
         || snapshot.getAuthority().isOwner(relation.getAccess().acl());
   }

@@ -28,6 +28,18 @@ public final class Lookups {
         RESOLVER.resolveCast(key, DataType.TEXT));
   }
 
+  /** Returns the entry of {@code oidsByName} for {@code name}. A missing one fails the cast. */
+  public static Expression createOidLookup(Expression name, Map<String, String> oidsByName) {
+    Expression text = RESOLVER.resolveCast(name, DataType.TEXT);
+    Expression oid = createTextLookup(text, oidsByName);
+    return RESOLVER.resolveCast(
+        RESOLVER.resolveCall(
+            "coalesce",
+            oid,
+            RESOLVER.resolveCall("||", Expressions.createText("no relation has the name "), text)),
+        DataType.BIGINT);
+  }
+
   /** Returns whether the integer {@code key} is one of {@code members}, or NULL if it is NULL. */
   public static Expression createMembership(Expression key, List<Long> members) {
     // IN needs an element.

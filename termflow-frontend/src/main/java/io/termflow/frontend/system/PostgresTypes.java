@@ -3,6 +3,7 @@ package io.termflow.frontend.system;
 import io.termflow.core.TermflowException;
 import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
+import java.util.Arrays;
 import java.util.Locale;
 import java.util.UUID;
 
@@ -54,6 +55,19 @@ public final class PostgresTypes {
     };
   }
 
+  /** Returns pg_type.typcategory. */
+  static String getCategory(TypeKind kind) {
+    return switch (kind) {
+      case BOOLEAN -> "B";
+      case SMALLINT, INTEGER, BIGINT, REAL, DOUBLE, NUMERIC -> "N";
+      case TEXT, VARCHAR, CHAR -> "S";
+      case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> "D";
+      case INTERVAL -> "T";
+      case UNKNOWN -> "X";
+      default -> kind.isArray() ? "A" : "U";
+    };
+  }
+
   /** Returns pg_type.typlen: the size in bytes, or -1 if it varies. */
   public static int getLength(DataType type) {
     return switch (type.kind()) {
@@ -66,10 +80,19 @@ public final class PostgresTypes {
     };
   }
 
-  /** Returns pg_type.typreceive. */
-  static String getReceiveFunction(TypeKind kind) {
+  /** Returns whether {@code name} is a value of pg_type.typinput or typreceive. */
+  public static boolean isIoFunction(String name) {
+    return Arrays.stream(TypeKind.values())
+        .anyMatch(
+            kind ->
+                name.equals(getIoFunction(kind, "in")) || name.equals(getIoFunction(kind, "recv")));
+  }
+
+  /** Returns pg_type.typinput for the {@code suffix} "in", and typreceive for "recv". */
+  static String getIoFunction(TypeKind kind, String suffix) {
     String name = kind.isArray() ? "array" : getInternalName(kind);
     return name
-        + (name.matches("bool|int.|float.|text|varchar|bpchar|bytea|unknown") ? "recv" : "_recv");
+        + (name.matches("bool|int.|float.|text|varchar|bpchar|bytea|unknown") ? "" : "_")
+        + suffix;
   }
 }

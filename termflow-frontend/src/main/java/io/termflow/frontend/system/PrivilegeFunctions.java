@@ -252,7 +252,7 @@ public final class PrivilegeFunctions {
     }
     return selectByKey(
         argument,
-        Stream.concat(catalog.getRelations().stream(), SystemTables.getRelations().stream())
+        Stream.concat(catalog.listTablesAndViews().stream(), SystemTables.getRelations().stream())
             .toList(),
         relation ->
             argument.type().isLong()

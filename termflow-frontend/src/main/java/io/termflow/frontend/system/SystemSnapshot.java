@@ -77,7 +77,11 @@ public final class SystemSnapshot {
   }
 
   List<Relation> getRelations() {
-    return catalog.getRelations();
+    return catalog.listTablesAndViews();
+  }
+
+  Stream<Relation> streamFunctions() {
+    return catalog.getRelations().stream().filter(Relation::isFunction);
   }
 
   AccessCatalog getAccess() {

@@ -18,8 +18,12 @@ public final class SystemTables {
               AccessTables.TABLES,
               SinkSystemTables.TABLES,
               SourceSystemTables.TABLES,
-              ActivityTable.TABLES)
+              ActivityTable.TABLES,
+              FunctionTables.TABLES,
+              KeyAndDefaultTables.TABLES,
+              EmptyTables.TABLES)
           .flatMap(List::stream)
+          .map(ConstantColumns::completeTable)
           .toList();
   private static final List<Relation> RELATIONS =
       IntStream.range(0, TABLES.size())

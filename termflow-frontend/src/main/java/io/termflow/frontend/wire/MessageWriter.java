@@ -2,6 +2,7 @@ package io.termflow.frontend.wire;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.core.UnsupportedException;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.codec.ByteWriter;
 import io.termflow.core.type.DataType;
@@ -132,6 +133,9 @@ final class MessageWriter {
     writeReport('E', severity, error.getSqlState().getCode(), error.getMessage());
     if (detail != null) {
       writeByte('D').writeString(detail);
+    }
+    if (error instanceof UnsupportedException unsupported && !unsupported.getHint().isEmpty()) {
+      writeByte('H').writeString(unsupported.getHint());
     }
     if (error instanceof ResultTypeChangedException) {
       writeByte('R').writeString(ResultTypeChangedException.ROUTINE);

@@ -73,7 +73,7 @@ final class Portal implements AutoCloseable {
    */
   void sendDescription(MessageWriter writer) {
     writer.sendRowDescription(
-        statement.hasReturning()
+        statement.hasReturning() || statement.isFetch()
             ? session.describeStatement(statement)
             : returnsRows() ? computeResult(true).columns() : null,
         resultFormats);
@@ -119,7 +119,7 @@ final class Portal implements AutoCloseable {
    * one does, or that output can be kept because {@link #isResultFixed}.
    */
   boolean isRepeatable() {
-    return !hasStarted && !statement.readsClientData();
+    return !hasStarted && !statement.readsClientData() && !statement.changesCursor();
   }
 
   /** The result does not retain this portal's rows. */

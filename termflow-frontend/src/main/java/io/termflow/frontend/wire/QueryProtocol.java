@@ -217,7 +217,12 @@ final class QueryProtocol implements AutoCloseable {
 
   private void handleDescribe(MessageBody body) {
     if (readIsPortal(body)) {
-      responses.describePortal(session, getPortal(body.readString()));
+      String name = body.readString();
+      if (isCursor(name)) {
+        writer.sendRowDescription(session.getCursors().getColumns(name), FormatCodes.TEXT);
+      } else {
+        responses.describePortal(session, getPortal(name));
+      }
       return;
     }
     PreparedStatement statement = session.getPreparedStatements().getStatement(body.readString());
@@ -277,7 +282,11 @@ final class QueryProtocol implements AutoCloseable {
 
   private void handleClose(MessageBody body) {
     if (readIsPortal(body)) {
-      closePortal(body.readString());
+      String name = body.readString();
+      if (isCursor(name)) {
+        session.getCursors().closeCursor(name);
+      }
+      closePortal(name);
     } else {
       // The client must not be told that this message was skipped.
       responses.releaseResponses();
@@ -292,6 +301,11 @@ final class QueryProtocol implements AutoCloseable {
       throw new TermflowException(SqlState.PROTOCOL_VIOLATION, "invalid message subtype " + kind);
     }
     return kind == 'P';
+  }
+
+  /** Describe and Close accept the name of a cursor as that of a portal. */
+  private boolean isCursor(String name) {
+    return !portals.containsKey(name) && session.getCursors().hasCursor(name);
   }
 
   private Portal getPortal(String name) {

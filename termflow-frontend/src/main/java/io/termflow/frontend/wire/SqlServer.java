@@ -72,6 +72,16 @@ public final class SqlServer implements AutoCloseable {
     return listener.getLocalPort();
   }
 
+  /** Refuses new clients; the open connections stay. */
+  public void stopAccepting() throws IOException {
+    listener.close();
+  }
+
+  /** Includes the clients that have not logged in, and those that still receive a fatal error. */
+  public int getConnectionCount() {
+    return connections.size();
+  }
+
   @Override
   public void close() throws IOException {
     listener.close();

@@ -47,11 +47,7 @@ public final class PendingWriteId {
 
   /** Records a statement of the current protocol message. */
   public void recordStatement(@Nullable StatementNode node) {
-    if (node instanceof StatementNode.Insert
-        || node instanceof StatementNode.Update
-        || node instanceof StatementNode.Delete
-        || node instanceof StatementNode.CopyFrom
-        || node instanceof StatementNode.Unsupported) {
+    if ((node != null && node.isWrite()) || node instanceof StatementNode.Unsupported) {
       hasWriteInMessage = true;
     } else {
       hasReadStarted = true;

@@ -36,6 +36,8 @@ public final class UnknownOutcomes {
           case StatementNode.Query _,
               StatementNode.CopyTo _,
               StatementNode.Subscribe _,
+              StatementNode.DeclareCursor _,
+              StatementNode.Truncate _,
               StatementNode.Explain _,
               StatementNode.ExplainView _,
               StatementNode.Insert _,

@@ -33,10 +33,14 @@ public final class WriteCommitter {
     WriteResult result = services.cluster().write(table, mutation, writeId);
     try {
       services.catalogCache().refreshIfReachable();
+      CatalogVersion catalog = services.catalogCache().getCached();
       // The log learns of a drop late. Only a fence proves that the write preceded it.
-      if (services.catalogCache().getCached().findRelation(table.id()) == null
+      if (catalog.findRelation(table.id()) == null
           && !services.cluster().isWriteFenced(table, result.partition())) {
         throw createMissingTableError(boundName);
+      }
+      if (writeId != null) {
+        TruncatedWriteIds.forwardId(services.cluster(), catalog, table, writeId, mutation, result);
       }
     } catch (TermflowException failure) {
       throw UnknownOutcomes.createError(

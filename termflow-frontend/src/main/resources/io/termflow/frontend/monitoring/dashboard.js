@@ -4,12 +4,12 @@ import {renderDetail} from './detail.js';
 import {
   compareNames, createBadge, createElement, formatCount, formatTime, getElement, setText, updateChildren,
 } from './elements.js';
-import {formatLink, formatSelectionLink, getParameter} from './navigation.js';
+import {findSelectedView, formatLink, formatSelectionLink, getParameter} from './navigation.js';
 import {describeSilence, fetchJson} from './requests.js';
 import {renderIncident, renderTimeline} from './resets.js';
 import {renderSinks} from './sinks.js';
 import {renderSources} from './sources.js';
-import {getViewTone, renderViews} from './views.js';
+import {describeSkippedRows, getViewTone, renderViews} from './views.js';
 
 const POLL_INTERVAL_MILLIS = 1000;
 const RESPONSE_WARNING_MILLIS = 1000;
@@ -17,14 +17,17 @@ const NODE_TONES = {ALIVE: 'fresh', DEAD: 'failed', QUARANTINED: 'stale', DRAINI
 
 let overview = null;
 let isPolling = false;
+let shownViewParameter = getParameter('view');
 
 function renderSummary() {
   const countViews = (tone) => overview.views.filter((view) => getViewTone(view) === tone).length;
+  const skippingCount = overview.views.filter(describeSkippedRows).length;
   const counts = [
     ['fresh', countViews('fresh'), `fresh of ${formatCount(overview.views.length, 'view')}`],
     ['stale', countViews('stale'), 'stale'],
     ['recovering', countViews('recovering'), 'resetting or starting'],
     ['failed', countViews('failed'), 'suspended'],
+    ...skippingCount ? [['stale', skippingCount, 'skipping failing rows']] : [],
     ...overview.sources.length ? [['failed', overview.sources.filter((source) => source.lastError).length,
       `with an error of ${formatCount(overview.sources.length, 'source')}`]] : [],
     ...overview.sinks.length ? [['failed', overview.sinks.filter((sink) => sink.lastError).length,
@@ -34,6 +37,8 @@ function renderSummary() {
   ];
   updateChildren(getElement('summary'), counts.map(([tone, count, label]) =>
     createBadge(count ? tone : '', `${count.toLocaleString('en')} ${label}`)));
+  const problems = counts.filter(([tone, count]) => count && tone !== 'fresh').map(([, count, label]) => `${count} ${label}`);
+  document.title = [findSelectedView(overview)?.name, problems.join(', '), 'Termflow'].filter(Boolean).join(' - ');
   setText('updated', `as of ${formatTime(overview.timeMillis)}`);
 }
 
@@ -83,6 +88,7 @@ function renderConnection(cause) {
       + (overview ? ` This is the state of ${formatTime(overview.timeMillis)}.` : ''));
   getElement('connection').hidden = cause === null;
   document.body.classList.toggle('outdated', cause !== null);
+  if (cause !== null) document.title = 'Cannot update - Termflow';
 }
 
 async function pollOverview() {
@@ -120,9 +126,15 @@ addEventListener('keydown', (event) => {
     location.assign(formatLink({view: ''}));
   }
 });
+// Back returns to the position and the focus of an entry. The browser alone would restore it before the panel closes.
+history.scrollRestoration = 'manual';
+addEventListener('click', () => history.replaceState({scrollY, focusedId: document.activeElement.id}, ''), {capture: true});
 addEventListener('hashchange', () => {
-  scrollTo(0, 0);
   renderPage();
+  const opensPanel = getParameter('view') && getParameter('view') !== shownViewParameter;
+  shownViewParameter = getParameter('view');
+  getElement(history.state?.focusedId || (opensPanel ? 'detail' : ''))?.focus({preventScroll: true});
+  scrollTo(0, history.state?.scrollY ?? 0);
 });
 document.addEventListener('visibilitychange', pollOverview);
 renderPage();

@@ -1,17 +1,22 @@
 // The panel about one view.
 
+import {renderAdvice} from './advice.js';
 import {
-  createBadge, createRow, createShape, formatDuration, formatTime, getElement, setText, updateChildren,
+  createBadge, createElement, createRow, createShape, formatDuration, formatTime, getElement, setText, updateChildren,
 } from './elements.js';
-import {formatLink, getParameter} from './navigation.js';
+import {findSelectedView, formatLink, formatSelectionLink, getParameter} from './navigation.js';
 import {fetchJson} from './requests.js';
-import {getViewTone} from './views.js';
+import {selectSampleView} from './sample.js';
+import {describeSkippedRows, formatStaleness, getViewTone} from './views.js';
 
 const BOX_WIDTH = 220;
 const BOX_HEIGHT = 36;
 const COLUMN_WIDTH = BOX_WIDTH + 10;
 const ROW_HEIGHT = BOX_HEIGHT + 14;
 const MAX_ARGUMENT_LENGTH = 34;
+// A graph that would have to shrink further scrolls.
+const MIN_GRAPH_SCALE = 0.68;
+const MAX_DEPENDENT_COUNT = 20;
 
 // The latest response, with its view's id and either its detail or its error.
 let latest = {};
@@ -49,8 +54,29 @@ function createGraph(operators, isStale) {
       createShape('text', {x: node.x, y: node.y + 29, class: 'muted'},
           node.arguments.length > MAX_ARGUMENT_LENGTH
               ? `${node.arguments.slice(0, MAX_ARGUMENT_LENGTH - 1)}…` : node.arguments)));
-  return createShape('svg', {width, viewBox: `0 0 ${width} ${height}`, role: 'img', 'aria-label': 'Operator graph'},
-      ...edges, ...boxes);
+  const graph = createShape('svg',
+      {width, viewBox: `0 0 ${width} ${height}`, role: 'img', 'aria-label': 'Operator graph'}, ...edges, ...boxes);
+  graph.style.minWidth = `${width * MIN_GRAPH_SCALE}px`;
+  return graph;
+}
+
+// A materialized view links to its panel, and any other relation to the views that read it.
+function createRelationLinks(overview, label, names) {
+  return names.flatMap((name, index) => {
+    const view = overview.views.find((candidate) => candidate.name === name);
+    const href = view ? formatLink({view: view.linkId}) : formatSelectionLink({view: '', filter: name});
+    return [createElement('span', {}, index ? ', ' : label), createElement('a', {href}, name)];
+  });
+}
+
+function renderRelations(overview, view) {
+  const dependentNames = overview.views.filter((other) => other.inputNames.includes(view.name)).map(({name}) => name);
+  updateChildren(getElement('detail-relations'), [
+    ...createRelationLinks(overview, 'Reads ', view.inputNames),
+    ...createRelationLinks(overview, '. Read by ', dependentNames.slice(0, MAX_DEPENDENT_COUNT)),
+    ...dependentNames.length > MAX_DEPENDENT_COUNT ? [createElement('a', {href: formatSelectionLink({view: '', filter: view.name})},
+        ` and ${dependentNames.length - MAX_DEPENDENT_COUNT} more`)] : [],
+  ]);
 }
 
 function renderPlanAndTasks(view, detail) {
@@ -69,34 +95,38 @@ function renderPlanAndTasks(view, detail) {
 }
 
 // view is the entry of the overview, or undefined if the selected view does not exist.
-function renderPanel(view) {
+function renderPanel(overview, view) {
   const {detail, error} = view && latest.id === view.id ? latest : {};
   setText('detail-name', view?.name ?? 'Unknown view');
   setText('detail-status', view
-      ? `${view.state}, term ${view.term}, epoch ${view.epoch}, staleness ${formatDuration(view.stalenessMillis)}` : '');
+      ? `${view.state}, term ${view.term}, epoch ${view.epoch}, staleness ${formatStaleness(view)}` : '');
   const cause = view?.reason;
   const messages = view
-      ? [detail?.blocker, cause && `Cause: ${cause}.`, error && `Cannot update this view: ${error.message}.`]
+      ? [detail?.blocker, cause && `Cause: ${cause}.`, describeSkippedRows(view) && `It ${describeSkippedRows(view)}.`,
+        error && `Cannot update this view: ${error.message}.`]
       : ['The view of this link does not exist. It was dropped, or belongs to another cluster.'];
   setText('detail-blocker', messages.filter(Boolean).join(' ') || (detail ? 'No barrier is open.' : 'Loading.'));
   getElement('detail-blocker').className = `banner ${view ? getViewTone(view) : 'failed'}`;
-  getElement('detail-advice').hidden = view?.state !== 'SUSPENDED';
-  getElement('detail-body').hidden = !detail;
-  if (detail) renderPlanAndTasks(view, detail);
+  for (const id of ['detail-relations', 'detail-advice', 'detail-body', 'sample']) getElement(id).hidden = !detail;
+  selectSampleView(detail?.sqlName ?? null);
+  if (detail) {
+    renderRelations(overview, view);
+    renderAdvice(view, detail.sqlName);
+    renderPlanAndTasks(view, detail);
+  }
 }
 
 export async function renderDetail(overview) {
-  const isSelected = (view) => `${view.linkId}` === getParameter('view');
-  const view = overview.views.find(isSelected);
+  const view = findSelectedView(overview);
   getElement('detail').hidden = !getParameter('view');
   getElement('close-detail').href = formatLink({view: ''});
-  renderPanel(view);
+  renderPanel(overview, view);
   if (!view || loadingViewIds.has(view.id)) return;
   loadingViewIds.add(view.id);
   const response = await fetchJson(`api/views/${view.id}`).then((detail) => ({detail}), (error) => ({error}));
   loadingViewIds.delete(view.id);
-  if (isSelected(view)) {
+  if (view === findSelectedView(overview)) {
     latest = {id: view.id, ...response};
-    renderPanel(view);
+    renderPanel(overview, view);
   }
 }

@@ -72,6 +72,10 @@ export function formatBytes(byteCount) {
   return `${(byteCount / 1024 ** exponent).toFixed(exponent ? 1 : 0)} ${['B', 'KiB', 'MiB', 'GiB', 'TiB'][exponent]}`;
 }
 
-export const formatTime = (millis) => new Date(millis).toTimeString().slice(0, 8);
+const TIME_FORMAT = new Intl.DateTimeFormat('en', {
+  month: 'short', day: 'numeric', hour: '2-digit', minute: '2-digit', second: '2-digit', hourCycle: 'h23', timeZoneName: 'short',
+});
+
+export const formatTime = (millis) => TIME_FORMAT.format(millis);
 
 export const formatCount = (count, noun) => `${count.toLocaleString('en')} ${noun}${count === 1 ? '' : 's'}`;

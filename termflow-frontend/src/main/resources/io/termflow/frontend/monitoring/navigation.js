@@ -1,4 +1,4 @@
-// The page's state is in the URL's fragment: view, filter, page, and since and cause, which select resets.
+// The page's state is in the URL's fragment: view, filter, sort, page, and since and cause, which select resets.
 
 const readParameters = () => new URLSearchParams(location.hash.slice(1));
 
@@ -17,3 +17,9 @@ export function formatLink(changes) {
 // Returns the link to the first page of another selection of views.
 export const formatSelectionLink = (selection) =>
   formatLink({filter: '', since: '', cause: '', page: '', ...selection});
+
+// The parameter "view" is the id of a link, or a name.
+export function findSelectedView({views}) {
+  const text = getParameter('view');
+  return views.find((view) => `${view.linkId}` === text) ?? views.find((view) => view.name === text);
+}

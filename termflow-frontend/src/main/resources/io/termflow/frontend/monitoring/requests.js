@@ -2,13 +2,15 @@
 
 const REQUEST_TIMEOUT_MILLIS = 8000;
 
+// A URL with credentials cannot be the base of a request.
+export const fetchPath = (path) =>
+  fetch(new URL(path, location.origin + location.pathname), {signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS)});
+
 export async function fetchJson(path) {
   let response;
   let body;
   try {
-    // A URL with credentials cannot be the base of a request.
-    response = await fetch(new URL(path, location.origin + location.pathname),
-        {signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS)});
+    response = await fetchPath(path);
     body = await response.text();
   } catch (error) {
     throw new Error(error.name === 'TimeoutError'

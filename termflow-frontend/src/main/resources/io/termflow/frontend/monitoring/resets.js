@@ -40,8 +40,10 @@ export function renderTimeline(overview) {
   updateChildren(getElement('timeline'), resets.map((group) => {
     const views = listResetViews(overview, [group]);
     const durationMillis = group.endMillis - group.startMillis;
-    const problem = group.inProgressCount ? `, ${group.inProgressCount} in progress`
-        : group.suspendedCount ? `, ${group.suspendedCount} now suspended` : '';
+    const problem = [
+      [group.inProgressCount, 'in progress'], [group.suspendedCount, 'now suspended'],
+      [group.supersededCount, 'superseded by a later reset'],
+    ].filter(([count]) => count).map(([count, label]) => `, ${count} ${label}`).join('');
     const bar = createElement('div', {class: problem ? 'failed' : 'recovering'});
     bar.style.left = `${Math.min(99, 100 - 100 * (timeMillis - group.startMillis) / spanMillis)}%`;
     bar.style.width = `${100 * durationMillis / spanMillis}%`;

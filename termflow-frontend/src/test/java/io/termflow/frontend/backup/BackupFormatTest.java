@@ -75,7 +75,8 @@ final class BackupFormatTest {
                     0,
                     false,
                     null,
-                    null)),
+                    null,
+                    0)),
             new BackupRecord.SavedRows(
                 1,
                 Batch.fromRows(
@@ -103,6 +104,7 @@ final class BackupFormatTest {
                 false,
                 false,
                 0,
+                null,
                 null),
             new BackupRecord.SavedRole(
                 new SqlRole(

@@ -2,6 +2,7 @@ package io.termflow.frontend.monitoring;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.sun.net.httpserver.HttpServer;
@@ -82,13 +83,14 @@ final class DashboardTest {
             "<g class=\"failed\"><title>Exchange keys=[b]",
             "&lt;img src=x onerror=alert(1)&gt;",
             "&lt;script&gt;",
-            "<title>Termflow</title>")) {
+            "<title>view_2 - 1 stale, 25 resetting or starting, 1 suspended, ")) {
       assertTrue(page.contains(expected), expected);
     }
     String markup = page.replaceAll("title=\"[^\"]*\"", "");
     assertFalse(markup.contains("<img") || markup.contains("<script>"));
+    // A cell for each view, a page of rows, and the header that restores the default order.
     assertEquals(
-        StormProbe.VIEW_COUNT + 25,
+        StormProbe.VIEW_COUNT + 25 + 1,
         Pattern.compile("href=\"#view=\\d+\"").matcher(page).results().count());
   }
 
@@ -115,10 +117,90 @@ final class DashboardTest {
   }
 
   @Test
-  void adviceCoversAppendOnlyTablesAndTheStateLimit() {
+  void adviceHasTheStatementForItsCauseOnly() {
     openPage("#view=1");
-    browser.waitForText("#detail-advice", "on_error = 'skip'");
-    browser.waitForText("#detail-advice", "state_limit");
+    browser.waitForText(
+        "#detail-advice", "ALTER MATERIALIZED VIEW public.view_1 SET (on_error = 'skip');");
+    assertFalse(browser.findElement("#detail-advice").getText().contains("state_limit"));
+    probe.suspensionError = "the view's state of 2 GB exceeds its state_limit of 1 GB";
+    browser.waitForText(
+        "#detail-advice", "ALTER MATERIALIZED VIEW public.view_1 RESET (state_limit);");
+    assertFalse(browser.findElement("#detail-advice").getText().contains("on_error"));
+  }
+
+  @Test
+  void viewsSortByCoresAndSize() {
+    openPage("");
+    browser.waitForText("#page-range", "unhealthy ones first, then by name");
+    browser.findElement("#sort-cores").click();
+    browser.waitForText("#view-rows tr", "view_1234 RUNNING 0.4 s 1 2.500");
+    browser.findElement("#sort-size").click();
+    browser.waitForText("#view-rows tr", "view_3000");
+    browser.waitForText("#page-range", "largest first");
+  }
+
+  @Test
+  void rowsShowTheFreshnessTargetAndSkippedRows() {
+    openPage("#view=view_4");
+    browser.waitForText("#detail-status", "staleness 0.4 s of 1.0 s");
+    browser.waitForText("#summary", "1 skipping failing rows");
+    browser.findElement("#filter").sendKeys("skips");
+    browser.waitForText(
+        "#view-rows", "view_3 RUNNING 0.4 s 1 0.150 12.0 KiB skips 1,001 failing rows");
+  }
+
+  @Test
+  void inputsAndDependentsAreLinked() {
+    openPage("#view=view_10");
+    browser.waitForText("#detail-relations", "Reads shipments. Read by view_11");
+    browser.findElement("#detail-relations a:last-child").click();
+    browser.waitForText("#detail-relations", "Reads view_10, shipments");
+    browser.findElement("#detail-relations a:last-child").click();
+    browser.waitForText("#page-range", "1 to 2 of 2 views");
+  }
+
+  @Test
+  void anyNodeIsFoundInAnyCase() {
+    openPage("#filter=Worker-7");
+    browser.waitForText("#page-range", "1 to 8 of 8 views");
+    browser.findElement("#node-log-0").click();
+    browser.waitForText("#node-detail", "log-0: log, alive, at 127.0.0.1:401 on host-0.");
+    browser.waitForText("#page-range", "of 3,000 views");
+  }
+
+  @Test
+  void panelTakesTheFocusAndBackRestoresThePosition() {
+    browser.setWidth(390);
+    openPage("#sort=size");
+    browser.driver.executeScript("document.getElementById('view-2980').scrollIntoView()");
+    Object position = browser.driver.executeScript("return scrollY");
+    assertNotEquals(0L, position);
+    browser.findElement("#view-2980").sendKeys(Keys.ENTER);
+    browser.waitForText("#detail-name", "view_2980");
+    assertEquals("detail", browser.driver.switchTo().activeElement().getDomAttribute("id"));
+    browser.driver.navigate().back();
+    browser.waitUntil(() -> position.equals(browser.driver.executeScript("return scrollY")));
+    assertEquals("view_2980", browser.driver.switchTo().activeElement().getText());
+  }
+
+  @Test
+  void wideGraphScrollsOnAPhone() {
+    probe.joinedScanCount = 5;
+    browser.setWidth(390);
+    openPage("#view=4");
+    browser.waitForText("#detail-graph", "Join");
+    assertEquals(782, browser.findElement("#detail-graph svg").getSize().getWidth());
+    assertEquals(
+        true,
+        browser.driver.executeScript("return document.documentElement.scrollWidth <= innerWidth"));
+  }
+
+  @Test
+  void supersededResetsAreNotShownAsFinished() {
+    probe.hasFailedReset = true;
+    probe.firstViewId = 2;
+    openPage("");
+    browser.waitForText("#timeline", "1 reset in 0.0 s, 1 superseded by a later reset");
   }
 
   @Test

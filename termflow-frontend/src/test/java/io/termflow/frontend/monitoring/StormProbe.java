@@ -2,6 +2,7 @@ package io.termflow.frontend.monitoring;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.dataflow.operator.RowDescriber;
 import io.termflow.protocol.message.MembershipMessage.ClusterStatus;
 import io.termflow.protocol.message.MembershipMessage.NodeInfo;
 import io.termflow.protocol.message.MembershipMessage.NodeState;
@@ -35,8 +36,8 @@ import io.termflow.protocol.model.Source;
 import io.termflow.protocol.model.SourceProgress;
 import io.termflow.protocol.model.SourceTask;
 import io.termflow.protocol.model.ViewState;
-import io.termflow.sql.binder.ViewDefinition;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +61,8 @@ final class StormProbe implements ClusterProbe {
   volatile boolean isLogUp = true;
   volatile boolean hasFailedReset;
   volatile String inputError;
+  volatile String suspensionError = UNTRUSTED_ERROR;
+  volatile int joinedScanCount;
   volatile int firstViewId = 1;
   volatile CompletableFuture<Void> responseGate = CompletableFuture.completedFuture(null);
 
@@ -167,20 +170,24 @@ final class StormProbe implements ClusterProbe {
               500,
               id == 1 ? 60_000 : id == STALLED_VIEW_ID ? 20_000 : isResetting ? 10_000 : 400,
               id * 4096L,
-              id == 1 ? UNTRUSTED_ERROR : id == STALLED_VIEW_ID ? inputError : null,
+              id == 1 ? suspensionError : id == STALLED_VIEW_ID ? inputError : null,
               id == 1 ? List.of() : List.of(getLiveWorker(worker), getLiveWorker(worker + 2)),
-              0));
+              id == 4 ? 1000 : 0));
       progress.add(
           new ViewProgress(
               25_000,
               0.1,
-              0.15,
+              id == 1234 ? 2.5 : 0.15,
               Map.of(9000L, 700L),
               id == STALLED_VIEW_ID
                   ? new OpenBarrier(501, NOW_MICROS - 19_000_000, List.of(0, 1))
                   : null,
               null,
-              List.of()));
+              id == 3 || (id == 1 && suspensionError.equals(UNTRUSTED_ERROR))
+                  ? List.of(
+                      new RowDescriber.Description(
+                          SqlState.DIVISION_BY_ZERO, "division by zero", "(0)", 1, 1001))
+                  : List.of()));
       if (isReset) {
         long startMicros = NOW_MICROS - 10_000_000 + worker * 1000L;
         resets.add(
@@ -208,8 +215,20 @@ final class StormProbe implements ClusterProbe {
   }
 
   @Override
+  public Map<Long, List<String>> getInputNames(long catalogVersion) {
+    return Map.of(10L, List.of("shipments"), 11L, List.of("view_10", "shipments"));
+  }
+
+  @Override
   public ViewDefinition getViewDefinition(long catalogVersion, long viewId) {
+    String sqlName = "public.view_" + viewId;
+    if (joinedScanCount > 0) {
+      List<String> lines = new ArrayList<>(List.of("Join inner"));
+      lines.addAll(Collections.nCopies(joinedScanCount, "  Scan events"));
+      return new ViewDefinition(sqlName, "SELECT", lines);
+    }
     return new ViewDefinition(
+        sqlName,
         "SELECT '<img src=x>'",
         List.of(
             "Aggregate calls=[count(*)]",

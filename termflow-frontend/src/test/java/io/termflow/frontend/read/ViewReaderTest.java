@@ -1,6 +1,7 @@
 package io.termflow.frontend.read;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -267,6 +268,35 @@ class ViewReaderTest {
         assertThrows(TermflowException.class, () -> cluster.await(startRead(1000), 1000))
             .getSqlState());
     assertEquals(List.of("owner"), requestedWorkers);
+  }
+
+  @Test
+  void callsOfOtherThreadsShareTheNextRequest() {
+    startCluster(10);
+    epochRequestCount = 0;
+    List<CompletableFuture<Epochs>> calls = new ArrayList<>();
+    calls.add(epochClient.submitFromAnyThread(List.of()));
+    cluster.runFor(1);
+    assertEquals(1, epochRequestCount);
+    catalogVersion = 1;
+    calls.add(epochClient.submitFromAnyThread(List.of()));
+    calls.add(epochClient.submitFromAnyThread(List.of(VIEW_ID)));
+    cluster.runFor(100);
+    catalogVersion = 2;
+    calls.add(epochClient.submitFromAnyThread(List.of()));
+    cluster.runFor(100);
+    assertEquals(
+        List.of(0L, 1L, 1L, 2L),
+        calls.stream().map(call -> call.getNow(null).catalogVersion()).toList());
+    assertEquals(3, epochRequestCount);
+  }
+
+  @Test
+  void onlyARecentEpochIsAssumed() {
+    startCluster(11);
+    assertEquals(EPOCH, epochClient.findRecentEpoch(VIEW_ID).committed());
+    cluster.runFor(100);
+    assertNull(epochClient.findRecentEpoch(VIEW_ID));
   }
 
   @Test

@@ -1,10 +1,12 @@
 package io.termflow.logclient.block;
 
+import io.termflow.core.batch.Value;
 import io.termflow.core.codec.EncodedVector;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.logclient.EncodedBatches;
 import io.termflow.logclient.MixedBatches;
 import io.termflow.protocol.message.LogMessage.StoredBlock;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -35,12 +37,20 @@ public final class Block implements ColumnSource {
   /** A selection of more than one in this many rows is already dense. */
   private static final int MIN_SUBSET_DIVISOR = 4;
 
+  /** A smaller block takes less time to filter than to sort. */
+  private static final int MIN_SORTED_ROW_COUNT = 256;
+
   /** A vector has a copy of its dictionary, which {@link #estimateBytes} does not count. */
   private static final int MAX_CACHED_VECTOR_BYTES = 4 << 20;
 
   private final StoredBlock stored;
   private final long logBytes;
+
+  /** The encoded size of each column. Reading it from the column's array would miss the cache. */
+  private final int[] columnBytes;
+
   private final AtomicReferenceArray<@Nullable EncodedVector> columns;
+  private final AtomicReferenceArray<@Nullable SortedBlock> sortedByColumn;
   private final Map<Long, Selection> selections = new ConcurrentHashMap<>();
   private final AtomicInteger selectionCapacity;
   private final AtomicInteger subsetRowCapacity = new AtomicInteger();
@@ -57,6 +67,9 @@ public final class Block implements ColumnSource {
     this.stored = stored;
     this.logBytes = logBytes;
     columns = new AtomicReferenceArray<>(stored.rows().columns().size());
+    sortedByColumn = new AtomicReferenceArray<>(columns.length());
+    columnBytes = new int[columns.length()];
+    Arrays.setAll(columnBytes, column -> stored.rows().columns().get(column).length);
     selectionCapacity = new AtomicInteger(SELECTION_INDEXES_PER_ROW * getRowCount());
     tablePart = stored.rows().state() == null ? null : createPart(stored, false);
   }
@@ -98,6 +111,10 @@ public final class Block implements ColumnSource {
     return logBytes;
   }
 
+  int getColumnBytes(int column) {
+    return columnBytes[column];
+  }
+
   public long getStartOffset() {
     return stored.startOffset();
   }
@@ -130,7 +147,10 @@ public final class Block implements ColumnSource {
     return weights == null ? null : new EncodedVector(weights, getRowCount());
   }
 
-  /** Lets {@link #shareRows} make subsets, until {@link #releaseSubsets}. */
+  /**
+   * Lets {@link #shareRows} and {@link #selectEqualRows} make subsets, until {@link
+   * #releaseSubsets}.
+   */
   public void enableSubsets() {
     subsetRowCapacity.set(SUBSET_COPY_COUNT * getRowCount());
   }
@@ -141,6 +161,9 @@ public final class Block implements ColumnSource {
    */
   public void releaseSubsets() {
     subsetRowCapacity.set(0);
+    for (int column = 0; column < columns.length(); column++) {
+      sortedByColumn.set(column, null);
+    }
     selections.clear();
     selectionCapacity.set(SELECTION_INDEXES_PER_ROW * getRowCount());
   }
@@ -161,6 +184,25 @@ public final class Block implements ColumnSource {
     }
     subsetRowCapacity.addAndGet(-rows.length);
     return new Selection(new BlockSubset(this, rows), null);
+  }
+
+  /**
+   * Returns the rows in which {@code column} has the physical {@code value}, as a subset. Returns
+   * null unless the column has few values and there is capacity.
+   */
+  @Nullable Selection selectEqualRows(int column, Value value) {
+    SortedBlock sorted = sortedByColumn.get(column);
+    if (sorted == null) {
+      if (getRowCount() < MIN_SORTED_ROW_COUNT
+          || subsetRowCapacity.get() < getRowCount()
+          || !getColumn(column).hasByteKeys()) {
+        return null;
+      }
+      subsetRowCapacity.addAndGet(-getRowCount());
+      sorted = new SortedBlock(this, getColumn(column));
+      sortedByColumn.set(column, sorted);
+    }
+    return sorted.selectRows(value);
   }
 
   public @Nullable Selection getSelection(Long filterId) {

@@ -26,6 +26,11 @@ public final class BlockScanner {
   /** Bounds the time of a read: the product of its rows and the calls in its largest filter. */
   private static final long MAX_EVALUATED_CALL_COUNT = 1 << 24;
 
+  /**
+   * The size of encoded rows is known only afterwards, so a scan aims at this share of a credit.
+   */
+  private static final double CREDIT_FILL_FACTOR = 0.75;
+
   /** The filter, its remapped conjuncts and their evaluators. */
   private static final int FILTER_COPY_COUNT = 2;
 
@@ -41,11 +46,44 @@ public final class BlockScanner {
   }
 
   /**
-   * Scans at least one block, and stops once it has read {@code maxRowCount} rows or produced
-   * {@code maxBytes}.
+   * Stops after the block with which it has read {@code maxRowCount} rows or produced {@code
+   * maxBytes}. It never exceeds the credit of {@code read}, and ends inside a block if necessary.
+   * If the first row alone exceeds the credit, the result has only that row's size.
    */
   public EncodedPartitionData scanBlocks(
       ReadRange range, List<Block> blocks, PartitionRead read, long maxRowCount, long maxBytes) {
+    long maxOffset = range.stopOffset();
+    while (true) {
+      EncodedPartitionData data = scanRange(range, maxOffset, blocks, read, maxRowCount, maxBytes);
+      long byteCount = countBytes(data);
+      if (byteCount <= read.creditBytes()) {
+        return data;
+      }
+      long rowCount = Math.min(data.nextOffset(), maxOffset) - range.startOffset();
+      if (rowCount <= 1) {
+        return new EncodedPartitionData(
+            range.startOffset(),
+            range.startOffset(),
+            false,
+            range.endOffset(),
+            Collections.nCopies(read.scans().size(), List.of()),
+            0,
+            null,
+            byteCount);
+      }
+      double share = CREDIT_FILL_FACTOR * read.creditBytes() / byteCount;
+      maxOffset = range.startOffset() + Math.max(1, (long) (share * rowCount));
+    }
+  }
+
+  /** Scans at least one block, but no row from {@code maxOffset} on. */
+  private EncodedPartitionData scanRange(
+      ReadRange range,
+      long maxOffset,
+      List<Block> blocks,
+      PartitionRead read,
+      long maxRowCount,
+      long maxBytes) {
     List<ScanSpec> scans = read.scans();
     List<CompiledFilter> scanFilters = new ArrayList<>(scans.size());
     List<ScanOutput> outputs = new ArrayList<>(scans.size());
@@ -62,20 +100,21 @@ public final class BlockScanner {
     long scannedBytes = 0;
     long repeatedBytes = 0;
     long selectedRowCount = 0;
+    long previousByteCount = 0;
     SharedRows sharedRows = null;
     for (Block stored : blocks) {
       Block block = stored.selectPart(read.readsState());
       if (block.getRowCount() > 0) {
         block = block.addMissingColumns(read.missingValues());
-        repeatedBytes += countRepeatedBytes(block, scans);
+        repeatedBytes += countRepeatedBytes(block, outputs);
       }
       if (repeatedBytes > MAX_REPEATED_BYTES && offset > range.startOffset()) {
         break;
       }
       int startIndex = (int) (offset - stored.getStartOffset());
-      offset = Math.min(stored.getEndOffset(), range.stopOffset());
+      offset = Math.min(stored.getEndOffset(), maxOffset);
       int endIndex = (int) (offset - stored.getStartOffset());
-      isStatementEnd = stored.getStored().isStatementEnd();
+      isStatementEnd = offset == stored.getEndOffset() && stored.getStored().isStatementEnd();
       scannedBytes += stored.getLogBytes() * (endIndex - startIndex) / stored.getRowCount();
       EncodedBatch rows = stored.getStored().rows();
       int startRow = MixedBatches.countPartRows(rows, read.readsState(), startIndex);
@@ -92,7 +131,11 @@ public final class BlockScanner {
         byteCount += outputs.get(scan).getByteCount();
       }
       long rowCount = offset - range.startOffset();
+      long predictedByteCount = 2 * byteCount - previousByteCount;
+      previousByteCount = byteCount;
       if (byteCount >= maxBytes
+          || offset == maxOffset
+          || predictedByteCount > CREDIT_FILL_FACTOR * read.creditBytes()
           || rowCount >= maxRowCount
           || (isStatementEnd && selectedRowCount >= read.targetRowCount())
           || rowCount * callCount >= MAX_EVALUATED_CALL_COUNT) {
@@ -113,7 +156,8 @@ public final class BlockScanner {
         range.endOffset(),
         batches,
         scannedBytes,
-        sharedRows);
+        sharedRows,
+        0);
   }
 
   /** Returns the size of the rows in {@code data}. */
@@ -127,18 +171,14 @@ public final class BlockScanner {
   }
 
   /** Returns the memory for all but the largest scan, if each selected every row of the block. */
-  private static long countRepeatedBytes(Block block, List<ScanSpec> scans) {
-    if (scans.size() < 2) {
+  private static long countRepeatedBytes(Block block, List<ScanOutput> outputs) {
+    if (outputs.size() < 2) {
       return 0;
     }
-    List<byte[]> columns = block.getStored().rows().columns();
     long totalBytes = 0;
     long maxBytes = 0;
-    for (ScanSpec scan : scans) {
-      long byteCount = (long) Integer.BYTES * block.getRowCount();
-      for (int column : scan.columns()) {
-        byteCount += columns.get(column).length;
-      }
+    for (ScanOutput output : outputs) {
+      long byteCount = (long) Integer.BYTES * block.getRowCount() + output.countColumnBytes(block);
       totalBytes += byteCount;
       maxBytes = Math.max(maxBytes, byteCount);
     }

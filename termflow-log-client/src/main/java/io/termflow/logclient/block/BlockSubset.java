@@ -13,6 +13,7 @@ final class BlockSubset implements ColumnSource {
   private final Block block;
   private final int[] rows;
   private final AtomicReferenceArray<@Nullable EncodedVector> columns;
+  private volatile @Nullable EncodedVector weights;
 
   BlockSubset(Block block, int[] rows) {
     this.block = block;
@@ -37,7 +38,11 @@ final class BlockSubset implements ColumnSource {
 
   @Override
   public @Nullable EncodedVector getWeights() {
-    EncodedVector weights = block.getWeights();
-    return weights == null ? null : weights.copyRows(rows);
+    EncodedVector copy = weights;
+    if (copy == null && block.getWeights() instanceof EncodedVector blockWeights) {
+      copy = blockWeights.copyRows(rows);
+      weights = copy;
+    }
+    return copy;
   }
 }

@@ -1,13 +1,16 @@
 package io.termflow.logclient.block;
 
 import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.Value;
 import io.termflow.core.batch.Vector;
 import io.termflow.core.codec.EncodedVector;
+import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.CompiledPredicate;
 import io.termflow.dataflow.expression.ExpressionCompiler;
 import io.termflow.dataflow.expression.ExpressionCosts;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.value.ValueOrder;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,9 +28,18 @@ final class CompiledFilter {
    *
    * @param isEquality whether it is {@code column = literal}, which many views tend to have in
    *     common
+   * @param requiredValue if not null, the conjunct is true exactly where its column has this
+   *     physical value
    */
   private record Conjunct(
-      Long filterId, int[] columns, CompiledPredicate predicate, boolean isEquality) {}
+      Long filterId,
+      int[] columns,
+      CompiledPredicate predicate,
+      boolean isEquality,
+      @Nullable Value requiredValue) {}
+
+  private static final List<DataType> INTEGER_TYPES =
+      List.of(DataType.SMALLINT, DataType.INTEGER, DataType.BIGINT);
 
   private final List<Conjunct> conjuncts = new ArrayList<>();
   private final int callCount;
@@ -51,8 +63,24 @@ final class CompiledFilter {
               filterId,
               columns,
               ExpressionCompiler.compilePredicate(remapped, zone),
-              Expressions.findEqualityColumn(part) >= 0));
+              Expressions.findEqualityColumn(part) >= 0,
+              findRequiredValue(part)));
     }
+  }
+
+  private static @Nullable Value findRequiredValue(Expression conjunct) {
+    if (Expressions.findEqualityColumn(conjunct) < 0) {
+      return null;
+    }
+    List<Expression> operands = Expressions.getArguments(conjunct);
+    DataType type = operands.getFirst().type();
+    Expression.Literal literal = (Expression.Literal) operands.getLast();
+    boolean hasSameEncoding =
+        literal.type().equals(type)
+            || (INTEGER_TYPES.contains(type) && INTEGER_TYPES.contains(literal.type()));
+    return ValueOrder.isCanonical(type) && hasSameEncoding && !literal.value().isNull()
+        ? literal.value()
+        : null;
   }
 
   /**
@@ -83,9 +111,13 @@ final class CompiledFilter {
 
   /** Continues from the longest prefix of the chain whose result the block remembers. */
   private Selection selectShared(Block block, ScanBuffers buffers) {
-    Selection selection = new Selection(block, null);
+    Selection equalRows =
+        !conjuncts.isEmpty() && conjuncts.getFirst().requiredValue() instanceof Value value
+            ? block.selectEqualRows(conjuncts.getFirst().columns()[0], value)
+            : null;
+    Selection selection = equalRows == null ? new Selection(block, null) : equalRows;
     int prefixLength = conjuncts.size();
-    for (; prefixLength > 0; prefixLength--) {
+    for (; prefixLength > (equalRows == null ? 0 : 1); prefixLength--) {
       if (block.getSelection(conjuncts.get(prefixLength - 1).filterId())
           instanceof Selection known) {
         selection = known;

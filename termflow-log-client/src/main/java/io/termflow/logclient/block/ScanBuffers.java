@@ -1,6 +1,7 @@
 package io.termflow.logclient.block;
 
 import io.termflow.core.codec.ByteWriter;
+import io.termflow.core.codec.VectorGatherer;
 import io.termflow.logclient.EncodedBatches;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +20,7 @@ final class ScanBuffers {
   final int[] selectedRows = new int[MAX_BLOCK_ROW_COUNT];
   final long[] outputValues = new long[MAX_BLOCK_ROW_COUNT];
   final ByteWriter outputBytes = new ByteWriter(1 << 16);
-  final TextGatherer textGatherer = new TextGatherer();
+  final VectorGatherer gatherer = new VectorGatherer(MAX_BLOCK_ROW_COUNT);
   private final List<long[]> inputValues = new ArrayList<>();
 
   /** Returns an array that starts with the row indexes of {@code selection}. */

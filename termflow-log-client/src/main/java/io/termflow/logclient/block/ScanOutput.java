@@ -1,20 +1,14 @@
 package io.termflow.logclient.block;
 
-import static java.util.Objects.requireNonNull;
-
 import io.termflow.core.batch.Batch;
-import io.termflow.core.batch.BytesDictionary;
-import io.termflow.core.batch.BytesVectorBuilder;
 import io.termflow.core.batch.LongVector;
-import io.termflow.core.batch.NumberedText;
-import io.termflow.core.batch.Vector;
 import io.termflow.core.codec.EncodedVector;
+import io.termflow.core.codec.VectorGatherer;
 import io.termflow.logclient.EncodedBatches;
 import io.termflow.protocol.message.LogMessage.EncodedBatch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,10 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class ScanOutput {
 
   private static final int MIN_PASSED_ROW_COUNT = Batch.TARGET_ROW_COUNT / 4;
-  private static final int MIN_UNMERGED_ENTRY_COUNT = 256;
   private static final int MAX_PENDING_BYTES = 1 << 20;
 
-  private final List<Integer> columns;
+  private final int[] columns;
   private final ScanBuffers buffers;
   private final List<EncodedBatch> batches = new ArrayList<>();
   private final List<Selection> pending = new ArrayList<>();
@@ -37,12 +30,22 @@ final class ScanOutput {
   private long byteCount;
 
   ScanOutput(List<Integer> columns, ScanBuffers buffers) {
-    this.columns = columns;
+    this.columns = new int[columns.size()];
+    Arrays.setAll(this.columns, columns::get);
     this.buffers = buffers;
   }
 
   long getByteCount() {
     return byteCount + pendingBytes;
+  }
+
+  /** Returns the encoded size of this scan's columns in {@code block}. */
+  long countColumnBytes(Block block) {
+    long columnBytes = 0;
+    for (int column : columns) {
+      columnBytes += block.getColumnBytes(column);
+    }
+    return columnBytes;
   }
 
   void addRows(Block block, Selection selection) {
@@ -51,16 +54,16 @@ final class ScanOutput {
       return;
     }
     EncodedBatch stored = block.getStored().rows();
-    List<byte[]> encodedColumns = new ArrayList<>(columns.size());
-    for (int column : columns) {
-      encodedColumns.add(stored.columns().get(column));
-    }
-    EncodedBatch projected = new EncodedBatch(stored.rowCount(), encodedColumns, stored.weights());
+    long projectedBytes =
+        countColumnBytes(block) + (stored.weights() instanceof byte[] weights ? weights.length : 0);
     if (rowCount == block.getRowCount()
-        && (rowCount >= MIN_PASSED_ROW_COUNT
-            || EncodedBatches.countBytes(projected) >= MAX_PENDING_BYTES)) {
+        && (rowCount >= MIN_PASSED_ROW_COUNT || projectedBytes >= MAX_PENDING_BYTES)) {
       encodePending();
-      addBatch(projected);
+      List<byte[]> encoded = new ArrayList<>(columns.length);
+      for (int column : columns) {
+        encoded.add(stored.columns().get(column));
+      }
+      addBatch(new EncodedBatch(rowCount, encoded, stored.weights()));
       return;
     }
     // A reader would have to split a larger batch.
@@ -70,7 +73,7 @@ final class ScanOutput {
     pending.add(selection);
     hasPendingWeights |= stored.weights() != null;
     pendingRowCount += rowCount;
-    pendingBytes += (long) EncodedBatches.countBytes(projected) * rowCount / stored.rowCount();
+    pendingBytes += projectedBytes * rowCount / stored.rowCount();
     if (pendingBytes >= MAX_PENDING_BYTES) {
       encodePending();
     }
@@ -90,103 +93,26 @@ final class ScanOutput {
     if (pending.isEmpty()) {
       return;
     }
-    List<byte[]> encoded = new ArrayList<>(columns.size());
+    List<byte[]> encoded = new ArrayList<>(columns.length);
+    List<VectorGatherer.Part> parts = new ArrayList<>(pending.size());
     for (int column : columns) {
-      Vector vector =
-          pending.getFirst().source().getColumn(column).isLong()
-              ? gatherLongs(column)
-              : gatherBytes(column);
-      encoded.add(EncodedBatches.encodeVector(vector, pendingRowCount, buffers.outputBytes));
+      parts.clear();
+      for (Selection selection : pending) {
+        parts.add(
+            new VectorGatherer.Part(
+                selection.source().getColumn(column),
+                ScanBuffers.getRows(selection),
+                selection.getRowCount()));
+      }
+      buffers.outputBytes.truncate(0);
+      buffers.gatherer.writeVector(buffers.outputBytes, parts);
+      encoded.add(buffers.outputBytes.toByteArray());
     }
     addBatch(new EncodedBatch(pendingRowCount, encoded, encodeWeights()));
     pending.clear();
     hasPendingWeights = false;
     pendingRowCount = 0;
     pendingBytes = 0;
-  }
-
-  private Vector gatherLongs(int column) {
-    int position = 0;
-    for (Selection selection : pending) {
-      selection
-          .source()
-          .getColumn(column)
-          .gatherValues(
-              ScanBuffers.getRows(selection),
-              selection.getRowCount(),
-              buffers.outputValues,
-              position);
-      position += selection.getRowCount();
-    }
-    return new LongVector(buffers.outputValues, gatherNulls(column));
-  }
-
-  private boolean @Nullable [] gatherNulls(int column) {
-    boolean[] nulls = null;
-    int position = 0;
-    for (Selection selection : pending) {
-      EncodedVector source = selection.source().getColumn(column);
-      if (source.hasNulls()) {
-        nulls = nulls == null ? new boolean[pendingRowCount] : nulls;
-        source.gatherNulls(
-            ScanBuffers.getRows(selection), selection.getRowCount(), nulls, position);
-      }
-      position += selection.getRowCount();
-    }
-    return nulls;
-  }
-
-  private Vector gatherBytes(int column) {
-    long entryCount = 0;
-    NumberedText format = getDictionary(pending.getFirst(), column).getFormat();
-    for (Selection selection : pending) {
-      BytesDictionary dictionary = getDictionary(selection, column);
-      entryCount += dictionary.entryCount();
-      format = Objects.equals(format, dictionary.getFormat()) ? format : null;
-    }
-    if (format != null) {
-      return gatherNumbers(column, format);
-    }
-    // Merging the dictionaries takes a hash per entry, and saves little if they are large.
-    if (entryCount >= (long) MIN_UNMERGED_ENTRY_COUNT * pending.size()) {
-      return buffers.textGatherer.gatherColumn(
-          pending, column, buffers.outputValues, gatherNulls(column));
-    }
-    BytesVectorBuilder builder = new BytesVectorBuilder(pendingRowCount);
-    for (Selection selection : pending) {
-      builder.appendRange(
-          selection
-              .source()
-              .getColumn(column)
-              .gatherRows(
-                  ScanBuffers.getRows(selection), selection.getRowCount(), buffers.outputValues),
-          0,
-          selection.getRowCount());
-    }
-    return builder.build();
-  }
-
-  private Vector gatherNumbers(int column, NumberedText format) {
-    int[] numbers = new int[pendingRowCount];
-    long[] codes = buffers.outputValues;
-    int position = 0;
-    for (Selection selection : pending) {
-      int rowCount = selection.getRowCount();
-      selection
-          .source()
-          .getColumn(column)
-          .gatherValues(ScanBuffers.getRows(selection), rowCount, codes, 0);
-      int[] entryNumbers = getDictionary(selection, column).getNumbers();
-      for (int row = 0; row < rowCount; row++) {
-        numbers[position + row] = entryNumbers[(int) codes[row]];
-      }
-      position += rowCount;
-    }
-    return format.createVector(numbers, pendingRowCount, gatherNulls(column));
-  }
-
-  private static BytesDictionary getDictionary(Selection selection, int column) {
-    return requireNonNull(selection.source().getColumn(column).getDictionary());
   }
 
   private byte @Nullable [] encodeWeights() {

@@ -54,7 +54,16 @@ public final class RelationCatalog {
   /** Workers need it to load a pinned epoch of a replaced view from its checkpoint. */
   public record ReplacedPlan(DataflowPlan plan, long expiryMicros) {}
 
-  private final Map<Long, Relation> relations = new TreeMap<>();
+  /** Observes every creation, alteration and removal of a relation. */
+  public interface Listener {
+    /**
+     * Called in the middle of a change, when the relation has its new definition or is removed.
+     * {@code previous} is null for a new relation.
+     */
+    void handleRelationChange(long relationId, @Nullable Relation previous);
+  }
+
+  private final RelationTable relations = new RelationTable();
   private final Map<Long, ReplacedPlan> replacedPlans = new TreeMap<>();
   private AccessCatalog access = AccessCatalog.INITIAL;
   private final ChangeLogTable changeLogs = new ChangeLogTable();
@@ -73,11 +82,19 @@ public final class RelationCatalog {
   public static RelationCatalog create(
       long version, List<Relation> relations, AccessCatalog access, List<ChangeLog> changeLogs) {
     RelationCatalog catalog = new RelationCatalog();
-    relations.forEach(relation -> catalog.relations.put(relation.id(), relation));
+    relations.forEach(catalog.relations::putRelation);
     catalog.version = version;
     catalog.access = access;
     catalog.changeLogs.loadLogs(changeLogs);
     return catalog;
+  }
+
+  public void addListener(Listener listener) {
+    relations.addListener(listener);
+  }
+
+  public void removeListener(Listener listener) {
+    relations.removeListener(listener);
   }
 
   /** The next created relation gets the id after {@code relationId}. */
@@ -94,7 +111,7 @@ public final class RelationCatalog {
   }
 
   public List<Relation> listRelations() {
-    return List.copyOf(relations.values());
+    return List.copyOf(relations.getRelations());
   }
 
   /** Returns the columns of each index of the view {@code viewId}; none if it was dropped. */
@@ -105,7 +122,7 @@ public final class RelationCatalog {
   }
 
   public @Nullable Relation findRelationById(long relationId) {
-    return relations.get(relationId);
+    return relations.findById(relationId);
   }
 
   public AccessCatalog getAccess() {
@@ -113,7 +130,7 @@ public final class RelationCatalog {
   }
 
   public List<Relation.Table> listTables() {
-    return selectTables(relations.values().stream());
+    return relations.listTables();
   }
 
   /** Returns what the log servers store: the tables, and one for each change log. */
@@ -132,7 +149,7 @@ public final class RelationCatalog {
 
   public Map<Long, Relation.View> getViewsById() {
     Map<Long, Relation.View> views = new TreeMap<>();
-    for (Relation relation : relations.values()) {
+    for (Relation relation : relations.getRelations()) {
       if (relation instanceof Relation.View view) {
         views.put(view.id(), view);
       }
@@ -189,7 +206,7 @@ public final class RelationCatalog {
   }
 
   public Relation getRelation(long relationId) {
-    Relation relation = relations.get(relationId);
+    Relation relation = relations.findById(relationId);
     if (relation == null) {
       throw new TermflowException(
           SqlState.UNDEFINED_TABLE, "relation with id " + relationId + " does not exist");
@@ -205,10 +222,7 @@ public final class RelationCatalog {
   }
 
   public @Nullable Relation findRelation(String name) {
-    return relations.values().stream()
-        .filter(relation -> relation.name().equals(name))
-        .findFirst()
-        .orElse(null);
+    return relations.findByName(name);
   }
 
   /**
@@ -225,7 +239,8 @@ public final class RelationCatalog {
   }
 
   public void checkSchemas(List<InputBinding> expectedSchemas) {
-    expectedSchemas.forEach(schema -> schema.checkUnchanged(relations.get(schema.relationId())));
+    expectedSchemas.forEach(
+        schema -> schema.checkUnchanged(relations.findById(schema.relationId())));
   }
 
   /**
@@ -304,14 +319,12 @@ public final class RelationCatalog {
 
   /** Lets the dependents of {@code relation} keep its current name and columns. */
   private void bindDependents(Relation relation) {
-    for (Relation dependent : listRelations()) {
-      if (dependent.listDependencyIds().contains(relation.id())) {
-        List<InputBinding> bindings = dependent.listBindingsWith(relation);
-        putRelation(
-            dependent instanceof Relation.View view
-                ? view.withInputBindings(bindings)
-                : ((Relation.PlainView) dependent).withInputBindings(bindings));
-      }
+    for (Relation dependent : relations.listDependents(relation.id())) {
+      List<InputBinding> bindings = dependent.listBindingsWith(relation);
+      putRelation(
+          dependent instanceof Relation.View view
+              ? view.withInputBindings(bindings)
+              : ((Relation.PlainView) dependent).withInputBindings(bindings));
     }
   }
 
@@ -319,7 +332,7 @@ public final class RelationCatalog {
     AccessCatalog changed = AccessRules.applyChange(access, change);
     Map<Long, Relation> altered = new TreeMap<>();
     for (CatalogMessage.RelationAccessChange update : change.relations()) {
-      Relation relation = relations.get(update.relationId());
+      Relation relation = relations.findById(update.relationId());
       if (relation == null || !relation.getAccess().equals(update.oldAccess())) {
         throw AccessRules.createConflict("the privileges of a relation");
       }
@@ -331,7 +344,7 @@ public final class RelationCatalog {
     }
     AccessRules.checkReferences(
         changed, change.removesEntry() ? changed.listEntries() : change.newEntries());
-    for (Relation relation : change.removesEntry() ? relations.values() : altered.values()) {
+    for (Relation relation : change.removesEntry() ? relations.getRelations() : altered.values()) {
       AccessRules.checkReferences(changed, altered.getOrDefault(relation.id(), relation));
     }
     access = changed;
@@ -374,12 +387,11 @@ public final class RelationCatalog {
     }
     change.comments().forEach(comment -> getRelation(comment.relationId()));
     Set<Long> droppedIds = dropRelations(change.droppedIds(), false);
-    change
-        .comments()
-        .forEach(
-            comment ->
-                relations.computeIfPresent(
-                    comment.relationId(), (_, relation) -> comment.applyTo(relation)));
+    for (var comment : change.comments()) {
+      if (relations.findById(comment.relationId()) instanceof Relation relation) {
+        relations.putRelation(comment.applyTo(relation));
+      }
+    }
     droppedIds.addAll(
         dropRelations(
             change.abandonedNames().stream()
@@ -434,7 +446,7 @@ public final class RelationCatalog {
   }
 
   private void removeReplaced(long replacedId, long wallMicros) {
-    if (relations.remove(replacedId) instanceof Relation.View replaced) {
+    if (relations.removeRelation(replacedId) instanceof Relation.View replaced) {
       replacedPlans.put(
           replacedId,
           new ReplacedPlan(replaced.plan(), wallMicros + 2 * CommittedEpoch.PIN_MILLIS * 1000));
@@ -446,7 +458,7 @@ public final class RelationCatalog {
     Set<Long> changedIds = new HashSet<>(change.droppedIds());
     changedIds.addAll(change.listChangedIds());
     Set<String> names = new HashSet<>();
-    for (Relation relation : relations.values()) {
+    for (Relation relation : relations.getRelations()) {
       if (!changedIds.contains(relation.id())) {
         names.add(relation.name());
         if (isChangedAfter(relation.id(), change.baseVersion())
@@ -461,7 +473,7 @@ public final class RelationCatalog {
             .allMatch(names::add)
         || Stream.concat(changedIds.stream(), change.requiredIds().stream())
             .anyMatch(
-                id -> !relations.containsKey(id) || isChangedAfter(id, change.baseVersion()))) {
+                id -> relations.findById(id) == null || isChangedAfter(id, change.baseVersion()))) {
       throw new TermflowException(
           SqlState.STALE_CATALOG,
           "could not serialize access, because a concurrent statement has changed a relation of this transaction");
@@ -470,7 +482,7 @@ public final class RelationCatalog {
     copy.lastRelationId = lastRelationId;
     copy.publishDefinitions(change, view -> new Predecessor(view.id(), 0, 0, List.of()), 0);
     change.actions().forEach(copy::applyChange);
-    copy.relations.values().stream()
+    copy.relations.getRelations().stream()
         .filter(relation -> copy.changeVersions.containsKey(relation.id()))
         .forEach(relation -> AccessRules.checkReferences(copy.access, relation));
   }
@@ -493,7 +505,7 @@ public final class RelationCatalog {
               removeReplaced(replacedId, wallMicros);
             });
     replacedPlans.values().removeIf(replaced -> replaced.expiryMicros() < wallMicros);
-    change.droppedIds().forEach(relations::remove);
+    change.droppedIds().forEach(relations::removeRelation);
     version++;
     change.newNames().forEach((id, name) -> putRelation(getRelation(id).withName(name)));
     for (Relation relation : change.relations()) {
@@ -525,17 +537,26 @@ public final class RelationCatalog {
    * started again would drop each other's replacements without end.
    */
   private void checkReplacements(Map<Long, Long> replacementIds) {
-    if (!relations.keySet().containsAll(replacementIds.values())) {
+    if (!relations.getIds().containsAll(replacementIds.values())) {
       throw new TermflowException(
           SqlState.WRITE_CONFLICT,
           "could not replace a view, because another statement has dropped its replacement");
     }
-    if (!relations.keySet().containsAll(replacementIds.keySet())) {
+    if (!relations.getIds().containsAll(replacementIds.keySet())) {
       throw new TermflowException(
           SqlState.STALE_CATALOG,
           "could not replace a view, because another statement has replaced or dropped it");
     }
-    for (Relation relation : relations.values()) {
+    replacementIds.forEach(
+        (replacedId, id) -> {
+          if (getRelation(replacedId) instanceof Relation.Table table
+              && getRelation(id) instanceof Relation.Table successor
+              && (table.retentionMillis() != successor.retentionMillis()
+                  || table.getWritablePartitionCount() != successor.getWritablePartitionCount())) {
+            throw createConflict(table);
+          }
+        });
+    for (Relation relation : relations.getRelations()) {
       for (long inputId : relation.listDependencyIds()) {
         if (replacementIds.containsKey(inputId) && !replacementIds.containsKey(relation.id())) {
           throw new TermflowException(
@@ -567,9 +588,11 @@ public final class RelationCatalog {
     }
     if (!(replaced instanceof Relation.View oldView
         && replacement instanceof Relation.View newView)) {
-      return ((Relation.PlainView) replacement)
-          .withSchema(replaced.name(), columns)
-          .withComments(replaced.comment(), replaced.columns());
+      Relation renamed =
+          replacement instanceof Relation.PlainView view
+              ? view.withSchema(replaced.name(), columns)
+              : replacement.withName(replaced.name());
+      return renamed.withComments(replaced.comment(), replaced.columns());
     }
     Relation.View view = newView.withSchema(oldView.name(), columns, newView.indexes());
     if (isKept.test(ViewProperty.INDEXES)) {
@@ -600,12 +623,7 @@ public final class RelationCatalog {
       getRelation(inputId);
     }
     long id = ++lastRelationId;
-    putRelation(
-        switch (template) {
-          case Relation.Table table -> table.withId(id);
-          case Relation.View view -> view.withId(id);
-          case Relation.PlainView view -> view.withId(id);
-        });
+    putRelation(template.withId(id));
     return id;
   }
 
@@ -614,7 +632,8 @@ public final class RelationCatalog {
     Relation replaced = getRelation(viewId);
     checkOwner(viewId, view);
     view.inputIds().forEach(this::getRelation);
-    for (Relation relation : Stream.concat(relations.values().stream(), Stream.of(view)).toList()) {
+    for (Relation relation :
+        Stream.concat(relations.getRelations().stream(), Stream.of(view)).toList()) {
       if (relation.listDependencyIds().contains(viewId)) {
         throw TermflowException.createUnsupported(
             "replacing view \""
@@ -624,7 +643,7 @@ public final class RelationCatalog {
                 + "\" depends,");
       }
     }
-    relations.remove(viewId);
+    relations.removeRelation(viewId);
     createRelation(
         view.withComments(replaced.comment(), replaced.columns()).inheritAccess(replaced));
   }
@@ -703,7 +722,11 @@ public final class RelationCatalog {
     Set<Long> droppedIds = new TreeSet<>();
     relationIds.forEach(id -> droppedIds.add(getRelation(id).id()));
     // A view's id is above those of its inputs, so one ascending pass finds all dependents.
-    for (Relation relation : relations.values()) {
+    TreeMap<Long, Relation> dependents = new TreeMap<>();
+    droppedIds.forEach(id -> collectDependents(id, Long.MIN_VALUE, dependents));
+    while (!dependents.isEmpty()) {
+      Relation relation = dependents.pollFirstEntry().getValue();
+      collectDependents(relation.id(), relation.id(), dependents);
       for (long inputId : relation.listDependencyIds()) {
         if (droppedIds.contains(inputId) && droppedIds.add(relation.id()) && !isCascade) {
           throw new TermflowException(
@@ -712,7 +735,7 @@ public final class RelationCatalog {
                   + getRelation(inputId).name()
                   + (relation instanceof Relation.View
                       ? "\" because materialized view \""
-                      : "\" because view \"")
+                      : relation.isFunction() ? "\" because function \"" : "\" because view \"")
                   + relation.name()
                   + "\" depends on it; use CASCADE to drop the dependent views too");
         }
@@ -720,7 +743,7 @@ public final class RelationCatalog {
     }
     List<Relation.View> droppedViews =
         droppedIds.stream()
-            .map(relations::get)
+            .map(relations::findById)
             .filter(Relation.View.class::isInstance)
             .map(Relation.View.class::cast)
             .toList();
@@ -728,13 +751,19 @@ public final class RelationCatalog {
       droppedViews.forEach(changeLogs::checkHasNoSink);
     }
     droppedViews.forEach(changeLogs::dropLogsOf);
-    relations.keySet().removeAll(droppedIds);
+    droppedIds.forEach(relations::removeRelation);
     version++;
     return droppedIds;
   }
 
+  private void collectDependents(long relationId, long afterId, Map<Long, Relation> dependents) {
+    relations.listDependents(relationId).stream()
+        .filter(dependent -> dependent.id() > afterId)
+        .forEach(dependent -> dependents.put(dependent.id(), dependent));
+  }
+
   private void putRelation(Relation relation) {
-    relations.put(relation.id(), relation);
+    relations.putRelation(relation);
     changeVersions.put(relation.id(), ++version);
   }
 
@@ -763,7 +792,7 @@ public final class RelationCatalog {
   }
 
   public Image createImage() {
-    changeVersions.keySet().retainAll(relations.keySet());
+    changeVersions.keySet().retainAll(relations.getIds());
     return new Image(
         version,
         lastRelationId,
@@ -776,7 +805,7 @@ public final class RelationCatalog {
   }
 
   public void loadImage(Image image) {
-    image.relations().forEach(relation -> relations.put(relation.id(), relation));
+    image.relations().forEach(relations::putRelation);
     changeVersions.putAll(image.changeVersions());
     access = AccessCatalog.fromStored(image.roles(), image.otherAccessEntries());
     changeLogs.loadLogs(image.changeLogs());

@@ -42,6 +42,39 @@ public sealed interface CatalogMessage extends Message {
       List<ChangeLog> changeLogs)
       implements CatalogMessage {}
 
+  /** Identifies a state of the catalog to the leader that has issued it. */
+  record CatalogCursor(long journalId, long sequence) {}
+
+  /** {@code cursor} is that of the last update that the sender has applied. */
+  record GetCatalogUpdate(@Nullable CatalogCursor cursor)
+      implements CatalogMessage, Request<CatalogUpdate> {}
+
+  /**
+   * @param isComplete whether the update replaces the receiver's catalog
+   * @param relations the created and altered relations, or all if {@code isComplete}
+   * @param accessEntries null if none has changed, otherwise all
+   * @param changeLogs null if none has changed, otherwise all
+   */
+  record CatalogUpdate(
+      CatalogCursor cursor,
+      long version,
+      boolean isComplete,
+      List<Relation> relations,
+      List<Long> droppedIds,
+      @Nullable List<AccessEntry> accessEntries,
+      @Nullable List<ChangeLog> changeLogs)
+      implements CatalogMessage {
+    public static CatalogUpdate createComplete(
+        CatalogCursor cursor,
+        long version,
+        List<Relation> relations,
+        List<AccessEntry> accessEntries,
+        List<ChangeLog> changeLogs) {
+      return new CatalogUpdate(
+          cursor, version, true, relations, List.of(), accessEntries, changeLogs);
+    }
+  }
+
   /**
    * Applies a change. Repeating a recent {@code requestId} changes nothing and gives the original
    * response, so the request can be retried.
@@ -214,12 +247,22 @@ public sealed interface CatalogMessage extends Message {
     KafkaSource applyTo(KafkaSource source);
   }
 
+  /** A null {@code endpoint} and a {@code readerCount} of 0 keep the current ones. */
   @StoredName("SetInputSettings")
-  record SetInputSettings(long tableId, Map<String, String> settings, List<String> removedNames)
+  record SetInputSettings(
+      long tableId,
+      Map<String, String> settings,
+      List<String> removedNames,
+      @Added KafkaSource.@Nullable Endpoint endpoint,
+      @Added int readerCount)
       implements InputChange {
     @Override
     public KafkaSource applyTo(KafkaSource source) {
-      return source.withSettings(settings, removedNames);
+      return source
+          .withSettings(settings, removedNames)
+          .withReaders(
+              endpoint == null ? source.getEndpoint() : endpoint,
+              readerCount == 0 ? source.readerCount() : readerCount);
     }
   }
 
@@ -398,6 +441,13 @@ public sealed interface CatalogMessage extends Message {
     /** The view has no running term to move from; {@link SetParallelism} applies to it. */
     NOT_RUNNING
   }
+
+  /**
+   * From a worker that is about to exit, repeatedly. It starts a drain that ends with this
+   * incarnation, unless no other worker can take the tasks.
+   */
+  record DrainBeforeExit(String nodeId, long incarnation)
+      implements CatalogMessage, Request<MoveProgress> {}
 
   /** {@code target} is a node id or host id. */
   record GetMoveProgress(String target) implements CatalogMessage, Request<MoveProgress> {}

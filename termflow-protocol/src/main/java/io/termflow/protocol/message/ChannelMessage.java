@@ -1,6 +1,7 @@
 package io.termflow.protocol.message;
 
 import io.termflow.core.batch.Batch;
+import java.util.List;
 
 /**
  * Messages of the channel from one task of a view to another, or to itself. Each is stamped with
@@ -31,6 +32,15 @@ public sealed interface ChannelMessage extends Message {
   record ChannelBarrier(ChannelId channel, long sequence, int exchangeIndex, long epoch)
       implements ChannelData {}
 
+  /**
+   * Asks for a window of credit in {@code epoch}, because a batch exceeds the exclusive credit.
+   *
+   * @param requiredEndCost the cumulative cost at the end of a batch that cannot be divided, or 0
+   */
+  record ChannelDemand(
+      ChannelId channel, long sequence, int exchangeIndex, long epoch, long requiredEndCost)
+      implements ChannelData {}
+
   /** What the target's worker sends back. */
   sealed interface ChannelFeedback extends ChannelMessage {}
 
@@ -38,10 +48,16 @@ public sealed interface ChannelMessage extends Message {
    * Accepts the channel or grants credit. The values are cumulative, so repetition is harmless.
    *
    * @param nextSequence everything before it has arrived
-   * @param consumedCosts by exchange
+   * @param credits by exchange
    */
-  record ChannelCredit(ChannelId channel, long nextSequence, long[] consumedCosts)
+  record ChannelCredit(ChannelId channel, long nextSequence, List<ExchangeCredit> credits)
       implements ChannelFeedback {}
+
+  /**
+   * The sender may always exceed {@code consumedCost} by the exclusive credit. The batches of
+   * {@code windowEpoch} may also reach {@code windowEndCost}.
+   */
+  record ExchangeCredit(long consumedCost, long windowEpoch, long windowEndCost) {}
 
   /**
    * A retryable refusal; {@code currentTerm} is the highest term that the refusing worker knows.

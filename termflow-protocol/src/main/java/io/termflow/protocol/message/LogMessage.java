@@ -477,6 +477,7 @@ public sealed interface LogMessage extends Message {
    * @param targetRowCount the read stops at the first end of a statement at which its scans
    *     together have selected this many rows
    * @param readsState whether the scans read the {@link StateTable} instead of the table
+   * @param creditBytes the encoded rows of the response never exceed this size
    */
   record PartitionRead(
       long tableId,
@@ -486,7 +487,8 @@ public sealed interface LogMessage extends Message {
       List<ScanSpec> scans,
       List<Expression.Literal> missingValues,
       long targetRowCount,
-      boolean readsState) {
+      boolean readsState,
+      long creditBytes) {
     /** As {@code fromOffset}: reads no rows, and only reports the committed end. */
     public static final long END = -2;
 
@@ -497,8 +499,18 @@ public sealed interface LogMessage extends Message {
         long toOffset,
         List<ScanSpec> scans,
         List<Expression.Literal> missingValues,
-        long targetRowCount) {
-      this(tableId, partition, fromOffset, toOffset, scans, missingValues, targetRowCount, false);
+        long targetRowCount,
+        boolean readsState) {
+      this(
+          tableId,
+          partition,
+          fromOffset,
+          toOffset,
+          scans,
+          missingValues,
+          targetRowCount,
+          readsState,
+          Long.MAX_VALUE);
     }
 
     public PartitionRead(
@@ -508,7 +520,7 @@ public sealed interface LogMessage extends Message {
         long toOffset,
         List<ScanSpec> scans,
         List<Expression.Literal> missingValues) {
-      this(tableId, partition, fromOffset, toOffset, scans, missingValues, Long.MAX_VALUE);
+      this(tableId, partition, fromOffset, toOffset, scans, missingValues, Long.MAX_VALUE, false);
     }
 
     /** A read of columns that every stored row has. */
@@ -526,13 +538,24 @@ public sealed interface LogMessage extends Message {
    * @param isStatementEnd whether {@code nextOffset} is between two statements
    * @param endOffset the committed end of the partition
    * @param batches by scan
+   * @param requiredBytes the size of the next row if that alone exceeds the read's credit, or 0
    */
   record PartitionData(
       long startOffset,
       long nextOffset,
       boolean isStatementEnd,
       long endOffset,
-      List<List<Batch>> batches) {}
+      List<List<Batch>> batches,
+      long requiredBytes) {
+    public PartitionData(
+        long startOffset,
+        long nextOffset,
+        boolean isStatementEnd,
+        long endOffset,
+        List<List<Batch>> batches) {
+      this(startOffset, nextOffset, isStatementEnd, endOffset, batches, 0);
+    }
+  }
 
   /**
    * A batch whose columns and weights are encoded separately, so they are copied without decoding.
@@ -608,7 +631,8 @@ public sealed interface LogMessage extends Message {
       long endOffset,
       List<List<EncodedBatch>> batches,
       long scannedBytes,
-      @Nullable SharedRows sharedRows) {}
+      @Nullable SharedRows sharedRows,
+      long requiredBytes) {}
 
   /**
    * Replaces the batches of a read whose scans would repeat too much of one block.

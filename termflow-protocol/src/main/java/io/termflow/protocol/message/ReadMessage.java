@@ -13,6 +13,8 @@ public sealed interface ReadMessage extends Message {
    * Reads one task's rows at a committed epoch. The owner answers from memory, and any worker from
    * the checkpoint, for at least 30 seconds after a later epoch has committed. The error is {@code
    * SERIALIZATION_FAILURE} if this worker cannot obtain the epoch; another holder may.
+   *
+   * @param creditBytes the rows of the first page never exceed this size
    */
   record ReadResult(
       long viewId,
@@ -21,7 +23,8 @@ public sealed interface ReadMessage extends Message {
       int taskIndex,
       Checkpoint checkpoint,
       ScanSpec scan,
-      RowSlice slice)
+      RowSlice slice,
+      long creditBytes)
       implements ReadMessage, Request<ResultPage> {}
 
   /**
@@ -38,7 +41,8 @@ public sealed interface ReadMessage extends Message {
       implements ReadMessage, Request<ResultPage> {}
 
   /** Continues a read on the same connection. An unused cursor is closed after 60 seconds. */
-  record ReadNextPage(long cursorId) implements ReadMessage, Request<ResultPage> {}
+  record ReadNextPage(long cursorId, long creditBytes)
+      implements ReadMessage, Request<ResultPage> {}
 
   /** One-way; abandons a read. */
   record CloseCursor(long cursorId) implements ReadMessage {}
@@ -48,10 +52,13 @@ public sealed interface ReadMessage extends Message {
    *
    * @param cursorId 0 on the last page
    * @param isWhole on the first page of a {@link ReadResultOrWhole}, whether its scan was ignored
+   * @param requiredBytes if positive, the page had this size and exceeded the request's credit. It
+   *     has no rows, and the read has ended without its remaining rows.
    */
-  record ResultPage(List<Batch> batches, long cursorId, boolean isWhole) implements ReadMessage {
+  record ResultPage(List<Batch> batches, long cursorId, boolean isWhole, long requiredBytes)
+      implements ReadMessage {
     public ResultPage(List<Batch> batches, long cursorId) {
-      this(batches, cursorId, false);
+      this(batches, cursorId, false, 0);
     }
   }
 

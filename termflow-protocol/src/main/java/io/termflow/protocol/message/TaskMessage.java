@@ -163,6 +163,8 @@ public sealed interface TaskMessage extends Message {
    * @param freshness applies to the task from this barrier on
    * @param mayBeLast whether the view can become idle after this epoch, so that no barrier follows
    * @param indexes the columns of each index of the view
+   * @param skippedOffsets no unread row before these end offsets passes the view's filters, and
+   *     idle epochs can have committed them, so the task continues from there
    */
   record Barrier(
       TaskId task,
@@ -175,7 +177,8 @@ public sealed interface TaskMessage extends Message {
       long unrecordedEpoch,
       Freshness freshness,
       boolean mayBeLast,
-      List<List<SortKey>> indexes)
+      List<List<SortKey>> indexes,
+      List<PartitionRange> skippedOffsets)
       implements TaskMessage {
     public Barrier(
         TaskId task, long epoch, long timeMicros, long committedEpoch, EpochInput input) {
@@ -190,6 +193,7 @@ public sealed interface TaskMessage extends Message {
           Long.MAX_VALUE,
           Freshness.DEFAULT,
           false,
+          List.of(),
           List.of());
     }
 
@@ -201,7 +205,8 @@ public sealed interface TaskMessage extends Message {
         long oldestEpoch,
         Freshness newFreshness,
         boolean canBeLast,
-        List<List<SortKey>> newIndexes) {
+        List<List<SortKey>> newIndexes,
+        List<PartitionRange> newSkippedOffsets) {
       return new Barrier(
           task,
           epoch,
@@ -213,7 +218,8 @@ public sealed interface TaskMessage extends Message {
           oldestEpoch,
           newFreshness,
           canBeLast,
-          newIndexes);
+          newIndexes,
+          newSkippedOffsets);
     }
   }
 
@@ -228,7 +234,8 @@ public sealed interface TaskMessage extends Message {
    * @param diskIntervalMillis the time that those take at the view's share of a congested disk, or
    *     0
    * @param hasBacklog whether the task ended the epoch before the end of its input
-   * @param backlogRowCount the rows, before filters, that the task left unread in its partitions
+   * @param unreadRanges the input of the barrier that the task left unread. An end offset is -1 if
+   *     the task has not asked the log for it
    */
   record Acknowledge(
       TaskId task,
@@ -241,7 +248,7 @@ public sealed interface TaskMessage extends Message {
       long deltaBytes,
       long diskIntervalMillis,
       boolean hasBacklog,
-      long backlogRowCount,
+      List<PartitionRange> unreadRanges,
       FailureReport failures)
       implements TaskMessage {}
 

@@ -15,6 +15,7 @@ import java.util.function.IntFunction;
  * @param owners the id of the worker that ran each task
  * @param idleEpochCount how many of the epochs up to this one the coordinator has committed without
  *     the tasks
+ * @param lagMicros it contains all input up to this long before {@code timeMicros}
  */
 public record CommittedEpoch(
     long term,
@@ -23,7 +24,8 @@ public record CommittedEpoch(
     List<PartitionRange> offsets,
     List<Checkpoint> checkpoints,
     List<String> owners,
-    @Added long idleEpochCount) {
+    @Added long idleEpochCount,
+    @Added long lagMicros) {
   /** For how long a transaction can read an epoch after it has pinned it. */
   public static final long PIN_MILLIS = 30_000;
 
@@ -35,7 +37,12 @@ public record CommittedEpoch(
       List<PartitionRange> offsets,
       List<Checkpoint> checkpoints,
       List<String> owners) {
-    this(term, epoch, timeMicros, offsets, checkpoints, owners, 0);
+    this(term, epoch, timeMicros, offsets, checkpoints, owners, 0, 0);
+  }
+
+  /** Returns a wall time up to which the epoch contains all input. */
+  public long getFreshMicros() {
+    return timeMicros - lagMicros;
   }
 
   /**
@@ -51,18 +58,19 @@ public record CommittedEpoch(
   }
 
   /**
-   * Returns the next epoch, with the same input and state, and at least the time {@code
+   * Returns the next epoch, with the same state, {@code newOffsets}, and at least the time {@code
    * minTimeMicros}.
    */
-  public CommittedEpoch createIdleSuccessor(long minTimeMicros) {
+  public CommittedEpoch createIdleSuccessor(long minTimeMicros, List<PartitionRange> newOffsets) {
     return new CommittedEpoch(
         term,
         epoch + 1,
         Math.max(timeMicros, minTimeMicros),
-        offsets,
+        newOffsets,
         checkpoints,
         owners,
-        idleEpochCount + 1);
+        idleEpochCount + 1,
+        0);
   }
 
   /** Returns the state that task {@code taskIndex} of {@code taskCount} has after a restore. */
@@ -84,7 +92,8 @@ public record CommittedEpoch(
       newOwners.add(nodeIds.getFirst());
       moved.add(checkpoint.withHolders(nodeIds));
     }
-    return new CommittedEpoch(term, epoch, timeMicros, offsets, moved, newOwners, idleEpochCount);
+    return new CommittedEpoch(
+        term, epoch, timeMicros, offsets, moved, newOwners, idleEpochCount, lagMicros);
   }
 
   /** Returns this epoch with chunks that no worker has. */
@@ -96,7 +105,8 @@ public record CommittedEpoch(
         offsets,
         checkpoints.stream().map(checkpoint -> checkpoint.withHolders(List.of())).toList(),
         owners,
-        idleEpochCount);
+        idleEpochCount,
+        lagMicros);
   }
 
   public boolean isMarkedLost() {
@@ -107,7 +117,7 @@ public record CommittedEpoch(
 
   public CommittedEpoch withOffsets(List<PartitionRange> newOffsets) {
     return new CommittedEpoch(
-        term, epoch, timeMicros, newOffsets, checkpoints, owners, idleEpochCount);
+        term, epoch, timeMicros, newOffsets, checkpoints, owners, idleEpochCount, lagMicros);
   }
 
   /** Returns {@code offsets} without the numbers of {@link SourceCommit}s. */

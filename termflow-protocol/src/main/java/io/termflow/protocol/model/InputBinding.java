@@ -25,6 +25,11 @@ public record InputBinding(
         positions);
   }
 
+  /** Returns the binding of a function that the query text itself calls. It has no columns. */
+  public static InputBinding fromCall(Relation function) {
+    return new InputBinding(function.name(), function.id(), List.of(), List.of());
+  }
+
   /** Throws unless {@code current}, the relation with this id, has this name and these columns. */
   public void checkUnchanged(@Nullable Relation current) {
     if (current == null || !equals(fromRelation(current))) {

@@ -133,6 +133,30 @@ public record KafkaSource(
     return copyWith(startOffsets, topicId, merged, stops, resumeCount);
   }
 
+  public Endpoint getEndpoint() {
+    return new Endpoint(bootstrapServers, connection, schemaRegistryUrl);
+  }
+
+  public KafkaSource withReaders(Endpoint endpoint, int newReaderCount) {
+    return new KafkaSource(
+        topic,
+        endpoint.bootstrapServers(),
+        endpoint.connection(),
+        format,
+        delimiter,
+        newReaderCount,
+        timeZone,
+        isDebezium,
+        endpoint.schemaRegistryUrl(),
+        startOffsets,
+        timestampUnitNanos,
+        start,
+        topicId,
+        settings,
+        stops,
+        resumeCount);
+  }
+
   /** {@code added} replace the stops of their partitions. */
   public KafkaSource withStops(
       List<InputStop> added, List<Integer> clearedPartitions, long newResumeCount) {
@@ -175,9 +199,22 @@ public record KafkaSource(
   /** Where CREATE TABLE starts each partition: at {@code offset}, or else at {@code timeMillis}. */
   public record Start(@Nullable Long offset, long timeMillis) {}
 
+  /** The components of a source that locate its brokers and its schema registry. */
+  public record Endpoint(
+      @Nullable String bootstrapServers,
+      @Nullable String connection,
+      @Nullable String schemaRegistryUrl) {}
+
   public enum Format {
     JSON,
     CSV,
-    AVRO
+    AVRO,
+    PROTOBUF,
+    /** The value has no members. */
+    BYTES;
+
+    public boolean needsRegistry() {
+      return this == AVRO || this == PROTOBUF;
+    }
   }
 }

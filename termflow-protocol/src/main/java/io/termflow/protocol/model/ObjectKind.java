@@ -7,7 +7,8 @@ import java.util.Locale;
 public enum ObjectKind {
   TABLE,
   SCHEMA,
-  DATABASE;
+  DATABASE,
+  FUNCTION;
 
   /** Returns the mask of ALL PRIVILEGES. */
   public int getAllPrivileges() {
@@ -22,6 +23,7 @@ public enum ObjectKind {
               Privilege.REFERENCES,
               Privilege.TRIGGER);
       case SCHEMA -> Privilege.createMask(Privilege.USAGE, Privilege.CREATE);
+      case FUNCTION -> Privilege.EXECUTE.getMask();
       case DATABASE ->
           Privilege.createMask(Privilege.CREATE, Privilege.TEMPORARY, Privilege.CONNECT);
     };
@@ -30,15 +32,15 @@ public enum ObjectKind {
   /** Returns the grants of an object on which no GRANT or REVOKE has run. */
   public List<Grant> listInitialGrants(String owner) {
     Grant ownerGrant = new Grant(owner, owner, getAllPrivileges(), 0);
-    return this == DATABASE
-        ? List.of(
-            new Grant(
-                Grant.PUBLIC,
-                owner,
-                Privilege.createMask(Privilege.TEMPORARY, Privilege.CONNECT),
-                0),
-            ownerGrant)
-        : List.of(ownerGrant);
+    int publicMask =
+        switch (this) {
+          case TABLE, SCHEMA -> 0;
+          case DATABASE -> Privilege.createMask(Privilege.TEMPORARY, Privilege.CONNECT);
+          case FUNCTION -> Privilege.EXECUTE.getMask();
+        };
+    return publicMask == 0
+        ? List.of(ownerGrant)
+        : List.of(new Grant(Grant.PUBLIC, owner, publicMask, 0), ownerGrant);
   }
 
   public String getDisplayName() {

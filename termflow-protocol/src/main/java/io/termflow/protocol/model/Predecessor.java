@@ -1,6 +1,7 @@
 package io.termflow.protocol.model;
 
 import java.util.List;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /**
@@ -24,14 +25,10 @@ public record Predecessor(
    * Starts a view in the range of the views in {@code relations}. The first one gets a random
    * range, because another cluster can have used any fixed one.
    */
-  public static Predecessor createInitial(List<Relation> relations, RandomGenerator random) {
+  public static Predecessor createInitial(Set<Long> usedRanges, RandomGenerator random) {
     long range =
-        relations.stream()
-            .mapToLong(
-                relation ->
-                    relation instanceof Relation.View view
-                        ? view.getEpochOffset() / EPOCHS_PER_RANGE
-                        : 0)
+        usedRanges.stream()
+            .mapToLong(Long::longValue)
             .filter(viewRange -> viewRange >= MIN_INITIAL_RANGE)
             .min()
             .orElseGet(() -> random.nextLong(MIN_INITIAL_RANGE, MAX_INITIAL_RANGE));

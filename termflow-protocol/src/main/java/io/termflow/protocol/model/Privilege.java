@@ -4,7 +4,9 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A privilege on a relation, schema or database. A set of them is a mask of their bits. */
+/**
+ * A privilege on a relation, function, schema or database. A set of them is a mask of their bits.
+ */
 public enum Privilege {
   INSERT(0, 'a'),
   SELECT(1, 'r'),
@@ -16,7 +18,8 @@ public enum Privilege {
   USAGE(7, 'U'),
   CREATE(8, 'C'),
   TEMPORARY(9, 'T'),
-  CONNECT(10, 'c');
+  CONNECT(10, 'c'),
+  EXECUTE(11, 'X');
 
   private final int bitIndex;
   private final char letter;
@@ -28,9 +31,11 @@ public enum Privilege {
   }
 
   public static int createMask(Privilege... privileges) {
-    return Arrays.stream(privileges)
-        .mapToInt(Privilege::getMask)
-        .reduce(0, (left, right) -> left | right);
+    int mask = 0;
+    for (Privilege privilege : privileges) {
+      mask |= privilege.getMask();
+    }
+    return mask;
   }
 
   public static List<Privilege> listPrivileges(int mask) {

@@ -36,6 +36,26 @@ public sealed interface Relation {
 
   Relation withAccess(@Nullable RelationAccess newAccess);
 
+  Relation withId(long newId);
+
+  /** Returns null unless this is a SQL function. */
+  default @Nullable FunctionSignature signature() {
+    return null;
+  }
+
+  default boolean isFunction() {
+    return signature() != null;
+  }
+
+  default ObjectKind getObjectKind() {
+    return isFunction() ? ObjectKind.FUNCTION : ObjectKind.TABLE;
+  }
+
+  /** Returns the privilege that a query needs to name this relation. */
+  default Privilege getReadPrivilege() {
+    return isFunction() ? Privilege.EXECUTE : Privilege.SELECT;
+  }
+
   default RelationAccess getAccess() {
     return Objects.requireNonNullElse(access(), RelationAccess.INITIAL);
   }
@@ -179,6 +199,8 @@ public sealed interface Relation {
    * A column. Stored rows and plans refer to its index, so a dropped column keeps that.
    *
    * @param missingValue of an added column, the literal for the rows that were written without it
+   * @param recordField in a Kafka table, what fills the column instead of a member of the value
+   * @param generation of a generated column, its expression on the table's other columns
    */
   record ColumnDefinition(
       String name,
@@ -187,7 +209,9 @@ public sealed interface Relation {
       @Nullable Expression defaultValue,
       @Added @Nullable Expression missingValue,
       @Added boolean isDropped,
-      @Added @Nullable String comment) {
+      @Added @Nullable String comment,
+      @Added @Nullable RecordField recordField,
+      @Added @Nullable Expression generation) {
     /** The only volatile default. No evaluator accepts it; a write draws the value for each row. */
     public static final Expression RANDOM_UUID =
         new Expression.Call("gen_random_uuid", List.of(), DataType.UUID);
@@ -197,14 +221,69 @@ public sealed interface Relation {
       this(name, type, isNotNull, defaultValue, null, false, null);
     }
 
+    /** A column without METADATA FROM and GENERATED. */
+    public ColumnDefinition(
+        String name,
+        DataType type,
+        boolean isNotNull,
+        @Nullable Expression defaultValue,
+        @Nullable Expression missingValue,
+        boolean isDropped,
+        @Nullable String comment) {
+      this(name, type, isNotNull, defaultValue, missingValue, isDropped, comment, null, null);
+    }
+
+    /** Returns whether a Kafka table fills this column from a member or CSV field of the value. */
+    public boolean isMember() {
+      return !isDropped && recordField == null && generation == null;
+    }
+
+    public boolean isFilledBy(RecordField.Kind kind) {
+      return recordField != null && recordField.kind() == kind;
+    }
+
+    public ColumnDefinition withGeneration(Expression expression) {
+      return new ColumnDefinition(
+          name,
+          type,
+          isNotNull,
+          defaultValue,
+          missingValue,
+          isDropped,
+          comment,
+          recordField,
+          expression);
+    }
+
+    public ColumnDefinition withRecordField(@Nullable RecordField field) {
+      return new ColumnDefinition(
+          name, type, isNotNull, defaultValue, missingValue, isDropped, comment, field, generation);
+    }
+
     public ColumnDefinition withName(String newName) {
       return new ColumnDefinition(
-          newName, type, isNotNull, defaultValue, missingValue, isDropped, comment);
+          newName,
+          type,
+          isNotNull,
+          defaultValue,
+          missingValue,
+          isDropped,
+          comment,
+          recordField,
+          generation);
     }
 
     public ColumnDefinition withComment(@Nullable String newComment) {
       return new ColumnDefinition(
-          name, type, isNotNull, defaultValue, missingValue, isDropped, newComment);
+          name,
+          type,
+          isNotNull,
+          defaultValue,
+          missingValue,
+          isDropped,
+          newComment,
+          recordField,
+          generation);
     }
 
     private static List<ColumnDefinition> copyComments(
@@ -215,7 +294,8 @@ public sealed interface Relation {
     }
 
     public ColumnDefinition withMissingValue(Expression value) {
-      return new ColumnDefinition(name, type, isNotNull, defaultValue, value, isDropped, comment);
+      return new ColumnDefinition(
+          name, type, isNotNull, defaultValue, value, isDropped, comment, recordField, generation);
     }
 
     /**
@@ -277,6 +357,7 @@ public sealed interface Relation {
    *     release, which also moved producers away from a slow log group
    * @param renameCount the log refuses a write with a lower count than one that a client has used
    * @param source what the table replicates, or null; see {@link SourceCommit}
+   * @param originId the first of the tables that TRUNCATE has replaced by this one, or 0
    */
   @StoredName("Table")
   record Table(
@@ -293,7 +374,8 @@ public sealed interface Relation {
       @Added long renameCount,
       @Added boolean hasFixedProducers,
       @Added @Nullable RelationAccess access,
-      @Added @Nullable ExternalTable source)
+      @Added @Nullable ExternalTable source,
+      @Added long originId)
       implements Relation {
     /** A table without a comment. */
     public Table(
@@ -318,7 +400,8 @@ public sealed interface Relation {
           0,
           true,
           null,
-          null);
+          null,
+          0);
     }
 
     /** A table that statements write. */
@@ -366,7 +449,8 @@ public sealed interface Relation {
           newRenameCount,
           hasFixedProducers,
           access,
-          source);
+          source,
+          originId);
     }
 
     @Override
@@ -385,7 +469,8 @@ public sealed interface Relation {
           renameCount,
           hasFixedProducers,
           access,
-          this.source);
+          this.source,
+          originId);
     }
 
     @Override
@@ -404,9 +489,11 @@ public sealed interface Relation {
           renameCount,
           hasFixedProducers,
           newAccess,
-          source);
+          source,
+          originId);
     }
 
+    @Override
     public Table withId(long newId) {
       return new Table(
           newId,
@@ -422,7 +509,32 @@ public sealed interface Relation {
           renameCount,
           hasFixedProducers,
           access,
-          source);
+          source,
+          originId);
+    }
+
+    /** Returns the id that stays the same through each TRUNCATE. */
+    public long getOriginId() {
+      return originId == 0 ? id : originId;
+    }
+
+    public Table withOriginId(long newOriginId) {
+      return new Table(
+          id,
+          name,
+          columns,
+          primaryKey,
+          partitionCount,
+          retentionMillis,
+          kafka,
+          comment,
+          addedPartitionCount,
+          closedPartitionCount,
+          renameCount,
+          hasFixedProducers,
+          access,
+          source,
+          newOriginId);
     }
 
     public Table withRetention(long millis) {
@@ -440,7 +552,8 @@ public sealed interface Relation {
           renameCount,
           hasFixedProducers,
           access,
-          source);
+          source,
+          originId);
     }
 
     public int getInitialPartitionCount() {
@@ -473,7 +586,8 @@ public sealed interface Relation {
           renameCount,
           hasFixedProducers && count == partitionCount,
           access,
-          source);
+          source,
+          originId);
     }
 
     /** Returns why the table's connector has stopped, or null. */
@@ -503,7 +617,8 @@ public sealed interface Relation {
           renameCount,
           true,
           access,
-          newSource);
+          newSource,
+          originId);
     }
 
     public Table withKafka(@Nullable KafkaSource newKafka) {
@@ -521,7 +636,8 @@ public sealed interface Relation {
           renameCount,
           hasFixedProducers,
           access,
-          source);
+          source,
+          originId);
     }
   }
 
@@ -615,6 +731,7 @@ public sealed interface Relation {
           newAccess);
     }
 
+    @Override
     public View withId(long newId) {
       return new View(
           newId,
@@ -844,6 +961,11 @@ public sealed interface Relation {
       return predecessor == null ? 0 : predecessor.lastEpoch();
     }
 
+    /** Returns the index of the range of epoch numbers that contains {@link #getEpochOffset}. */
+    public long getEpochRange() {
+      return getEpochOffset() / Predecessor.EPOCHS_PER_RANGE;
+    }
+
     /** Returns an id that a replacement preserves. */
     public long getFirstViewId() {
       return predecessor == null ? id : predecessor.firstViewId();
@@ -851,11 +973,12 @@ public sealed interface Relation {
   }
 
   /**
-   * A named query without state, which the binder expands at each use.
+   * A named query without state, which the binder expands at each use: a view or a SQL function.
    *
    * @param timeZone in which the timestamptz literals of {@code query} are read
    * @param inputIds the relations that {@code query} uses, except system tables
    * @param hasStrictInput as in {@link View}
+   * @param signature null for a view. The name of a function ends with its parameter types
    */
   @StoredName("PlainView")
   record PlainView(
@@ -868,7 +991,8 @@ public sealed interface Relation {
       @Added List<InputBinding> inputBindings,
       @Added @Nullable String comment,
       @Added boolean hasStrictInput,
-      @Added @Nullable RelationAccess access)
+      @Added @Nullable RelationAccess access,
+      @Added @Nullable FunctionSignature signature)
       implements Relation {
     @Override
     public PlainView withComments(@Nullable String newComment, List<ColumnDefinition> source) {
@@ -882,7 +1006,8 @@ public sealed interface Relation {
           inputBindings,
           newComment,
           hasStrictInput,
-          access);
+          access,
+          signature);
     }
 
     @Override
@@ -897,9 +1022,11 @@ public sealed interface Relation {
           inputBindings,
           comment,
           hasStrictInput,
-          newAccess);
+          newAccess,
+          signature);
     }
 
+    @Override
     public PlainView withId(long newId) {
       return new PlainView(
           newId,
@@ -911,7 +1038,8 @@ public sealed interface Relation {
           inputBindings,
           comment,
           hasStrictInput,
-          access);
+          access,
+          signature);
     }
 
     public PlainView withSchema(String newName, List<ColumnDefinition> newColumns) {
@@ -925,17 +1053,38 @@ public sealed interface Relation {
           inputBindings,
           comment,
           hasStrictInput,
-          access);
+          access,
+          signature);
     }
 
     private PlainView withInputIds(List<Long> ids) {
       return new PlainView(
-          id, name, columns, query, timeZone, ids, inputBindings, comment, hasStrictInput, access);
+          id,
+          name,
+          columns,
+          query,
+          timeZone,
+          ids,
+          inputBindings,
+          comment,
+          hasStrictInput,
+          access,
+          signature);
     }
 
     public PlainView withInputBindings(List<InputBinding> bindings) {
       return new PlainView(
-          id, name, columns, query, timeZone, inputIds, bindings, comment, hasStrictInput, access);
+          id,
+          name,
+          columns,
+          query,
+          timeZone,
+          inputIds,
+          bindings,
+          comment,
+          hasStrictInput,
+          access,
+          signature);
     }
   }
 }

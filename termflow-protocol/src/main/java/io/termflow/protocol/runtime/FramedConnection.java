@@ -26,9 +26,9 @@ import org.slf4j.LoggerFactory;
  * Messages, calls and errors over a stream of frames, which a subclass transports.
  *
  * <p>A frame is a kind byte, a call id and a {@link RecordCodec} payload. The first frame of the
- * connecting side has the version of this framing, and that node's identity. A flag in the kind of
- * another frame marks an identity before the payload; see {@link IdentityExchange}. A conflict
- * closes the connection, and both sides log it.
+ * connecting side has the version of this framing, that node's identity, and the host name that it
+ * resolved. A flag in the kind of another frame marks an identity before the payload; see {@link
+ * IdentityExchange}. A conflict closes the connection, and both sides log it.
  */
 public abstract class FramedConnection implements Connection {
   public static final int MAX_FRAME_BYTES = 256 << 20;
@@ -48,6 +48,8 @@ public abstract class FramedConnection implements Connection {
   private static final int ERROR = 4;
   private static final int CANCEL = 5;
   private static final int IDENTITY_FLAG = 0x40;
+
+  private record Hello(PeerIdentity identity, @Nullable String hostName) {}
 
   private record RemoteError(SqlState sqlState, String message) {}
 
@@ -100,11 +102,21 @@ public abstract class FramedConnection implements Connection {
 
   protected abstract void closeTransport();
 
-  /** Must be the first call on the connecting side. */
+  /** Returns whether a peer that resolved {@code hostName} meant this node. */
+  protected boolean isOwnHostName(String hostName) {
+    return true;
+  }
+
+  /** Must be the first call on the connecting side, if that resolves no name. */
   public final void sendHello() {
+    sendHello(null);
+  }
+
+  /** As {@link #sendHello()}. A receiver with another name than {@code hostName} refuses it. */
+  public final void sendHello(@Nullable String hostName) {
     isPeerAccepted = true;
     PeerIdentity identity = cluster.getIdentity();
-    writeFrame(HELLO, PROTOCOL_VERSION, null, PeerIdentity.class, identity);
+    writeFrame(HELLO, PROTOCOL_VERSION, null, Hello.class, new Hello(identity, hostName));
     identities.recordSent(identity);
   }
 
@@ -249,17 +261,27 @@ public abstract class FramedConnection implements Connection {
     }
   }
 
-  private void acceptPeer(long protocolVersion, ByteReader hello) {
-    if (protocolVersion == PROTOCOL_VERSION) {
-      identities.recordPeer(RecordCodec.read(hello, PeerIdentity.class));
-      isPeerAccepted = checkPeer();
-    } else {
+  private void acceptPeer(long protocolVersion, ByteReader frame) {
+    if (protocolVersion != PROTOCOL_VERSION) {
       refusePeer(
           new RemoteError(
               SqlState.CONNECTION_FAILURE,
               "node %s has protocol version %d, not %d; stop all nodes before this upgrade"
                   .formatted(cluster.getIdentity().nodeId(), PROTOCOL_VERSION, protocolVersion)));
+      return;
     }
+    Hello hello = RecordCodec.read(frame, Hello.class);
+    if (hello.hostName() != null && !isOwnHostName(hello.hostName())) {
+      // An outdated DNS record can lead to the node that has taken over the IP address.
+      refusePeer(
+          new RemoteError(
+              SqlState.CONNECTION_FAILURE,
+              "host name %s resolves to node %s, which has another --advertise-host"
+                  .formatted(hello.hostName(), cluster.getIdentity().nodeId())));
+      return;
+    }
+    identities.recordPeer(hello.identity());
+    isPeerAccepted = checkPeer();
   }
 
   /** Returns false if it has closed the connection. */

@@ -7,7 +7,7 @@ public final class MemoryShares {
   /** The directories and bitmaps of a spilled state take about this fraction of its size. */
   private static final int STATE_BYTES_PER_UNPAGED_BYTE = 64;
 
-  /** A worker's classes, channel windows and chunks in transit, which no budget covers. */
+  /** A worker's classes, work arrays and chunks in transit, which no budget covers. */
   private static final long FIXED_WORKER_BYTES = 48L << 20;
 
   private MemoryShares() {}

@@ -24,12 +24,6 @@ public enum WorkerTiming implements Timing {
   MAX_DISK_MEASUREMENT_AGE(2000),
   DISK_REPORT_INTERVAL(2000),
   MEMORY_POLL_INTERVAL(5),
-  /** Stalled views can hold all buffers, and must not stop the others. */
-  MAX_MEMORY_GRANT_INTERVAL(250),
-  /** A task that has received or processed no rows of an input view for this long is idle. */
-  INPUT_IDLE_TIMEOUT(1000),
-  /** For this long, a task can keep rows of an input view whose memory other tasks wait for. */
-  MAX_INPUT_STALL(10_000),
 
   // Reads
   MAX_READ_DELAY(1000),

@@ -33,19 +33,27 @@ statement
     | 'CREATE' 'TABLE' ifNotExists? qualifiedName
       ('(' (tableElement (',' tableElement)*)? ')' (externalTable | ('WITH' optionList)? tableSuffix?)
       | externalTable)                                                         # createTable
-    | 'CREATE' 'TABLE' ifNotExists? qualifiedName 'AS' {refuse("CREATE TABLE AS");} # createTableAs
+    | 'CREATE' 'TABLE' ifNotExists? qualifiedName identifierList? ('WITH' optionList)?
+      'AS' query ('WITH' noData='NO'? 'DATA')?                                 # createTableAs
+    | 'TRUNCATE' 'TABLE'? 'ONLY'? qualifiedName '*'? (',' {refuse("TRUNCATE of several tables in one statement");})?
+      (('RESTART' | 'CONTINUE') 'IDENTITY')? dropBehavior?                     # truncate
+    | 'DECLARE' identifier cursorOption* 'CURSOR' ((hold='WITH' | 'WITHOUT') 'HOLD')? 'FOR' query # declareCursor
     | 'CREATE' (replace='OR' 'REPLACE')? 'MATERIALIZED' 'VIEW' ifNotExists? qualifiedName identifierList?
       ('WITH' optionList)? 'AS' query ('WITH' noData='NO'? 'DATA')?            # createView
     | 'CREATE' (replace='OR' 'REPLACE')? 'VIEW' qualifiedName identifierList?
       ('WITH' optionList)? 'AS' query
       ('WITH' {refuse("WITH CHECK OPTION");})?                                 # createPlainView
-    | 'ALTER' (relationKind | 'VIEW') ifExists? qualifiedName
+    | 'CREATE' (replace='OR' 'REPLACE')? 'FUNCTION' qualifiedName '(' functionParameters? ')'
+      ('RETURNS' (setOf='SETOF'? typeName | 'TABLE' '(' resultColumn (',' resultColumn)* ')'))?
+      functionOption* functionBody?                                            # createFunction
+    | 'DROP' 'FUNCTION' ifExists? functionReference (',' functionReference)* dropBehavior? # dropFunctions
+    | 'ALTER' (relationKind | 'VIEW') ifExists? 'ONLY'? qualifiedName
       schemaAction (',' schemaAction)*                                         # alterSchema
     | 'CREATE' 'INDEX' 'CONCURRENTLY'? ifNotExists? identifier? 'ON' qualifiedName
       ('USING' label)? '(' sortItem (',' sortItem)* ')'
       ((IDENTIFIER | 'WHERE' | 'WITH') {refuse("CREATE INDEX ... " + getPreviousWord());})? # createIndex
     | 'DROP' 'INDEX' 'CONCURRENTLY'? ifExists? qualifiedName ('CASCADE' | 'RESTRICT')? # dropIndex
-    | 'ALTER' relationKind ifExists? qualifiedName
+    | 'ALTER' relationKind ifExists? 'ONLY'? qualifiedName
       ('SET' optionList | isReset='RESET' optionList?)                           # alterRelation
     | 'ALTER' 'TABLE' ifExists? qualifiedName
       'RESUME' ('PARTITION' partitionNumber=INTEGER 'AT' 'OFFSET' nextOffset=INTEGER)? # resumeTable
@@ -62,7 +70,7 @@ statement
       'TO' copyTail                                                            # subscribe
     | 'COPY' '(' query ')' 'TO' copyTail                                       # copyQuery
     | 'COMMENT' 'ON' (relationKind | 'VIEW' | column='COLUMN') qualifiedName 'IS' (STRING | 'NULL') # comment
-    | 'COMMENT' 'ON' (IDENTIFIER | 'DATABASE' | 'INDEX' | 'SCHEMA' | 'ROLE' | 'CONSTRAINT' | 'CAST' | 'OPERATOR' | 'FOREIGN')
+    | 'COMMENT' 'ON' (IDENTIFIER | 'DATABASE' | 'FUNCTION' | 'LANGUAGE' | 'INDEX' | 'SCHEMA' | 'ROLE' | 'CONSTRAINT' | 'CAST' | 'OPERATOR' | 'FOREIGN')
       {refuse("COMMENT ON " + getPreviousWord());}                             # otherComment
     | 'CALL' qualifiedName '(' expressionList? ')'                             # callProcedure
     | 'EXPLAIN' ('(' copyOption (',' copyOption)* ')' | analyze='ANALYZE'? 'VERBOSE'?)
@@ -84,8 +92,9 @@ utilityStatement
       ('AND' noChain='NO'? chain='CHAIN' )?                                    # endTransaction
     | (verb='SAVEPOINT' | verb='RELEASE' 'SAVEPOINT'?
       | verb='ROLLBACK' ('WORK' | 'TRANSACTION')? 'TO' 'SAVEPOINT'?) identifier # savepoint
-    | (close='CLOSE' 'ALL' | 'UNLISTEN' ('*' | identifier))                    # releaseResources
-    | 'CLOSE' identifier {refuse("CLOSE of a cursor");}                        # closeCursor
+    | 'UNLISTEN' ('*' | identifier)                                            # unlisten
+    | 'CLOSE' (identifier | 'ALL')                                             # closeCursor
+    | verb=('FETCH' | 'MOVE') fetchDirection? ('FROM' | 'IN')? identifier      # fetchCursor
     | 'DEALLOCATE' 'PREPARE'? (identifier | 'ALL')                             # deallocate
     | 'DISCARD' label                                                          # discard
     | 'FLUSH'                                                                  # flush
@@ -110,8 +119,10 @@ accessStatement
       (('CREATE' | 'GRANT') {refuse("a statement inside CREATE SCHEMA");})?    # createSchema
     | 'ALTER' 'SCHEMA' identifier ('RENAME' 'TO' identifier | 'OWNER' 'TO' roleName) # alterSchemaEntry
     | 'DROP' 'SCHEMA' ifExists? identifier (',' identifier)* dropBehavior?     # dropSchemas
-    | 'ALTER' (relationKind | 'VIEW') ifExists? qualifiedName
+    | 'ALTER' (relationKind | 'VIEW') ifExists? 'ONLY'? qualifiedName
       ('OWNER' 'TO' roleName | 'SET' 'SCHEMA' identifier)                      # alterRelationAccess
+    | 'ALTER' 'FUNCTION' functionReference
+      ('OWNER' 'TO' roleName | 'SET' 'SCHEMA' identifier | label {refuse("ALTER FUNCTION ... " + getPreviousWord());}) # alterFunctionAccess
     | 'REASSIGN' 'OWNED' 'BY' roleNames 'TO' roleName                          # reassignOwned
     | 'DROP' 'OWNED' 'BY' roleNames dropBehavior?                              # dropOwned
     ;
@@ -127,7 +138,19 @@ columnPrivilege : identifierList {refuse("a privilege on columns (grant it on a 
 
 privilegeTarget
     : all='ALL' label 'IN' 'SCHEMA' qualifiedName (',' qualifiedName)*
-    | label? qualifiedName (',' qualifiedName)* ('(' {refuse("a privilege on a function");})?
+    | 'FUNCTION' functionReference (',' functionReference)*
+    | label? qualifiedName (',' qualifiedName)* ('(' {refuse("a privilege on a procedure or routine");})?
+    ;
+
+cursorOption
+    : 'ASENSITIVE' | 'INSENSITIVE' | 'NO' 'SCROLL'
+    | ('BINARY' | 'SCROLL') {refuse("DECLARE ... " + getPreviousWord());}
+    ;
+
+fetchDirection
+    : word=('NEXT' | 'PRIOR' | 'FIRST' | 'LAST' | 'FORWARD' | 'BACKWARD')
+    | word=('FORWARD' | 'BACKWARD')? all='ALL'
+    | word=('FORWARD' | 'BACKWARD' | 'ABSOLUTE' | 'RELATIVE')? ('+' | minus='-')? INTEGER
     ;
 
 grantedBy : 'GRANTED' 'BY' roleName ;
@@ -160,6 +183,25 @@ onConflict
       'DO' ('NOTHING' | 'UPDATE' 'SET' assignments whereClause?)
     ;
 
+functionReference : qualifiedName (open='(' functionParameters? ')')? ;
+functionParameters : functionParameter (',' functionParameter)* ;
+resultColumn : identifier typeName ;
+
+functionParameter
+    : ('IN' | ('OUT' | 'INOUT' | 'VARIADIC') {refuse("a parameter with the mode " + getPreviousWord());})?
+      identifier?? typeName (('DEFAULT' | '=') expression)?
+    ;
+
+functionOption
+    : 'LANGUAGE' (identifier | language=STRING)
+    | 'AS' body=STRING (',' STRING)?
+    | ('SET' | 'WINDOW') {refuse("CREATE FUNCTION ... " + getPreviousWord());}
+    | word=(IDENTIFIER | 'RETURNS' | 'NULL' | 'ON' | 'NOT' | 'ROWS' | INTEGER | DECIMAL)
+    ;
+
+functionBody : 'RETURN' expression | 'BEGIN' 'ATOMIC' (atomicStatement? SEMICOLON)* 'END' ;
+atomicStatement : 'RETURN' expression | statement ;
+
 externalTable : 'FROM' identifier 'TABLE' STRING ;
 
 tableElement
@@ -170,11 +212,14 @@ tableElement
 columnConstraint
     : ('CONSTRAINT' identifier)?
       ( not='NOT'? 'NULL' | 'DEFAULT' operand | key='PRIMARY' 'KEY' | 'COLLATE' qualifiedName
+      | 'METADATA' 'FROM' metadata=STRING
+      | 'GENERATED' ('ALWAYS' 'AS' ('(' expression ')' 'STORED'? | 'IDENTITY' {refuse("GENERATED ... AS IDENTITY");})
+                    | 'BY' {refuse("GENERATED ... AS IDENTITY");})
       | otherConstraint )
     ;
 
 otherConstraint
-    : ('UNIQUE' | 'CHECK' | 'REFERENCES' | 'FOREIGN' 'KEY' {refuse("FOREIGN KEY");} | 'GENERATED' | 'LIKE')
+    : ('UNIQUE' | 'CHECK' | 'REFERENCES' | 'FOREIGN' 'KEY' {refuse("FOREIGN KEY");} | 'LIKE')
       {refuse(getPreviousWord() + " in CREATE TABLE");}
     ;
 
@@ -229,7 +274,7 @@ limit
     ;
 
 offset : 'OFFSET' expression ('ROW' | 'ROWS')? ;
-locking : 'FOR' ('UPDATE' | 'NO' | 'KEY' | IDENTIFIER) {refuse("a locking clause such as FOR UPDATE");} ;
+locking : 'FOR' ('UPDATE' | 'NO' | 'KEY' | 'SHARE') {refuse("a locking clause such as FOR UPDATE");} ;
 
 queryBody
     : 'SELECT' ('ALL' | distinct='DISTINCT' ('ON' '(' expressionList ')')?)?
@@ -278,11 +323,15 @@ joinKind : 'INNER' | ('LEFT' | 'RIGHT' | 'FULL') 'OUTER'? ;
 fromPrimary
     : 'ONLY'? qualifiedName tableAlias? ('TABLESAMPLE' {refuse("TABLESAMPLE");})? # namedTable
     | lateral='LATERAL'? '(' query ')' tableAlias?                              # derivedTable
-    | 'LATERAL'? functionName '(' expressionList? ')' ('WITH' ordinality='ORDINALITY')? tableAlias? # functionTable
+    | 'LATERAL'? functionName '(' (argument (',' argument)*)? ')' ('WITH' ordinality='ORDINALITY')?
+      (tableAlias | columnDefinitions)?                                         # functionTable
     | '(' fromItem ')' tableAlias?                                              # nestedJoin
     ;
 
 tableAlias : 'AS'? identifier identifierList? ;
+columnDefinitions
+    : ('AS' alias=identifier? | alias=identifier) '(' names+=identifier typeName (',' names+=identifier typeName)* ')'
+    ;
 
 // Expressions. Alternatives are in order of falling precedence.
 
@@ -382,7 +431,10 @@ label : identifier | reserved ;
 
 nonReserved
     : 'ADMIN' | 'CONNECTION' | 'DATABASE' | 'GRANTED' | 'OPTION' | 'OWNED' | 'OWNER' | 'PRIVILEGES' | 'REASSIGN' | 'REVOKE'
-    | 'EXTENSION'
+    | 'ABSOLUTE' | 'ASENSITIVE' | 'BACKWARD' | 'CONTINUE' | 'CURSOR' | 'DECLARE' | 'FORWARD' | 'HOLD' | 'IDENTITY' | 'INSENSITIVE'
+    | 'MOVE' | 'PRIOR' | 'RELATIVE' | 'RESTART' | 'SCROLL' | 'SHARE' | 'TRUNCATE'
+    | 'ATOMIC' | 'EXTENSION' | 'FUNCTION' | 'INOUT' | 'LANGUAGE' | 'OUT' | 'RETURN' | 'RETURNS' | 'SETOF'
+    | 'ALWAYS' | 'METADATA' | 'STORED'
     | 'ADD' | 'CLOSE' | 'COMMENT' | 'CONCURRENTLY' | 'INDEX' | 'RELEASE' | 'RENAME' | 'RESUME' | 'SAVEPOINT' | 'SINK' | 'SOURCE' | 'UNLISTEN'
     | 'ABORT' | 'ALTER' | 'AT' | 'BEGIN' | 'BETWEEN' | 'BY' | 'CALL' | 'CASCADE' | 'CHAIN' | 'CHAR'
     | 'CHARACTER' | 'CHARACTERISTICS' | 'COMMIT' | 'COMMITTED' | 'CONFLICT' | 'COPY' | 'CSV' | 'CUBE'

@@ -65,7 +65,7 @@ public sealed interface AccessStatement {
       boolean isCascade) {}
 
   /**
-   * {@code kind} is null for sequences and functions, of which no schema has any. With {@code
+   * {@code kind} is null for sequences and procedures, of which no schema has any. With {@code
    * isAllInSchemas}, {@code names} are those of schemas.
    */
   record ChangePrivileges(
@@ -73,6 +73,9 @@ public sealed interface AccessStatement {
       @Nullable ObjectKind kind,
       boolean isAllInSchemas,
       List<QualifiedName> names)
+      implements AccessStatement {}
+
+  record ChangeFunctionPrivileges(PrivilegeChange change, List<FunctionReference> functions)
       implements AccessStatement {}
 
   /** {@code kind} is null for sequences, which cannot be created. */
@@ -94,8 +97,14 @@ public sealed interface AccessStatement {
   record DropSchemas(List<String> names, boolean isIfExists, boolean isCascade)
       implements AccessStatement {}
 
-  /** The relation of an ALTER statement. */
-  record RelationTarget(QualifiedName name, RelationKind kind, boolean isIfExists) {}
+  /**
+   * The relation of an ALTER statement. {@code parameterTypes} is as in {@link FunctionReference}.
+   */
+  record RelationTarget(
+      QualifiedName name,
+      RelationKind kind,
+      boolean isIfExists,
+      @Nullable List<TypeName> parameterTypes) {}
 
   record SetRelationOwner(RelationTarget target, RoleName owner) implements AccessStatement {}
 

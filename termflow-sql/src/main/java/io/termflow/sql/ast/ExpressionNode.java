@@ -83,6 +83,9 @@ public sealed interface ExpressionNode {
 
   record When(ExpressionNode condition, ExpressionNode result) {}
 
+  /** {@code name => value} in the call of a SQL function. */
+  record NamedArgument(String name, ExpressionNode value) implements ExpressionNode {}
+
   /** A call of a scalar, aggregate or window function. */
   record FunctionCall(QualifiedName name, List<ExpressionNode> arguments, CallModifiers modifiers)
       implements ExpressionNode {

@@ -12,11 +12,13 @@ public sealed interface FromNode {
   record DerivedTable(QueryNode query, boolean isLateral, @Nullable Alias alias)
       implements FromNode {}
 
+  /** {@code columnTypes} are those of a column definition list, whose names {@code alias} has. */
   record FunctionTable(
       QualifiedName name,
       List<ExpressionNode> arguments,
       boolean hasOrdinality,
-      @Nullable Alias alias)
+      @Nullable Alias alias,
+      List<TypeName> columnTypes)
       implements FromNode {}
 
   enum JoinKind {

@@ -7,7 +7,8 @@ import java.util.Locale;
 public enum RelationKind {
   TABLE,
   VIEW,
-  MATERIALIZED_VIEW;
+  MATERIALIZED_VIEW,
+  FUNCTION;
 
   /** Returns the keywords, such as MATERIALIZED VIEW. */
   public String getKeywords() {
@@ -22,7 +23,7 @@ public enum RelationKind {
     return switch (relation) {
       case Relation.Table _ -> TABLE;
       case Relation.View _ -> MATERIALIZED_VIEW;
-      case Relation.PlainView _ -> VIEW;
+      case Relation.PlainView view -> view.isFunction() ? FUNCTION : VIEW;
     };
   }
 }

@@ -1,5 +1,8 @@
 package io.termflow.sql.ast;
 
+import io.termflow.core.TermflowException;
+import io.termflow.core.UnsupportedException;
+import io.termflow.protocol.model.FunctionSignature;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,8 +14,13 @@ public sealed interface StatementNode
         StatementNode.Update,
         StatementNode.Delete,
         StatementNode.CreateTable,
+        StatementNode.CreateTableAs,
+        StatementNode.Truncate,
+        StatementNode.DeclareCursor,
         StatementNode.CreateView,
         StatementNode.CreatePlainView,
+        StatementNode.CreateFunction,
+        StatementNode.DropFunctions,
         StatementNode.AlterRelation,
         StatementNode.ResumeTable,
         StatementNode.CreateSink,
@@ -33,6 +41,16 @@ public sealed interface StatementNode
         StatementNode.Explain,
         StatementNode.ExplainView,
         StatementNode.Unsupported {
+  /** Returns whether the statement can change rows, and so consumes a write id. */
+  default boolean isWrite() {
+    return this instanceof Insert
+        || this instanceof Update
+        || this instanceof Delete
+        || this instanceof CopyFrom
+        || (this instanceof CreateTableAs create && create.hasData())
+        || this instanceof Truncate;
+  }
+
   default List<QueryNode.SelectItem> returning() {
     return List.of();
   }
@@ -97,12 +115,28 @@ public sealed interface StatementNode
       List<Option> options)
       implements StatementNode {}
 
+  record CreateTableAs(
+      QualifiedName name,
+      boolean isIfNotExists,
+      List<String> columnNames,
+      List<Option> options,
+      QueryNode query,
+      boolean hasData)
+      implements StatementNode {}
+
+  record Truncate(QualifiedName name) implements StatementNode {}
+
+  /** It is bound as its query. {@code isHeld} means WITH HOLD. */
+  record DeclareCursor(String name, boolean isHeld, QueryNode query) implements StatementNode {}
+
   record ColumnNode(
       String name,
       TypeName type,
       boolean isNotNull,
       @Nullable ExpressionNode defaultValue,
-      @Nullable String collation) {}
+      @Nullable String collation,
+      @Nullable String metadataName,
+      @Nullable ExpressionNode generation) {}
 
   /** An option with no value, one value, or a list of column names in which "*" stands for all. */
   record Option(String name, List<String> values) {}
@@ -123,6 +157,30 @@ public sealed interface StatementNode
       List<String> columnNames,
       QueryNode query,
       String queryText)
+      implements StatementNode {}
+
+  /**
+   * CREATE FUNCTION ... LANGUAGE sql.
+   *
+   * @param results one unnamed entry, or the columns of RETURNS TABLE
+   */
+  record CreateFunction(
+      QualifiedName name,
+      boolean isReplace,
+      List<ParameterNode> parameters,
+      List<ParameterNode> results,
+      boolean returnsSet,
+      boolean isStrict,
+      FunctionSignature.Volatility volatility,
+      boolean hasStringBody,
+      QueryNode body,
+      String bodyText)
+      implements StatementNode {}
+
+  /** {@code name} is empty if it is absent. */
+  record ParameterNode(String name, TypeName type, @Nullable String defaultText) {}
+
+  record DropFunctions(List<FunctionReference> functions, boolean isIfExists, boolean isCascade)
       implements StatementNode {}
 
   /** SET (options) or RESET [(options)]. */
@@ -171,5 +229,9 @@ public sealed interface StatementNode
   record ExplainView(QualifiedName name, List<Option> options) implements StatementNode {}
 
   /** A PostgreSQL statement that is refused when it is bound. */
-  record Unsupported(String message) implements StatementNode {}
+  record Unsupported(String message, String hint) implements StatementNode {
+    public TermflowException createError() {
+      return new UnsupportedException(message, hint);
+    }
+  }
 }

@@ -42,9 +42,24 @@ public sealed interface UtilityStatement extends StatementNode {
   record RollbackToSavepoint(String name) implements UtilityStatement {}
 
   /**
-   * CLOSE ALL or UNLISTEN, since a session has neither cursors nor channels, or CREATE EXTENSION of
-   * one that is built in.
+   * FETCH or, with {@code isMove}, MOVE.
+   *
+   * @param count negative for a backward direction; {@link Long#MAX_VALUE} for ALL
    */
+  record FetchCursor(String name, boolean isMove, FetchMode mode, long count)
+      implements UtilityStatement {}
+
+  /** FORWARD selects {@code count} rows. The others select one row, by its position. */
+  enum FetchMode {
+    FORWARD,
+    RELATIVE,
+    ABSOLUTE
+  }
+
+  /** {@code name} is null for ALL. */
+  record CloseCursor(@Nullable String name) implements UtilityStatement {}
+
+  /** UNLISTEN, since a session has no channels, or CREATE EXTENSION of one that is built in. */
   record NoOperation(String commandTag) implements UtilityStatement {}
 
   record Flush() implements UtilityStatement {}

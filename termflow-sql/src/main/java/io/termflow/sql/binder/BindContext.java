@@ -14,6 +14,7 @@ import io.termflow.dataflow.function.FunctionResolver;
 import io.termflow.dataflow.function.Identifiers;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Column;
+import io.termflow.protocol.model.FunctionSignature;
 import io.termflow.protocol.model.InputBinding;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.RelationAccess;
@@ -35,6 +36,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -67,8 +69,8 @@ final class BindContext {
   private final Set<QueryNode.CommonTable> sharedTables;
 
   /**
-   * The parsed plain views by id. It outlives one pass, because {@link #sharedTables} refers to
-   * their nodes.
+   * The parsed plain views and functions by id. It outlives one pass, because {@link #sharedTables}
+   * refers to their nodes.
    */
   private final Map<Long, QueryNode> viewQueries;
 
@@ -86,9 +88,17 @@ final class BindContext {
   private int groupingSetDepth;
   private final Set<Expression> simplifiedValues = new HashSet<>();
   private final Set<PlanDefect> avoidedDefects = EnumSet.noneOf(PlanDefect.class);
+  private final Set<Column> computedColumns = new HashSet<>();
 
   /** Those of the stored view whose query text is being bound; null for a client's own text. */
   private @Nullable StoredNames storedNames;
+
+  /** Those of the innermost function whose body is being bound; null outside a function. */
+  private @Nullable FunctionArguments functionArguments;
+
+  private boolean hasCalledFunction;
+
+  private boolean isStoredExpression;
 
   BindContext(
       Catalog catalog,
@@ -185,23 +195,16 @@ final class BindContext {
   /** Binds the query of {@code view} again, as a subquery that sees no name of the statement. */
   LogicalPlan expandView(Relation.PlainView view) {
     complexity.countJoin();
-    expandedLength += view.query().length();
-    QueryNode query =
-        viewQueries.computeIfAbsent(
-            view.id(),
-            _ ->
-                ((StatementNode.Query) SqlParser.parseStatements(view.query()).getFirst()).query());
-    FunctionResolver outerResolver = resolver;
-    resolver = new FunctionResolver(ZoneId.of(view.timeZone()), zone);
-    StoredNames outerNames = storedNames;
-    viewDepth++;
-    LogicalPlan plan = bindViewQuery(view, query, /* hasTextShifts= */ false);
-    if (plan == null) {
-      plan = bindViewQuery(view, query, /* hasTextShifts= */ true);
-    }
-    viewDepth--;
-    storedNames = outerNames;
-    resolver = outerResolver;
+    LogicalPlan plan =
+        bindStoredQuery(
+            view,
+            null,
+            query -> {
+              LogicalPlan current = bindViewQuery(view, query, /* hasTextShifts= */ false);
+              return current != null
+                  ? current
+                  : bindViewQuery(view, query, /* hasTextShifts= */ true);
+            });
     if (plan == null) {
       throw createError(
           SqlState.DATATYPE_MISMATCH,
@@ -210,11 +213,117 @@ final class BindContext {
               + " no longer yields its column types; create it again");
     }
     // A condition that can fail would otherwise reveal the rows that the view omits.
+    // The owner of a function can have fewer privileges than its caller, and the reverse.
     boolean needsBarrier =
-        catalog.needsBarrier(
-            outerNames == null ? null : outerNames.access().acl(), view, isMaterialized);
+        functionArguments != null
+            || catalog.needsBarrier(
+                storedNames == null ? null : storedNames.access().acl(), view, isMaterialized);
     omitsBarrier |= viewDepth == 0 && !needsBarrier;
     return needsBarrier ? createFence(plan) : plan;
+  }
+
+  /**
+   * Applies {@code binder} to the query of {@code view}, with the names and the time zone of its
+   * definition. {@code arguments} is null unless {@code view} is a function.
+   */
+  <T extends @Nullable Object> T bindStoredQuery(
+      Relation.PlainView view,
+      @Nullable FunctionArguments arguments,
+      Function<QueryNode, T> binder) {
+    expandedLength += view.query().length();
+    QueryNode query =
+        viewQueries.computeIfAbsent(
+            view.id(),
+            _ ->
+                ((StatementNode.Query) SqlParser.parseStatements(view.query()).getFirst()).query());
+    FunctionResolver outerResolver = resolver;
+    StoredNames outerNames = storedNames;
+    FunctionArguments outerArguments = functionArguments;
+    resolver =
+        new FunctionResolver(
+            arguments != null && arguments.signature().hasStringBody()
+                ? zone
+                : ZoneId.of(view.timeZone()),
+            zone);
+    functionArguments = arguments;
+    setStoredNames(StoredNames.fromView(view, /* hasTextShifts= */ false));
+    viewDepth++;
+    T result = binder.apply(query);
+    viewDepth--;
+    functionArguments = outerArguments;
+    storedNames = outerNames;
+    resolver = outerResolver;
+    return result;
+  }
+
+  void setArguments(@Nullable FunctionArguments arguments) {
+    functionArguments = arguments;
+  }
+
+  /** Returns the argument of the enclosing function that {@code name} denotes, or null. */
+  @Nullable Expression findArgument(QualifiedName name) {
+    return functionArguments == null ? null : functionArguments.findValue(name);
+  }
+
+  /** Binds $number, which in the body of a function is one of its arguments. */
+  Expression bindParameter(int number) {
+    return functionArguments == null
+        ? parameters.createParameter(number)
+        : functionArguments.getValue(number);
+  }
+
+  /** Makes each execution bind the statement with the value of $number. */
+  void markInlined(int number) {
+    if (functionArguments == null) {
+      parameters.markInlined(number);
+    }
+  }
+
+  /**
+   * Returns the SQL functions that a call of {@code name} can mean, in the order of the search
+   * path. For a stored query, these are the ones that it called when it was created.
+   */
+  List<Relation.PlainView> listFunctions(QualifiedName name) {
+    if (storedNames == null) {
+      return catalog.listFunctions(name.getQualifier(), name.getName());
+    }
+    List<Relation.PlainView> functions = new ArrayList<>();
+    for (String schema : storedNames.listSchemas(name)) {
+      String qualifiedName = Schema.qualifyName(schema, name.getName());
+      for (InputBinding binding : storedNames.bindings()) {
+        if (binding.positions().isEmpty()
+            && binding.name().startsWith(qualifiedName + "(")
+            && getRelation(binding) instanceof Relation.PlainView function
+            && function.signature() instanceof FunctionSignature signature
+            && binding.name().equals(signature.formatName(qualifiedName))) {
+          functions.add(function);
+        }
+      }
+    }
+    return functions;
+  }
+
+  /** Records that an expression such as {@code price::numeric} was bound as {@code column}. */
+  void markComputed(Column column) {
+    computedColumns.add(column);
+  }
+
+  boolean isComputed(Column column) {
+    return computedColumns.contains(column);
+  }
+
+  void recordCall(Relation.PlainView function) {
+    if (isStoredExpression) {
+      throw TermflowException.createUnsupported(
+          "function " + quoteName(function.name()) + " in a DEFAULT or generation expression");
+    }
+    hasCalledFunction = true;
+    recordRead(function);
+  }
+
+  /** Returns whether the statement calls a SQL function. */
+  boolean hasCalledFunction() {
+    return hasCalledFunction;
   }
 
   /** Precedes the query of a materialized view. */
@@ -243,20 +352,17 @@ final class BindContext {
         .withInputs(
             storedNames == null ? catalog.getSearchPath() : storedNames.access().searchPath(),
             readRelations.keySet().stream().filter(id -> id > 0).toList())
-        .withBarriers(!omitsBarrier);
+        .withBarriers(!omitsBarrier)
+        .withSystemTableVersion(
+            storedNames == null
+                ? catalog.getSystemTableVersion()
+                : storedNames.access().systemTableVersion());
   }
 
   /** Returns null if {@code query} does not yield the column types of {@code view}. */
   private @Nullable LogicalPlan bindViewQuery(
       Relation.PlainView view, QueryNode query, boolean hasTextShifts) {
-    setStoredNames(
-        new StoredNames(
-            view.name(),
-            view.inputBindings(),
-            view.inputIds(),
-            hasTextShifts,
-            view.hasStrictInput(),
-            view.getAccess()));
+    setStoredNames(StoredNames.fromView(view, hasTextShifts));
     LogicalPlan plan = QueryBinder.bindQuery(query, Environment.createRoot(this)).plan();
     return view.hasColumnKinds(plan.getColumns().stream().map(Column::type).toList()) ? plan : null;
   }
@@ -351,6 +457,16 @@ final class BindContext {
     return null;
   }
 
+  /** A stored query does not see the columns that later releases have added to a system table. */
+  InputBinding createInputBinding(Relation relation) {
+    InputBinding binding = InputBinding.fromRelation(relation);
+    if (storedNames == null || relation.id() >= 0) {
+      return binding;
+    }
+    int columnCount = catalog.countSystemColumns(relation, storedNames.getSystemTableVersion());
+    return binding.mapColumns(relation.id(), position -> position < columnCount ? position : -1);
+  }
+
   Relation getRelation(InputBinding binding) {
     return catalog.listRelations().stream()
         .filter(relation -> relation.id() == binding.relationId())
@@ -403,14 +519,13 @@ final class BindContext {
   }
 
   private static String formatName(Relation relation) {
-    return Identifiers.quoteIfNeeded(relation.getSchemaName())
-        + "."
-        + Identifiers.quoteIfNeeded(relation.getLocalName());
+    return Identifiers.quoteQualifiedName(relation.getSchemaName(), relation.getLocalName());
   }
 
   /**
    * Returns the bindings of a new view. A dependency gets one when it is altered, or at once if the
-   * search path has several schemas, between which a rename could otherwise move a name.
+   * search path has several schemas, between which a rename could otherwise move a name. A called
+   * function always has one, so that no later overload takes its call.
    */
   List<InputBinding> listInitialBindings() {
     boolean hasSeveralSchemas =
@@ -422,8 +537,15 @@ final class BindContext {
     return Stream.concat(constantRelations.values().stream(), readRelations.values().stream())
         .filter(
             relation ->
-                relation.id() > 0 && (hasSeveralSchemas || !dependencyIds.contains(relation.id())))
-        .map(InputBinding::fromRelation)
+                relation.id() > 0
+                    && (relation.isFunction()
+                        || hasSeveralSchemas
+                        || !dependencyIds.contains(relation.id())))
+        .map(
+            relation ->
+                relation.isFunction()
+                    ? InputBinding.fromCall(relation)
+                    : InputBinding.fromRelation(relation))
         .distinct()
         .toList();
   }
@@ -461,7 +583,9 @@ final class BindContext {
   Expression bindStoredExpression(Supplier<Expression> binder) {
     FunctionResolver outerResolver = resolver;
     resolver = new FunctionResolver(zone, null);
+    isStoredExpression = true;
     Expression expression = binder.get();
+    isStoredExpression = false;
     resolver = outerResolver;
     return expression;
   }

@@ -4,6 +4,7 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
+import io.termflow.protocol.model.FunctionSignature;
 import io.termflow.sql.ast.FromNode;
 import io.termflow.sql.ast.QueryNode;
 import io.termflow.sql.ast.StatementNode;
@@ -24,6 +25,11 @@ public final class Binder {
   private Binder(BindContext context, @Nullable StoredNames storedNames) {
     this.context = context;
     context.setStoredNames(storedNames);
+    if (storedNames != null && storedNames.signature() instanceof FunctionSignature signature) {
+      context.setArguments(
+          FunctionArguments.createNulls(
+              storedNames.viewName(), storedNames.access().schema(), signature));
+    }
   }
 
   /**
@@ -98,9 +104,15 @@ public final class Binder {
       case StatementNode.Delete delete -> createMutationBinder(delete.target()).bindDelete(delete);
       case StatementNode.CreateTable create ->
           new DefinitionBinder(context).bindCreateTable(create);
+      case StatementNode.CreateTableAs create -> new TableAsBinder(context).bindCreate(create);
+      case StatementNode.Truncate truncate ->
+          new BoundStatement.Truncate(TargetTable.resolveName(truncate.name(), context).table());
+      case StatementNode.DeclareCursor declare -> bindQuery(declare.query());
       case StatementNode.CreateView create -> new DefinitionBinder(context).bindCreateView(create);
       case StatementNode.CreatePlainView create ->
           new DefinitionBinder(context).bindCreatePlainView(create);
+      case StatementNode.CreateFunction create -> new FunctionBinder(context).bindCreate(create);
+      case StatementNode.DropFunctions drop -> new FunctionBinder(context).bindDrop(drop);
       case StatementNode.AlterRelation alter -> new DefinitionBinder(context).bindAlter(alter);
       case StatementNode.CreateSink create -> SinkBinder.bindCreateSink(context, create);
       case StatementNode.CreateSource create -> SourceBinder.bindCreateSource(create);
@@ -139,8 +151,7 @@ public final class Binder {
             new DefinitionBinder(context).getView(explain.name()), isAnalyzed);
       }
       case UtilityStatement utility -> new BoundStatement.Utility(utility);
-      case StatementNode.Unsupported(String message) ->
-          throw new TermflowException(SqlState.FEATURE_NOT_SUPPORTED, message);
+      case StatementNode.Unsupported unsupported -> throw unsupported.createError();
     };
   }
 

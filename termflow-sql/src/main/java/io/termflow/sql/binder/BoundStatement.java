@@ -7,6 +7,7 @@ import io.termflow.dataflow.plan.Expression;
 import io.termflow.protocol.message.LogMessage;
 import io.termflow.protocol.model.Comment;
 import io.termflow.protocol.model.InputBinding;
+import io.termflow.protocol.model.KafkaSource;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.RelationAccess;
 import io.termflow.sql.ast.QualifiedName;
@@ -110,8 +111,13 @@ public sealed interface BoundStatement {
   /** {@code retentionMillis} is -1 for unlimited. */
   record SetPartitionCount(Relation.Table table, int partitionCount) implements BoundStatement {}
 
+  /** A null {@code endpoint} and a {@code readerCount} of 0 keep the current ones. */
   record SetInputSettings(
-      Relation.Table table, Map<String, String> settings, List<String> removedNames)
+      Relation.Table table,
+      Map<String, String> settings,
+      List<String> removedNames,
+      KafkaSource.@Nullable Endpoint endpoint,
+      int readerCount)
       implements BoundStatement {}
 
   /** {@code offsets} has the next offset of at most one partition. */
@@ -208,6 +214,12 @@ public sealed interface BoundStatement {
       implements BoundStatement {}
 
   record Delete(Relation.Table table, @Nullable Expression filter, List<ReturnedColumn> returning)
+      implements BoundStatement {}
+
+  record Truncate(Relation.Table table) implements BoundStatement {}
+
+  /** {@code query} has the column types of the new table. */
+  record CreateTableAs(CreateTable create, Query query, boolean hasData)
       implements BoundStatement {}
 
   /** {@code columns} has the table position of each field; the other columns get their defaults. */

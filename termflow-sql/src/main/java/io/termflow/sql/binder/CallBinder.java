@@ -19,6 +19,7 @@ import io.termflow.sql.ast.TypeName;
 import io.termflow.sql.logical.AggregateSignatures;
 import io.termflow.sql.logical.OrderKey;
 import io.termflow.sql.parser.SqlParser;
+import io.termflow.sql.parser.UnsupportedSyntax;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -41,6 +42,7 @@ final class CallBinder {
           Expressions.ALL_ELEMENTS,
           Expressions.JSON_ELEMENTS,
           Expressions.JSON_MEMBERS,
+          Expressions.CHECK_JSON_RECORDS,
           Expressions.IS_NULL,
           Expressions.IS_NOT_DISTINCT,
           Expressions.SQRT_AT_SCALE,
@@ -84,8 +86,15 @@ final class CallBinder {
   }
 
   Expression bindCall(FunctionCall call) {
+    FunctionInliner.Call inlined =
+        new FunctionInliner(binder).findCall(call.name(), call.arguments());
+    if (inlined != null) {
+      checkNoModifiers(call);
+      return new FunctionInliner(binder).inlineValue(call, inlined);
+    }
     checkSchema(call.name(), context);
     String name = call.name().getName();
+    UnsupportedSyntax.checkFunction(name);
     CallModifiers modifiers = call.modifiers();
     boolean isAggregate = AggregateSignatures.isAggregate(name);
     boolean isWindowFunction = AggregateSignatures.isWindowFunction(name);
@@ -116,11 +125,16 @@ final class CallBinder {
       return bindAggregate(call);
     }
     Expression result = bindPlainCall(name, call);
-    if (!modifiers.equals(CallModifiers.NONE)) {
-      throw createError(
-          SqlState.WRONG_OBJECT_TYPE, name + " is not an aggregate or window function");
-    }
+    checkNoModifiers(call);
     return result;
+  }
+
+  private static void checkNoModifiers(FunctionCall call) {
+    if (!call.modifiers().equals(CallModifiers.NONE)) {
+      throw createError(
+          SqlState.WRONG_OBJECT_TYPE,
+          call.name().getName() + " is not an aggregate or window function");
+    }
   }
 
   private Expression bindPlainCall(String name, FunctionCall call) {
@@ -148,11 +162,11 @@ final class CallBinder {
       for (ExpressionNode argument : call.arguments()) {
         if ((argument instanceof ExpressionNode.Cast cast ? cast.operand() : argument)
             instanceof ExpressionNode.ParameterReference(int number)) {
-          context.getParameters().markInlined(number);
+          context.markInlined(number);
         }
       }
     }
-    List<Expression> arguments = binder.bindAll(call.arguments());
+    List<Expression> arguments = new JsonRows(binder).bindArguments(call);
     Expression sessionValue = context.findSessionFunction(name, arguments);
     if (sessionValue != null) {
       return sessionValue;
@@ -261,7 +275,7 @@ final class CallBinder {
       arguments.addFirst(Expressions.TRUE);
       return arguments;
     }
-    return input.bindAll(call.arguments());
+    return new JsonRows(input).bindArguments(call);
   }
 
   static List<Expression> coerceArguments(

@@ -2,6 +2,7 @@ package io.termflow.sql.binder;
 
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.protocol.model.Acl;
+import io.termflow.protocol.model.ObjectKind;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.Schema;
 import io.termflow.sql.ast.QualifiedName;
@@ -18,7 +19,7 @@ public interface Catalog {
   /** The path of the views that were created without one. */
   List<String> INITIAL_SEARCH_PATH = List.of(Schema.PUBLIC, "pg_catalog");
 
-  /** Returns the tables and views. */
+  /** Returns the tables, views and SQL functions. */
   default List<Relation> listRelations() {
     return List.of();
   }
@@ -33,6 +34,27 @@ public interface Catalog {
     return findRelation(schema, name);
   }
 
+  /**
+   * Returns the SQL functions called {@code name}, in the order of the search path if {@code
+   * schema} is null.
+   */
+  default List<Relation.PlainView> listFunctions(@Nullable String schema, String name) {
+    return List.of();
+  }
+
+  /** Returns the version of the system tables that a new query sees. */
+  default int getSystemTableVersion() {
+    return 0;
+  }
+
+  /**
+   * Returns how many leading columns the system table {@code table} had in {@code version}. Version
+   * 1 is that of release 9ed61b1f, and 2 that of 4c728174.
+   */
+  default int countSystemColumns(Relation table, int version) {
+    return table.columns().size();
+  }
+
   default boolean hasSchema(String schema) {
     return schema.equals(Schema.PUBLIC) || Schema.SYSTEM_NAMES.contains(schema);
   }
@@ -43,7 +65,7 @@ public interface Catalog {
   }
 
   /** Returns the owner and grants of a relation that the session creates in {@code schema}. */
-  default Acl createAcl(String schema) {
+  default Acl createAcl(String schema, ObjectKind kind) {
     return Acl.INITIAL;
   }
 

@@ -153,6 +153,9 @@ final class Clause {
         return useValue(clause, value);
       }
     }
+    if (environment.context().findArgument(column) instanceof Expression argument) {
+      return argument;
+    }
     if (column.getQualifier() != null) {
       throw createMissingRelation(column.getQualifier());
     }
@@ -160,6 +163,27 @@ final class Clause {
       throw TermflowException.createUnsupported("whole-row reference " + quoteName(column));
     }
     throw createError(SqlState.UNDEFINED_COLUMN, "column " + quoteName(column) + " does not exist");
+  }
+
+  /** Returns whether {@code name} denotes a relation, and neither a column nor a parameter. */
+  boolean isWholeRow(QualifiedName name) {
+    if (name.getQualifier() != null || findRelation(name) == null) {
+      return false;
+    }
+    for (Clause clause = this; clause != null; clause = clause.environment.outer()) {
+      if (clause.scope.findColumn(name) != null) {
+        return false;
+      }
+    }
+    return environment.context().findArgument(name) == null;
+  }
+
+  /** Returns the relation of the innermost query that has {@code name}. */
+  Scope.@Nullable NamedRelation findRelation(QualifiedName name) {
+    Scope.NamedRelation found =
+        scope.findRelation(environment.context().removeIgnoredSchema(name, 1));
+    Clause outer = environment.outer();
+    return found != null || outer == null ? found : outer.findRelation(name);
   }
 
   /** Returns the fields of {@code relation.*}, or of {@code *} if {@code relation} is null. */

@@ -184,7 +184,7 @@ final class ComparisonBinder {
     ExpressionNode node = comparison.array();
     if ((node instanceof ExpressionNode.Cast cast ? cast.operand() : node)
         instanceof ExpressionNode.ParameterReference(int number)) {
-      context.getParameters().markInlined(number);
+      context.markInlined(number);
     }
     Expression array = binder.bindExpression(node);
     if (Expressions.isComparison(comparison.symbol())) {

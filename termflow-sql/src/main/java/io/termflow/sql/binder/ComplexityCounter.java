@@ -29,6 +29,21 @@ final class ComplexityCounter {
     Expressions.visitNodes(expression, _ -> countNodes(1));
   }
 
+  /**
+   * Like {@link #countTree}, for an inlined function, whose depth the syntax tree does not bound.
+   */
+  void countInlinedTree(Expression expression) {
+    countSubtree(expression, 1);
+  }
+
+  private void countSubtree(Expression expression, int level) {
+    SqlLimits.checkDepth(level);
+    countNodes(1);
+    for (Expression argument : Expressions.getArguments(expression)) {
+      countSubtree(argument, level + 1);
+    }
+  }
+
   void countJoin() {
     if (++joinCount > MAX_JOIN_COUNT) {
       throw SqlLimits.createTooComplex(MAX_JOIN_COUNT, "joins, subqueries and windows");

@@ -14,7 +14,9 @@ import io.termflow.dataflow.value.Interval;
 import io.termflow.dataflow.value.Intervals;
 import io.termflow.dataflow.value.ValueFormat;
 import io.termflow.protocol.model.Freshness;
+import io.termflow.protocol.model.FunctionSignature;
 import io.termflow.protocol.model.KafkaSource;
+import io.termflow.protocol.model.ObjectKind;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.Relation.ColumnDefinition;
 import io.termflow.protocol.model.RelationAccess;
@@ -74,6 +76,14 @@ final class DefinitionBinder {
             .map(column -> bindColumn(column, create.primaryKey().contains(column.name())))
             .toList();
     checkSessionIndependent("a DEFAULT expression");
+    return bindTable(create, access, columns);
+  }
+
+  /** Applies the key and options of {@code create} to {@code columns}, which replace its own. */
+  BoundStatement.CreateTable bindTable(
+      StatementNode.CreateTable create, RelationAccess access, List<ColumnDefinition> columns) {
+    String name = bindNewName(access, create.name().getName());
+    List<String> names = columns.stream().map(ColumnDefinition::name).toList();
     boolean hasKey = !create.primaryKey().isEmpty();
     Options options = createOptions(create.options());
     int partitionCount =
@@ -91,14 +101,18 @@ final class DefinitionBinder {
     KafkaSource kafka = KafkaOptions.takeSource(options, columns, hasKey, context.getZone());
     options.checkAllTaken();
     return new BoundStatement.CreateTable(
-        new Relation.Table(
-                0,
-                name,
-                columns,
-                create.primaryKey().stream().map(names::indexOf).toList(),
-                partitionCount,
-                retentionMillis,
-                kafka)
+        KafkaColumns.checkColumns(
+                KafkaColumns.bindGeneratedColumns(
+                    new Relation.Table(
+                        0,
+                        name,
+                        columns,
+                        create.primaryKey().stream().map(names::indexOf).toList(),
+                        partitionCount,
+                        retentionMillis,
+                        kafka),
+                    create.columns(),
+                    context))
             .withAccess(access),
         create.isIfNotExists());
   }
@@ -154,6 +168,19 @@ final class DefinitionBinder {
   }
 
   BoundStatement bindCreatePlainView(StatementNode.CreatePlainView create) {
+    if (context.getStoredNames() instanceof StoredNames stored
+        && stored.signature() instanceof FunctionSignature signature) {
+      return new BoundStatement.CreatePlainView(
+          new FunctionBinder(context)
+              .bindDefinition(
+                  stored.viewName(),
+                  stored.access(),
+                  signature,
+                  create.columnNames(),
+                  create.query(),
+                  create.queryText()),
+          null);
+    }
     BoundStatement.Query query =
         bindViewQuery(create.name().getName(), create.query(), create.columnNames());
     RelationAccess access = bindAccess(create.name());
@@ -173,7 +200,8 @@ final class DefinitionBinder {
             context.listInitialBindings(),
             null,
             context.hasStrictInput(),
-            context.addInputs(access));
+            context.addInputs(access),
+            null);
     Relation existing =
         create.isReplace()
             ? context.getCatalog().findStoredRelation(access.schema(), create.name().getName())
@@ -200,8 +228,7 @@ final class DefinitionBinder {
         replaced);
   }
 
-  private BoundStatement.Query bindViewQuery(
-      String name, QueryNode query, List<String> columnNames) {
+  BoundStatement.Query bindViewQuery(String name, QueryNode query, List<String> columnNames) {
     BoundRelation relation = QueryBinder.bindQuery(query, Environment.createRoot(context));
     if (columnNames.size() > relation.names().size()) {
       throw createSyntaxError("too many column names were specified for " + quoteName(name));
@@ -349,7 +376,8 @@ final class DefinitionBinder {
                             column.name(),
                             type,
                             context));
-    return new ColumnDefinition(column.name(), type, isKey || column.isNotNull(), defaultValue);
+    return new ColumnDefinition(column.name(), type, isKey || column.isNotNull(), defaultValue)
+        .withRecordField(KafkaColumns.bindRecordField(column.metadataName(), column.name(), type));
   }
 
   /** A month counts as 30 days. */
@@ -409,6 +437,10 @@ final class DefinitionBinder {
 
   /** Returns the schema, owner and grants of a new relation, or those of the stored view. */
   private RelationAccess bindAccess(QualifiedName name) {
+    return bindAccess(name, ObjectKind.TABLE);
+  }
+
+  RelationAccess bindAccess(QualifiedName name, ObjectKind kind) {
     if (context.getStoredNames() instanceof StoredNames stored) {
       return stored.access();
     }
@@ -429,7 +461,7 @@ final class DefinitionBinder {
       throw createError(
           SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to create " + quoteName(name));
     }
-    return RelationAccess.create(schema, context.getCatalog().createAcl(schema));
+    return RelationAccess.create(schema, context.getCatalog().createAcl(schema, kind));
   }
 
   /** Returns the catalog's name for {@code localName} in the schema of {@code access}. */

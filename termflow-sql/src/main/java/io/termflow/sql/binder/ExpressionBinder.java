@@ -2,6 +2,7 @@ package io.termflow.sql.binder;
 
 import static io.termflow.sql.binder.Errors.createSyntaxError;
 
+import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
@@ -79,12 +80,15 @@ final class ExpressionBinder {
       case StringConstant(String text) -> new Literal(Value.of(text), DataType.UNKNOWN);
       case NumberConstant(String text) -> Expressions.createNumber(text);
       case BooleanConstant(boolean value) -> value ? Expressions.TRUE : Expressions.FALSE;
-      case ParameterReference(int number) -> context.getParameters().createParameter(number);
+      case ParameterReference(int number) -> context.bindParameter(number);
       default -> {
         context.getComplexity().countNodes(1);
         context.getComplexity().changeDepth(1);
         Expression expression = bindCompound(node);
         context.getComplexity().changeDepth(-1);
+        if (!(node instanceof ColumnReference) && expression instanceof Column column) {
+          context.markComputed(column);
+        }
         yield expression;
       }
     };
@@ -173,6 +177,11 @@ final class ExpressionBinder {
           negateIf(
               comparison.isAll(),
               clause.getSubquery(node, () -> bindSubqueryComparison(comparison)).value());
+      case ExpressionNode.NamedArgument argument ->
+          throw Errors.createError(
+              SqlState.UNDEFINED_FUNCTION,
+              "the function does not exist, or has no parameter named "
+                  + Errors.quoteName(argument.name()));
       case DefaultValue _ -> throw createSyntaxError("DEFAULT is not allowed in this context");
       case Star _ -> throw TermflowException.createUnsupported("a whole-row reference");
       case RowConstructor _ ->
@@ -195,7 +204,7 @@ final class ExpressionBinder {
   private Expression bindCast(Cast cast) {
     if (TypeBinder.isObjectIdentifierType(cast.type()) && !cast.type().isArray()) {
       if (cast.operand() instanceof ParameterReference(int number)) {
-        context.getParameters().markInlined(number);
+        context.markInlined(number);
       }
       Expression operand = bindExpression(cast.operand());
       if (cast.type().name().equals("regclass")

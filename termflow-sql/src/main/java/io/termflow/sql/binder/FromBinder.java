@@ -6,6 +6,7 @@ import static io.termflow.sql.binder.Errors.quoteName;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.type.DataType;
+import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Column;
 import io.termflow.protocol.model.InputBinding;
@@ -110,7 +111,7 @@ final class FromBinder {
       InputBinding binding = context.findInputBinding(table.name());
       Relation relation =
           binding == null ? context.getRelation(table.name()) : context.getRelation(binding);
-      binding = binding == null ? InputBinding.fromRelation(relation) : binding;
+      binding = binding == null ? context.createInputBinding(relation) : binding;
       context.recordRead(relation);
       Source source = bindScan(relation, binding, alias);
       return table.alias() == null
@@ -150,18 +151,37 @@ final class FromBinder {
                 && binding.positions().containsAll(table.primaryKey())
             ? table.primaryKey().stream().map(binding.positions()::indexOf).toList()
             : List.of();
-    return new Source(plan, Scope.createForRelation(alias.name(), fields, primaryKey));
+    return new Source(
+        plan, Scope.createForRelation(alias.name(), fields, primaryKey, binding.columnNames()));
   }
 
   /** A function other than a table function yields one row. */
   private Source bindFunction(FromNode.FunctionTable function, Environment lateral) {
-    CallBinder.checkSchema(function.name(), context);
     String name = function.name().getName();
     Alias alias = getAlias(function.alias(), function.name());
     Clause clause = new Clause(lateral, Scope.EMPTY, "functions in FROM");
     ExpressionBinder binder = new ExpressionBinder(clause);
-    if (SetFunction.isSetFunction(name)) {
-      SetFunction call = SetFunction.bindCall(name, function.arguments(), binder);
+    boolean returnsRecords = JsonRecords.isDefined(name);
+    if (!returnsRecords && !function.columnTypes().isEmpty()) {
+      throw TermflowException.createUnsupported(
+          "a column definition list for function " + function.name());
+    }
+    FunctionInliner inliner = new FunctionInliner(binder);
+    if (inliner.findCall(function.name(), function.arguments())
+        instanceof FunctionInliner.Call call) {
+      checkNoOrdinality(function);
+      LogicalPlan plan = inliner.inlineRows(createCall(function), call);
+      Source source = createSource(plan, call.listColumnNames(alias.name()), alias);
+      return plan.getColumns().size() > 1
+          ? source
+          : new Source(plan, Scope.createForScalar(alias.name(), source.scope().fields()));
+    }
+    CallBinder.checkSchema(function.name(), context);
+    if (returnsRecords || SetFunction.isSetFunction(name)) {
+      SetFunction call =
+          returnsRecords
+              ? JsonRecords.bindCall(function, alias.columnNames(), binder)
+              : SetFunction.bindCall(name, function.arguments(), binder);
       Column column = context.createColumn(call.type());
       Column ordinality = function.hasOrdinality() ? context.createColumn(DataType.BIGINT) : null;
       LogicalPlan plan =
@@ -183,28 +203,38 @@ final class FromBinder {
               values.equals(plan.getColumns()) ? plan : context.createProject(plan, values),
               names,
               alias);
-      return values.size() > 1
+      return values.size() > 1 || returnsRecords
           ? source
           : new Source(source.plan(), Scope.createForScalar(alias.name(), source.scope().fields()));
     }
-    if (function.hasOrdinality()) {
-      throw TermflowException.createUnsupported("WITH ORDINALITY for function " + function.name());
-    }
+    checkNoOrdinality(function);
     if (function.arguments().stream().allMatch(FromBinder::isConstant)) {
       List<Expression> arguments = function.arguments().stream().map(binder::bindTyped).toList();
-      Relation relation = context.getCatalog().findTableFunction(function.name(), arguments);
+      // In the body of a SQL function, a parameter can stand for a column.
+      Relation relation =
+          arguments.stream().allMatch(argument -> Expressions.collectColumns(argument).isEmpty())
+              ? context.getCatalog().findTableFunction(function.name(), arguments)
+              : null;
       if (relation != null) {
         return bindScan(relation, alias);
       }
     }
-    Expression value =
-        binder.bindTyped(
-            new ExpressionNode.FunctionCall(
-                function.name(), function.arguments(), ExpressionNode.CallModifiers.NONE));
+    Expression value = binder.bindTyped(createCall(function));
     return createSource(
         context.createProject(clause.attachSteps(LogicalPlan.SINGLE_ROW), List.of(value)),
         List.of(alias.name()),
         alias);
+  }
+
+  private static void checkNoOrdinality(FromNode.FunctionTable function) {
+    if (function.hasOrdinality()) {
+      throw TermflowException.createUnsupported("WITH ORDINALITY for function " + function.name());
+    }
+  }
+
+  private static ExpressionNode createCall(FromNode.FunctionTable function) {
+    return new ExpressionNode.FunctionCall(
+        function.name(), function.arguments(), ExpressionNode.CallModifiers.NONE);
   }
 
   private static boolean isConstant(ExpressionNode node) {
@@ -220,7 +250,16 @@ final class FromBinder {
     Clause leftClause =
         new Clause(lateral, left.scope(), "the FROM clause of their own query level");
     Source right = bindItem(join.right(), lateral.withOuter(leftClause));
-    return new JoinBinder(environment, join, left, right, leftClause.isReferenced()).bindJoin();
+    Source joined =
+        new JoinBinder(environment, join, left, right, leftClause.isReferenced()).bindJoin();
+    return new Source(
+        joined.plan(),
+        switch (join.kind()) {
+          case INNER -> joined.scope();
+          case LEFT -> joined.scope().markNullExtended(right.scope());
+          case RIGHT -> joined.scope().markNullExtended(left.scope());
+          case FULL -> joined.scope().markNullExtended(joined.scope());
+        });
   }
 
   private static Source createSource(LogicalPlan plan, List<String> names, Alias alias) {

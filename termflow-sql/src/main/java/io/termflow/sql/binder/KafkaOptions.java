@@ -47,11 +47,17 @@ final class KafkaOptions {
               KafkaSource.ALLOW_COMPACTION,
               BOOLEAN_VALUES));
 
+  private static final List<String> READER_OPTIONS =
+      List.of("bootstrap_servers", "connection", "schema_registry_url", "readers");
+
   private KafkaOptions() {}
 
   static boolean changesSettings(Relation.Table table, StatementNode.AlterRelation alter) {
     return table.kafka() != null
-        && alter.options().stream().anyMatch(option -> SETTINGS.containsKey(option.name()));
+        && alter.options().stream()
+            .anyMatch(
+                option ->
+                    SETTINGS.containsKey(option.name()) || READER_OPTIONS.contains(option.name()));
   }
 
   static BoundStatement bindSettings(Relation.Table table, Options options, boolean isReset) {
@@ -60,6 +66,12 @@ final class KafkaOptions {
             .filter(name -> isReset && options.takeList(name) != null)
             .toList();
     Map<String, String> settings = takeSettings(options);
+    KafkaSource.Endpoint endpoint =
+        takeChangedEndpoint(options, Objects.requireNonNull(table.kafka()), isReset);
+    int readerCount =
+        isReset && options.takeList("readers") != null
+            ? DEFAULT_READER_COUNT
+            : options.takeCount("readers", MAX_READER_COUNT, 0);
     if (options.takeList("retention") != null || options.takeList("partitions") != null) {
       throw TermflowException.createUnsupported(
           "changing retention or partitions together with an option of the Kafka input");
@@ -75,7 +87,61 @@ final class KafkaOptions {
           Objects.requireNonNull(table.kafka()).withSettings(settings, removedNames),
           table.columns());
     }
-    return new BoundStatement.SetInputSettings(table, settings, removedNames);
+    return new BoundStatement.SetInputSettings(
+        table, settings, removedNames, endpoint, readerCount);
+  }
+
+  /** Returns null if the statement changes neither the brokers nor the schema registry. */
+  private static KafkaSource.@Nullable Endpoint takeChangedEndpoint(
+      Options options, KafkaSource source, boolean isReset) {
+    if (isReset) {
+      for (String name : READER_OPTIONS) {
+        if (!name.equals("readers") && options.takeList(name) != null) {
+          throw new TermflowException(
+              SqlState.INVALID_PARAMETER_VALUE,
+              "option \"" + name + "\" has no default; set another value instead");
+        }
+      }
+      return null;
+    }
+    String servers = KafkaOptionFormat.BOOTSTRAP_SERVERS.takeValue(options::takeText);
+    String connection = KafkaOptionFormat.CONNECTION.takeValue(options::takeText);
+    if (servers != null && connection != null) {
+      throw new TermflowException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "options \"bootstrap_servers\" and \"connection\" exclude each other");
+    }
+    boolean keepsBrokers = servers == null && connection == null;
+    if (keepsBrokers) {
+      servers = source.bootstrapServers();
+      connection = source.connection();
+    }
+    var endpoint =
+        new KafkaSource.Endpoint(
+            servers,
+            connection,
+            takeRegistryUrl(options, source.format(), connection, source.schemaRegistryUrl()));
+    return keepsBrokers && endpoint.equals(source.getEndpoint()) ? null : endpoint;
+  }
+
+  /** A connection file names its own registry, so that no statement can redirect its password. */
+  private static @Nullable String takeRegistryUrl(
+      Options options,
+      KafkaSource.Format format,
+      @Nullable String connection,
+      @Nullable String currentUrl) {
+    if (!format.needsRegistry() || connection != null) {
+      return null;
+    }
+    String url = KafkaOptionFormat.SCHEMA_REGISTRY_URL.takeValue(options::takeText);
+    if (url == null && currentUrl == null) {
+      throw new TermflowException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "format "
+              + format.name().toLowerCase(Locale.ROOT)
+              + " needs the option \"schema_registry_url\"");
+    }
+    return url == null ? currentUrl : url;
   }
 
   static BoundStatement bindResume(BindContext context, StatementNode.ResumeTable resume) {
@@ -147,7 +213,12 @@ final class KafkaOptions {
     String topic = KafkaOptionFormat.TOPIC.takeValue(options::takeText);
     String servers = KafkaOptionFormat.BOOTSTRAP_SERVERS.takeValue(options::takeText);
     String connection = KafkaOptionFormat.CONNECTION.takeValue(options::takeText);
-    String format = takeMatching(options, "format", "(?i)json|csv|avro", "json, csv or avro");
+    String format =
+        takeMatching(
+            options,
+            "format",
+            "(?i)json|csv|avro|protobuf|bytes",
+            "json, csv, avro, protobuf or bytes");
     boolean isCsv = "csv".equalsIgnoreCase(format);
     String delimiter =
         isCsv
@@ -170,20 +241,17 @@ final class KafkaOptions {
           SqlState.INVALID_TABLE_DEFINITION,
           "a Kafka table with envelope " + envelope + " needs a primary key");
     }
-    // A connection file names its own registry, so that no statement can redirect its password.
-    boolean needsRegistry = format.equalsIgnoreCase("avro") && connection == null;
-    String registryUrl =
-        needsRegistry ? KafkaOptionFormat.SCHEMA_REGISTRY_URL.takeValue(options::takeText) : null;
-    if (needsRegistry && registryUrl == null) {
-      throw new TermflowException(
-          SqlState.INVALID_PARAMETER_VALUE, "format avro needs the option \"schema_registry_url\"");
+    var recordFormat = KafkaSource.Format.valueOf(format.toUpperCase(Locale.ROOT));
+    if (recordFormat == KafkaSource.Format.PROTOBUF && "debezium".equalsIgnoreCase(envelope)) {
+      throw TermflowException.createUnsupported("envelope debezium in format protobuf");
     }
+    String registryUrl = takeRegistryUrl(options, recordFormat, connection, null);
     KafkaSource source =
         new KafkaSource(
                 topic,
                 servers,
                 connection,
-                KafkaSource.Format.valueOf(format.toUpperCase(Locale.ROOT)),
+                recordFormat,
                 delimiter == null ? ',' : delimiter.charAt(0),
                 readerCount,
                 zone.getId(),
@@ -205,12 +273,12 @@ final class KafkaOptions {
         .parseFieldAliases()
         .forEach(
             (field, name) -> {
-              if (!source.isDebezium() && source.format() != KafkaSource.Format.AVRO) {
+              if (!source.isDebezium() && !source.format().needsRegistry()) {
                 throw new TermflowException(
                     SqlState.INVALID_PARAMETER_VALUE,
-                    "option \"field_aliases\" needs format avro or envelope debezium");
+                    "option \"field_aliases\" needs format avro or protobuf, or envelope debezium");
               } else if (columns.stream()
-                  .noneMatch(column -> !column.isDropped() && column.name().equals(name))) {
+                  .noneMatch(column -> column.isMember() && column.name().equals(name))) {
                 throw new TermflowException(
                     SqlState.INVALID_PARAMETER_VALUE,
                     "option \"field_aliases\" assigns field "
@@ -236,7 +304,10 @@ final class KafkaOptions {
       if (!name.equals(TimestampUnit.ALL_COLUMNS)
           && columns.stream()
               .noneMatch(
-                  column -> column.name().equals(name) && TimestampUnit.isTimestamp(column))) {
+                  column ->
+                      column.isMember()
+                          && column.name().equals(name)
+                          && TimestampUnit.isTimestamp(column))) {
         throw new TermflowException(
             SqlState.INVALID_PARAMETER_VALUE,
             "option \"timestamp_unit\" names "

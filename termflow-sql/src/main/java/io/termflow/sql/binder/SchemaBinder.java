@@ -175,7 +175,19 @@ final class SchemaBinder {
         column.withMissingValue(
             Objects.requireNonNullElse(
                 column.defaultValue(), Expressions.createNull(column.type()))));
-    return table.withSchema(table.name(), columns);
+    Relation.Table altered =
+        KafkaColumns.checkColumns(
+            KafkaColumns.bindGeneratedColumns(
+                table.withSchema(table.name(), columns), List.of(add.column()), context));
+    if (add.column().generation() != null
+        && !Objects.requireNonNull(table.kafka()).isEnabled(KafkaSource.ALLOW_MISSING_VALUES)) {
+      throw createError(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "generated "
+              + describeColumn(table, column.name())
+              + " would be NULL in the rows that the table has already read; compute it in a view, or set allow_missing_values = true");
+    }
+    return altered;
   }
 
   private Relation dropColumn(
@@ -192,22 +204,32 @@ final class SchemaBinder {
               + (table.primaryKey().contains(position) ? "primary key " : "only ")
               + description);
     }
+    KafkaColumns.checkNotRead(
+        table,
+        position,
+        SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+        "the statement drops " + description);
     for (Relation view : context.getCatalog().listRelations()) {
       if (ViewDefinition.usesColumn(view, original, position, context.getCatalog())) {
         // Nothing can finish the replacement of a view that no longer exists.
         boolean isOrphaned =
             view.isReplacement() && view.findReplaced(context.getCatalog().listRelations()) == null;
+        String kind = view.isFunction() ? "function" : "view";
         if (!drop.isCascade() && !isOrphaned) {
           throw createError(
               SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
               "cannot drop "
                   + description
-                  + " because view "
+                  + " because "
+                  + kind
+                  + " "
                   + quoteName(view.name())
-                  + " depends on it; replace that view first, or use CASCADE to drop it");
+                  + " depends on it; replace that "
+                  + kind
+                  + " first, or use CASCADE to drop it");
         }
         droppedViews.add(view);
-        notices.add("drop cascades to view " + quoteName(view.name()));
+        notices.add("drop cascades to " + kind + " " + quoteName(view.name()));
       }
     }
     return replaceColumn(table, position, table.columns().get(position).markDropped());
@@ -226,7 +248,8 @@ final class SchemaBinder {
     }
     if (relation instanceof Relation.Table table
         && table.kafka() != null
-        && table.kafka().format() != KafkaSource.Format.CSV) {
+        && table.kafka().format() != KafkaSource.Format.CSV
+        && table.columns().get(position).isMember()) {
       throw TermflowException.createUnsupported(
           "renaming " + describeColumn(table, rename.name()) + ", which its topic fills by name,");
     }

@@ -29,13 +29,17 @@ record Scope(List<NamedRelation> relations, List<Field> fields) {
    * @param primaryKey empty unless the relation is a table that has one
    * @param scalarValue what the name alone denotes, for a function that returns one column
    * @param schema null unless it is a table or view without an alias
+   * @param memberNames the names in a whole row, which for a table or view ignore column aliases
+   * @param isNullExtended whether an outer join can replace its row by NULLs
    */
   record NamedRelation(
       String name,
       List<Field> fields,
       List<Expression> primaryKey,
       @Nullable Expression scalarValue,
-      @Nullable String schema) {
+      @Nullable String schema,
+      List<String> memberNames,
+      boolean isNullExtended) {
     boolean conflictsWith(NamedRelation other) {
       return name.equals(other.name)
           && (schema == null || other.schema == null || schema.equals(other.schema));
@@ -43,6 +47,11 @@ record Scope(List<NamedRelation> relations, List<Field> fields) {
   }
 
   static Scope createForRelation(String name, List<Field> fields, List<Integer> primaryKey) {
+    return createForRelation(name, fields, primaryKey, fields.stream().map(Field::name).toList());
+  }
+
+  static Scope createForRelation(
+      String name, List<Field> fields, List<Integer> primaryKey, List<String> memberNames) {
     return new Scope(
         List.of(
             new NamedRelation(
@@ -50,14 +59,18 @@ record Scope(List<NamedRelation> relations, List<Field> fields) {
                 fields,
                 primaryKey.stream().map(index -> fields.get(index).value()).toList(),
                 null,
-                null)),
+                null,
+                memberNames,
+                false)),
         fields);
   }
 
   /** Returns the scope of a function whose {@code name} also denotes its first field. */
   static Scope createForScalar(String name, List<Field> fields) {
     return new Scope(
-        List.of(new NamedRelation(name, fields, List.of(), fields.getFirst().value(), null)),
+        List.of(
+            new NamedRelation(
+                name, fields, List.of(), fields.getFirst().value(), null, List.of(name), false)),
         fields);
   }
 
@@ -89,7 +102,33 @@ record Scope(List<NamedRelation> relations, List<Field> fields) {
     return new Scope(
         List.of(
             new NamedRelation(
-                relation.name(), relation.fields(), relation.primaryKey(), null, schema)),
+                relation.name(),
+                relation.fields(),
+                relation.primaryKey(),
+                null,
+                schema,
+                relation.memberNames(),
+                false)),
+        fields);
+  }
+
+  /** Marks the relations of {@code input}, which an outer join extends with NULLs. */
+  Scope markNullExtended(Scope input) {
+    return new Scope(
+        relations.stream()
+            .map(
+                relation ->
+                    input.relations.contains(relation)
+                        ? new NamedRelation(
+                            relation.name(),
+                            relation.fields(),
+                            relation.primaryKey(),
+                            relation.scalarValue(),
+                            relation.schema(),
+                            relation.memberNames(),
+                            true)
+                        : relation)
+            .toList(),
         fields);
   }
 

@@ -1,9 +1,12 @@
 package io.termflow.sql.binder;
 
+import io.termflow.protocol.model.FunctionSignature;
 import io.termflow.protocol.model.InputBinding;
+import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.RelationAccess;
 import io.termflow.sql.ast.QualifiedName;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the names of relations in the text of a stored view mean.
@@ -12,6 +15,7 @@ import java.util.List;
  * @param hasTextShifts whether lag and lead of an untyped literal are text, as in release 6d0b823e,
  *     if their default is a varchar or char. Only the view's column types reveal that
  * @param hasStrictInput false if the text keeps the input rules of release 9ed61b1f
+ * @param signature null unless the text is the body of a function
  */
 record StoredNames(
     String viewName,
@@ -19,7 +23,24 @@ record StoredNames(
     List<Long> dependencyIds,
     boolean hasTextShifts,
     boolean hasStrictInput,
-    RelationAccess access) {
+    RelationAccess access,
+    @Nullable FunctionSignature signature) {
+  static StoredNames fromView(Relation.PlainView view, boolean hasTextShifts) {
+    return new StoredNames(
+        view.name(),
+        view.inputBindings(),
+        view.inputIds(),
+        hasTextShifts,
+        view.hasStrictInput(),
+        view.getAccess(),
+        view.signature());
+  }
+
+  /** See {@link Catalog#countSystemColumns}. */
+  int getSystemTableVersion() {
+    return access.systemTableVersion() > 0 ? access.systemTableVersion() : hasStrictInput ? 2 : 1;
+  }
+
   /** Returns the schemas in which {@code name} was looked up. */
   List<String> listSchemas(QualifiedName name) {
     return name.getQualifier() != null

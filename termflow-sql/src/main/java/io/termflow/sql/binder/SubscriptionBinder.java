@@ -37,6 +37,10 @@ final class SubscriptionBinder {
     }
     Relation.View view = new DefinitionBinder(context).getView(table.name());
     BoundRelation relation = QueryBinder.bindQuery(query, Environment.createRoot(context));
+    if (context.hasCalledFunction()) {
+      // A subscriber resumes with only its text, which would then mean a replaced body.
+      throw createUnsupported("a SQL function");
+    }
     SubscriptionBinder binder = new SubscriptionBinder();
     binder.addNode(relation.plan());
     return new BoundStatement.Subscribe(

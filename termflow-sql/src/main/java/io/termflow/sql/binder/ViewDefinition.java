@@ -2,6 +2,7 @@ package io.termflow.sql.binder;
 
 import io.termflow.core.TermflowException;
 import io.termflow.core.type.DataType;
+import io.termflow.protocol.model.FunctionSignature;
 import io.termflow.protocol.model.InputBinding;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.RelationAccess;
@@ -20,7 +21,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What it takes to bind a stored view again.
+ * What it takes to bind a stored view or function again.
  *
  * @param dependencyIds the user relations that a name without an input binding can mean
  */
@@ -33,7 +34,8 @@ public record ViewDefinition(
     List<InputBinding> inputBindings,
     List<Long> dependencyIds,
     boolean hasStrictInput,
-    RelationAccess access) {
+    RelationAccess access,
+    @Nullable FunctionSignature signature) {
   /** That of release 6d0b823e. */
   private static final int SECOND_RELEASE_PLANNER_VERSION = 2;
 
@@ -49,7 +51,8 @@ public record ViewDefinition(
               view.inputBindings(),
               view.listDependencyIds(),
               view.hasStrictInput(),
-              view.getAccess());
+              view.getAccess(),
+              view.signature());
       case Relation.PlainView view ->
           new ViewDefinition(
               view.name(),
@@ -60,7 +63,8 @@ public record ViewDefinition(
               view.inputBindings(),
               view.listDependencyIds(),
               view.hasStrictInput(),
-              view.getAccess());
+              view.getAccess(),
+              view.signature());
       case Relation.Table table -> throw new IllegalArgumentException(table.name() + " is a table");
     };
   }
@@ -75,7 +79,8 @@ public record ViewDefinition(
         bindings,
         dependencyIds,
         hasStrictInput,
-        access);
+        access,
+        signature);
   }
 
   /** Returns the view with id 0, the stored column names, and the types that its query has now. */
@@ -164,6 +169,15 @@ public record ViewDefinition(
         && findBindingError(view, catalog) == null;
   }
 
+  /** Returns whether the stored texts of {@code first} and {@code second} are bound to one plan. */
+  public static boolean hasSameQuery(Relation first, Relation second, Catalog catalog) {
+    return fromView(first).bindQuery(catalog).equals(fromView(second).bindQuery(catalog));
+  }
+
+  private BoundStatement bindQuery(Catalog catalog) {
+    return bindStatement(parseQuery(), catalog);
+  }
+
   /** Returns the defects of an older planner that can affect the rows of {@code view}. */
   public static List<PlanDefect> findPlanDefects(Relation.View view, Catalog catalog) {
     Binding binding = fromView(view).bindMaterializedView(catalog, /* hasTextShifts= */ false);
@@ -210,7 +224,8 @@ public record ViewDefinition(
         inputBindings,
         dependencyIds,
         hasStrictInput,
-        access);
+        access,
+        signature);
   }
 
   /** Returns the access of {@code view} with the relations that its query names. */
@@ -280,7 +295,8 @@ public record ViewDefinition(
         node,
         List.of(),
         Map.of(),
-        new StoredNames(name, inputBindings, dependencyIds, hasTextShifts, hasStrictInput, access),
+        new StoredNames(
+            name, inputBindings, dependencyIds, hasTextShifts, hasStrictInput, access, signature),
         catalog,
         ZoneId.of(timeZone));
   }

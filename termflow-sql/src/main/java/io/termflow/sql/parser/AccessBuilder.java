@@ -16,9 +16,12 @@ import io.termflow.sql.ast.AccessStatement.ChangeMembership;
 import io.termflow.sql.ast.AccessStatement.PrivilegeChange;
 import io.termflow.sql.ast.AccessStatement.RoleName;
 import io.termflow.sql.ast.AccessStatement.RoleOptions;
+import io.termflow.sql.ast.FunctionReference;
 import io.termflow.sql.ast.QualifiedName;
+import io.termflow.sql.ast.RelationKind;
 import io.termflow.sql.grammar.PostgresParser.AccessStatementContext;
 import io.termflow.sql.grammar.PostgresParser.AlterDefaultPrivilegesContext;
+import io.termflow.sql.grammar.PostgresParser.AlterFunctionAccessContext;
 import io.termflow.sql.grammar.PostgresParser.AlterRelationAccessContext;
 import io.termflow.sql.grammar.PostgresParser.AlterRoleContext;
 import io.termflow.sql.grammar.PostgresParser.AlterRoleSettingContext;
@@ -116,7 +119,20 @@ final class AccessBuilder {
             new AccessStatement.RelationTarget(
                 buildQualifiedName(alter.qualifiedName()),
                 StatementBuilder.buildKind(alter.relationKind()),
-                alter.ifExists() != null);
+                alter.ifExists() != null,
+                null);
+        yield alter.roleName() == null
+            ? new AccessStatement.SetRelationSchema(target, buildName(alter.identifier()))
+            : new AccessStatement.SetRelationOwner(target, buildRole(alter.roleName()));
+      }
+      case AlterFunctionAccessContext alter -> {
+        FunctionReference function = FunctionBuilder.buildReference(alter.functionReference());
+        var target =
+            new AccessStatement.RelationTarget(
+                function.name(),
+                RelationKind.FUNCTION,
+                /* isIfExists= */ false,
+                function.parameterTypes());
         yield alter.roleName() == null
             ? new AccessStatement.SetRelationSchema(target, buildName(alter.identifier()))
             : new AccessStatement.SetRelationOwner(target, buildRole(alter.roleName()));
@@ -133,13 +149,19 @@ final class AccessBuilder {
 
   private static AccessStatement buildChangePrivileges(PrivilegeChangeContext context) {
     PrivilegeTargetContext target = context.privilegeTarget();
+    if (!target.functionReference().isEmpty()) {
+      return new AccessStatement.ChangeFunctionPrivileges(
+          buildChange(context, ObjectKind.FUNCTION),
+          target.functionReference().stream().map(FunctionBuilder::buildReference).toList());
+    }
     String word = target.label() == null ? "table" : buildName(target.label());
     ObjectKind kind =
         switch (target.all == null ? word : "all " + word) {
           case "table", "all tables" -> ObjectKind.TABLE;
           case "schema" -> ObjectKind.SCHEMA;
           case "database" -> ObjectKind.DATABASE;
-          case "all sequences", "all functions", "all procedures", "all routines" -> null;
+          case "all functions", "all routines" -> ObjectKind.FUNCTION;
+          case "all sequences", "all procedures" -> null;
           default ->
               throw TermflowException.createUnsupported(
                   "a privilege on " + word.toUpperCase(Locale.ROOT));
@@ -162,6 +184,7 @@ final class AccessBuilder {
         switch (word) {
           case "tables" -> ObjectKind.TABLE;
           case "schemas" -> ObjectKind.SCHEMA;
+          case "functions", "routines" -> ObjectKind.FUNCTION;
           case "sequences" -> null;
           default ->
               throw TermflowException.createUnsupported(

@@ -34,6 +34,7 @@ import io.termflow.sql.ast.ExpressionNode.Star;
 import io.termflow.sql.ast.ExpressionNode.StringConstant;
 import io.termflow.sql.ast.ExpressionNode.SubqueryComparison;
 import io.termflow.sql.ast.ExpressionNode.When;
+import io.termflow.sql.ast.QualifiedName;
 import io.termflow.sql.ast.TypeName;
 import io.termflow.sql.ast.WindowNode;
 import io.termflow.sql.grammar.PostgresParser;
@@ -264,7 +265,7 @@ final class ExpressionBuilder {
               buildExpression(collate.operand()),
               buildQualifiedName(collate.qualifiedName()).getName());
       case AtTimeZoneContext conversion ->
-          FunctionCall.of("timezone", buildAll(conversion.operand().reversed()));
+          createBuiltInCall("timezone", buildAll(conversion.operand().reversed()));
       case PrefixOperationContext prefix ->
           new Operation(
               buildSymbol(prefix.otherOperator()), List.of(buildExpression(prefix.operand())));
@@ -346,7 +347,7 @@ final class ExpressionBuilder {
         if (trim.source != null) {
           arguments.addFirst(buildExpression(trim.source));
         }
-        yield FunctionCall.of(
+        yield createBuiltInCall(
             hasText(trim.side, "leading")
                 ? "ltrim"
                 : hasText(trim.side, "trailing") ? "rtrim" : "btrim",
@@ -391,19 +392,29 @@ final class ExpressionBuilder {
     if (context.count != null) {
       arguments.add(buildExpression(context.count));
     }
-    return FunctionCall.of("substring", arguments);
+    return context.expressionList() != null
+        ? FunctionCall.of("substring", arguments)
+        : createBuiltInCall("substring", arguments);
+  }
+
+  /** The special syntax of a function never means a SQL function of that name. */
+  private static FunctionCall createBuiltInCall(String name, List<ExpressionNode> arguments) {
+    return new FunctionCall(
+        new QualifiedName(List.of("pg_catalog", name)), arguments, CallModifiers.NONE);
+  }
+
+  List<ExpressionNode> buildArguments(QualifiedName function, List<ArgumentContext> arguments) {
+    return NamedArguments.orderArguments(
+        function.getName(),
+        arguments.stream()
+            .map(argument -> argument.identifier() == null ? "" : buildName(argument.identifier()))
+            .toList(),
+        buildAll(arguments.stream().map(ArgumentContext::expression).toList()));
   }
 
   private ExpressionNode buildCall(FunctionCallContext context) {
     List<ExpressionNode> arguments =
-        NamedArguments.orderArguments(
-            buildFunctionName(context.functionName()).getName(),
-            context.argument().stream()
-                .map(
-                    argument ->
-                        argument.identifier() == null ? "" : buildName(argument.identifier()))
-                .toList(),
-            buildAll(context.argument().stream().map(ArgumentContext::expression).toList()));
+        buildArguments(buildFunctionName(context.functionName()), context.argument());
     WithinGroupContext withinGroup = context.withinGroup();
     if (withinGroup != null && (context.orderBy() != null || context.distinct != null)) {
       throw SyntaxException.createNear(

@@ -65,6 +65,7 @@ final class GrammarRunner extends PostgresParser {
       } catch (ParseCancellationException failure) {
         Token token =
             ((RecognitionException) requireNonNull(failure.getCause())).getOffendingToken();
+        UnsupportedSyntax.checkTokens(tokens, token.getTokenIndex());
         throw SyntaxException.createNear("syntax error", sql, token);
       }
     } finally {

@@ -6,8 +6,11 @@ import io.termflow.sql.ast.ExpressionNode;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
-/** Converts the named arguments of a call to positional ones. */
+/**
+ * Converts the named arguments of built-in functions to positional ones; the binder does the rest.
+ */
 final class NamedArguments {
   /** All of its parameters have the default 0. */
   private static final String MAKE_INTERVAL = "make_interval";
@@ -36,14 +39,25 @@ final class NamedArguments {
     if (names.stream().allMatch(String::isEmpty)) {
       return arguments;
     }
-    List<String> parameters = PARAMETERS.getOrDefault(function, List.of());
-    TreeMap<Integer, ExpressionNode> ordered = new TreeMap<>();
-    for (int index = 0; index < names.size(); index++) {
-      String name = names.get(index);
-      if (name.isEmpty() && index > 0 && !names.get(index - 1).isEmpty()) {
+    for (int index = 1; index < names.size(); index++) {
+      if (names.get(index).isEmpty() && !names.get(index - 1).isEmpty()) {
         throw new TermflowException(
             SqlState.SYNTAX_ERROR, "positional argument cannot follow named argument");
       }
+    }
+    List<String> parameters = PARAMETERS.get(function);
+    if (parameters == null) {
+      return IntStream.range(0, names.size())
+          .mapToObj(
+              index ->
+                  names.get(index).isEmpty()
+                      ? arguments.get(index)
+                      : new ExpressionNode.NamedArgument(names.get(index), arguments.get(index)))
+          .toList();
+    }
+    TreeMap<Integer, ExpressionNode> ordered = new TreeMap<>();
+    for (int index = 0; index < names.size(); index++) {
+      String name = names.get(index);
       int position = name.isEmpty() ? index : parameters.indexOf(name);
       if (position < 0) {
         throw new TermflowException(

@@ -20,7 +20,9 @@ import io.termflow.sql.ast.QueryNode.SetOperation;
 import io.termflow.sql.ast.QueryNode.SetOperator;
 import io.termflow.sql.ast.QueryNode.SortItem;
 import io.termflow.sql.ast.QueryNode.Values;
+import io.termflow.sql.ast.TypeName;
 import io.termflow.sql.ast.WindowNode;
+import io.termflow.sql.grammar.PostgresParser.ColumnDefinitionsContext;
 import io.termflow.sql.grammar.PostgresParser.CommonTableContext;
 import io.termflow.sql.grammar.PostgresParser.DerivedTableContext;
 import io.termflow.sql.grammar.PostgresParser.FrameBoundContext;
@@ -335,12 +337,7 @@ final class QueryBuilder {
       case DerivedTableContext table ->
           new FromNode.DerivedTable(
               buildQuery(table.query()), table.lateral != null, buildAlias(table.tableAlias()));
-      case FunctionTableContext table ->
-          new FromNode.FunctionTable(
-              buildFunctionName(table.functionName()),
-              expressions.buildList(table.expressionList()),
-              table.ordinality != null,
-              buildAlias(table.tableAlias()));
+      case FunctionTableContext table -> buildFunctionTable(table);
       case NestedJoinContext nested -> {
         FromNode join = buildFromItem(nested.fromItem());
         if (!(join instanceof FromNode.Join)) {
@@ -352,6 +349,25 @@ final class QueryBuilder {
       }
       default -> throw ExpressionBuilder.createUnexpected(context);
     };
+  }
+
+  private FromNode buildFunctionTable(FunctionTableContext table) {
+    QualifiedName name = buildFunctionName(table.functionName());
+    FromNode.Alias alias = buildAlias(table.tableAlias());
+    List<TypeName> columnTypes = List.of();
+    if (table.columnDefinitions() instanceof ColumnDefinitionsContext columns) {
+      alias =
+          new FromNode.Alias(
+              columns.alias == null ? name.getName() : buildName(columns.alias),
+              columns.names.stream().map(NameBuilder::buildName).toList());
+      columnTypes = columns.typeName().stream().map(NameBuilder::buildType).toList();
+    }
+    return new FromNode.FunctionTable(
+        name,
+        expressions.buildArguments(name, table.argument()),
+        table.ordinality != null,
+        alias,
+        columnTypes);
   }
 
   private static FromNode.@Nullable Alias buildAlias(@Nullable TableAliasContext context) {

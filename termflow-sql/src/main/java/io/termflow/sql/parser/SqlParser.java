@@ -2,6 +2,7 @@ package io.termflow.sql.parser;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.core.UnsupportedException;
 import io.termflow.sql.ast.ExpressionNode;
 import io.termflow.sql.ast.QueryNode;
 import io.termflow.sql.ast.StatementNode;
@@ -22,7 +23,8 @@ public final class SqlParser {
   public record SourceStatement(StatementNode node, String text, String auditText) {}
 
   private static final Set<String> AUDITED_VERBS =
-      Set.of("create", "alter", "drop", "comment", "grant", "revoke", "reassign", "call");
+      Set.of(
+          "create", "alter", "drop", "comment", "grant", "revoke", "reassign", "call", "truncate");
   private static final int MAX_AUDIT_LENGTH = 2000;
 
   private SqlParser() {}
@@ -105,7 +107,9 @@ public final class SqlParser {
       if (failure.getSqlState() != SqlState.FEATURE_NOT_SUPPORTED) {
         throw failure;
       }
-      return new StatementNode.Unsupported(failure.getMessage());
+      return new StatementNode.Unsupported(
+          failure.getMessage(),
+          failure instanceof UnsupportedException hinted ? hinted.getHint() : "");
     }
   }
 }

@@ -15,6 +15,9 @@ import org.antlr.v4.runtime.Token;
 final class SqlTokenizer {
   private static final int CASE = SqlToken.getFixedType("case");
   private static final int END = SqlToken.getFixedType("end");
+  private static final int ATOMIC = SqlToken.getFixedType("atomic");
+  private static final int BEGIN = SqlToken.getFixedType("begin");
+  private static final int FUNCTION = SqlToken.getFixedType("function");
   private static final int OPEN_BRACKET = SqlToken.getFixedType("[");
   private static final int CLOSE_BRACKET = SqlToken.getFixedType("]");
 
@@ -34,10 +37,14 @@ final class SqlTokenizer {
     List<SqlToken> tokens = new ArrayList<>();
     int depth = 0;
     int rowStart = -1;
+    boolean isInFunctionBody = false;
     while (true) {
       SqlToken token = scanner.scanToken();
       int type = token.getType();
-      if (type == Token.EOF || type == SqlToken.SEMICOLON) {
+      if (depth == 0 && (type == END || (type == ATOMIC && !isInFunctionBody))) {
+        isInFunctionBody = type == ATOMIC && isFunctionBodyExpected(tokens);
+      }
+      if (type == Token.EOF || (type == SqlToken.SEMICOLON && !isInFunctionBody)) {
         isFinished = type == Token.EOF;
         token.setType(Token.EOF);
         tokens.add(token);
@@ -65,6 +72,14 @@ final class SqlTokenizer {
             "statement has more than " + SqlLimits.MAX_TOKEN_COUNT + " tokens");
       }
     }
+  }
+
+  /** Returns whether {@code tokens} are CREATE [OR REPLACE] FUNCTION ... BEGIN. */
+  private static boolean isFunctionBodyExpected(List<SqlToken> tokens) {
+    return tokens.size() > 4
+        && tokens.getLast().getType() == BEGIN
+        && tokens.getFirst().getText().equals("create")
+        && tokens.get(tokens.get(1).getText().equals("or") ? 3 : 1).getType() == FUNCTION;
   }
 
   private static boolean isRowExpected(List<SqlToken> tokens) {

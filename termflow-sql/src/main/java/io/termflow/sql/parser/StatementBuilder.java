@@ -116,6 +116,21 @@ final class StatementBuilder {
                   buildCreateTable(create),
                   buildName(create.externalTable().identifier()),
                   create.externalTable().STRING().getText());
+      case PostgresParser.CreateTableAsContext create ->
+          new StatementNode.CreateTableAs(
+              buildQualifiedName(create.qualifiedName()),
+              create.ifNotExists() != null,
+              buildNames(create.identifierList()),
+              OptionBuilder.buildOptions(create.optionList()),
+              queries.buildQuery(create.query()),
+              create.noData == null);
+      case PostgresParser.TruncateContext truncate ->
+          new StatementNode.Truncate(buildQualifiedName(truncate.qualifiedName()));
+      case PostgresParser.DeclareCursorContext declare ->
+          new StatementNode.DeclareCursor(
+              buildName(declare.identifier()),
+              declare.hold != null,
+              queries.buildQuery(declare.query()));
       case PostgresParser.CreateSourceContext create ->
           new StatementNode.CreateSource(
               buildName(create.identifier()),
@@ -149,6 +164,9 @@ final class StatementBuilder {
             queries.buildQuery(create.query()),
             getText(create.query()));
       }
+      case PostgresParser.CreateFunctionContext create ->
+          new FunctionBuilder(sql).buildCreate(create);
+      case PostgresParser.DropFunctionsContext drop -> FunctionBuilder.buildDrop(drop);
       case PostgresParser.AlterSchemaContext alter ->
           new StatementNode.AlterSchema(
               buildQualifiedName(alter.qualifiedName()),
@@ -381,14 +399,22 @@ final class StatementBuilder {
     Boolean isNotNull = null;
     ExpressionNode defaultValue = null;
     String collation = null;
+    String metadataName = null;
+    ExpressionNode generation = null;
     for (ColumnConstraintContext constraint : context.columnConstraint()) {
       if (constraint.key != null) {
         keys.add(List.of(name));
       } else if (constraint.qualifiedName() != null) {
         collation = buildQualifiedName(constraint.qualifiedName()).getName();
+      } else if (constraint.expression() != null && generation == null && metadataName == null) {
+        generation = expressions.buildExpression(constraint.expression());
+      } else if (constraint.metadata != null && metadataName == null && generation == null) {
+        metadataName = constraint.metadata.getText();
       } else if (constraint.operand() != null && defaultValue == null) {
         defaultValue = expressions.buildExpression(constraint.operand());
       } else if (constraint.operand() == null
+          && constraint.metadata == null
+          && constraint.expression() == null
           && (isNotNull == null || isNotNull == (constraint.not != null))) {
         isNotNull = constraint.not != null;
       } else {
@@ -401,6 +427,8 @@ final class StatementBuilder {
         buildType(context.typeName()),
         isNotNull != null && isNotNull,
         defaultValue,
-        collation);
+        collation,
+        metadataName,
+        generation);
   }
 }

@@ -15,22 +15,18 @@ final class UnsupportedStatements {
           "analyze",
           "checkpoint",
           "cluster",
-          "declare",
           "do",
           "execute",
-          "fetch",
           "import",
           "listen",
           "load",
           "lock",
           "merge",
-          "move",
           "notify",
           "prepare",
           "refresh",
           "reindex",
           "security",
-          "truncate",
           "vacuum");
   private static final Set<String> DEFINITION_VERBS = Set.of("create", "alter", "drop");
   private static final Set<String> QUALIFIERS =
@@ -113,6 +109,10 @@ final class UnsupportedStatements {
           "create group",
           "drop group",
           "drop owned",
+          "create function",
+          "create or replace function",
+          "alter function",
+          "drop function",
           "create index",
           "drop index");
 

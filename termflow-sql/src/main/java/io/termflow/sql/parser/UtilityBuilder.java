@@ -91,8 +91,10 @@ final class UtilityBuilder {
                 ? new UtilityStatement.ReleaseSavepoint(name)
                 : new UtilityStatement.RollbackToSavepoint(name);
       }
-      case PostgresParser.ReleaseResourcesContext release ->
-          new UtilityStatement.NoOperation(release.close == null ? "UNLISTEN" : "CLOSE CURSOR ALL");
+      case PostgresParser.UnlistenContext _ -> new UtilityStatement.NoOperation("UNLISTEN");
+      case PostgresParser.CloseCursorContext close ->
+          new UtilityStatement.CloseCursor(buildOptionalName(close.identifier()));
+      case PostgresParser.FetchCursorContext fetch -> buildFetch(fetch);
       case PostgresParser.CreateExtensionContext create -> {
         String name = buildName(create.name);
         if (!name.equals("postgis")) {
@@ -105,6 +107,29 @@ final class UtilityBuilder {
           new UtilityStatement.ChangeAccess(AccessBuilder.buildStatement(change.accessStatement()));
       default -> throw ExpressionBuilder.createUnexpected(context);
     };
+  }
+
+  private static UtilityStatement buildFetch(PostgresParser.FetchCursorContext context) {
+    PostgresParser.FetchDirectionContext direction = context.fetchDirection();
+    String word =
+        direction == null || direction.word == null ? "forward" : direction.word.getText();
+    long count = 1;
+    if (direction != null && direction.all != null) {
+      count = Long.MAX_VALUE;
+    } else if (direction != null && direction.INTEGER() != null) {
+      count =
+          NameBuilder.parseInteger(direction.INTEGER().getText(), Integer.MAX_VALUE)
+              * (direction.minus == null ? 1 : -1);
+    }
+    return new UtilityStatement.FetchCursor(
+        buildName(context.identifier()),
+        hasText(context.verb, "move"),
+        switch (word) {
+          case "absolute", "first", "last" -> UtilityStatement.FetchMode.ABSOLUTE;
+          case "relative" -> UtilityStatement.FetchMode.RELATIVE;
+          default -> UtilityStatement.FetchMode.FORWARD;
+        },
+        word.matches("backward|prior|last") ? -count : count);
   }
 
   static String buildValue(String name, List<OptionValueContext> values) {

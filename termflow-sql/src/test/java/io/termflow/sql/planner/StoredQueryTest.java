@@ -45,7 +45,8 @@ final class StoredQueryTest {
                   List.of(),
                   List.of(1L),
                   false,
-                  RelationAccess.INITIAL)
+                  RelationAccess.INITIAL,
+                  null)
               .createRelation(database);
       assertEquals(kind, view.getColumnTypes().getFirst().kind());
     }

@@ -17,7 +17,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** The entry point of bin/termflow-audit. See docs/guarantees.md. */
+/** The entry point of bin/termflow-audit. See docs/reference/guarantees.md. */
 @Command(
     name = "termflow-audit",
     mixinStandardHelpOptions = true,

@@ -150,14 +150,15 @@ final class DiskFormatTest {
   @Test
   void documentationListsEveryVersion() throws IOException {
     String page =
-        Files.readString(Path.of(System.getProperty("termflow.root"), "docs/disk-formats.md"));
+        Files.readString(
+            Path.of(System.getProperty("termflow.root"), "docs/internals/disk-formats.md"));
     for (DiskFormat format : DiskFormat.values()) {
       String versions =
           IntStream.rangeClosed(format.getOldestVersion(), format.getLatestVersion())
               .mapToObj(Integer::toString)
               .collect(Collectors.joining(", "));
       String row = "| `" + format + "` | " + versions + " |";
-      assertTrue(page.contains(row), "docs/disk-formats.md lacks " + row);
+      assertTrue(page.contains(row), "docs/internals/disk-formats.md lacks " + row);
     }
   }
 

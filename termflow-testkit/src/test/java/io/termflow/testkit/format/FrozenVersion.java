@@ -81,6 +81,7 @@ public final class FrozenVersion {
     Map<String, Class<?>> roots = new HashMap<>(StoredRoots.listRoots());
     roots.put("message", Message.class);
     roots.put("peer-identity", PeerIdentity.class);
+    roots.put("hello", Class.forName(FramedConnection.class.getName() + "$Hello"));
     roots.put("remote-error", Class.forName(FramedConnection.class.getName() + "$RemoteError"));
     roots.put("raft-handshake", Class.forName("io.termflow.consensus.MemberIdentity"));
     roots.put("raft-status", Class.forName("io.termflow.consensus.MemberStatus"));

@@ -54,7 +54,7 @@ final class FrozenVersionTest {
         assertEquals(
             List.of(),
             FrozenVersion.findChanges(version, Files.readAllLines(file)),
-            "feature version " + version + " is frozen; see docs/disk-formats.md");
+            "feature version " + version + " is frozen; see docs/internals/disk-formats.md");
       } else {
         assertEquals(
             FeatureVersion.getLatest(), version, "only the latest feature version may be open");

@@ -38,6 +38,15 @@ final class StoredRoots {
         Map.entry("log-rows", LogMessage.EncodedRows.class),
         Map.entry("log-snapshot", Class.forName(LogState.class.getName() + "$LogSnapshot")),
         Map.entry(
+            "postgres-slot-position",
+            Class.forName("io.termflow.connector.postgres.source.SlotPosition")),
+        Map.entry(
+            "postgres-table-position",
+            Class.forName("io.termflow.connector.postgres.source.TablePosition")),
+        Map.entry(
+            "source-position",
+            Class.forName("io.termflow.connector.source.ReplicaWriter$FencedPosition")),
+        Map.entry(
             "raft-replication", Class.forName("io.termflow.consensus.ReplicationStore$State")));
   }
 }

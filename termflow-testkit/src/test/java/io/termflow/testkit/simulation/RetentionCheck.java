@@ -34,6 +34,7 @@ final class RetentionCheck {
           "TaskChannels",
           "ChannelBatch",
           "ChannelBarrier",
+          "ChannelDemand",
           "OpenChannel",
           "Location",
           "ReadResult",

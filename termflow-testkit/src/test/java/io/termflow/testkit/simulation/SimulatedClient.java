@@ -30,6 +30,7 @@ import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Request;
 import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.CommittedEpoch;
+import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.ConnectionPool;
@@ -148,6 +149,10 @@ final class SimulatedClient {
   void dropView(History.View view) {
     history.addDrop(view.id());
     runOperation(() -> changeCatalog(new DropRelations(List.of(view.id()), true)), _ -> {});
+  }
+
+  CompletableFuture<List<PartitionRange>> getEventOffsets() {
+    return log.getOffsets(List.of(eventTable));
   }
 
   void setPartitionCount(int partitionCount) {

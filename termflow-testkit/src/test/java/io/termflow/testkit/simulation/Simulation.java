@@ -44,11 +44,13 @@ import java.util.stream.IntStream;
  * {@link History}, and that every view commits all writes once the faults end (P5). Every
  * thousandth seed has 400 workers and 300 views. Up to two seeds in five have views on views and a
  * subscriber. From {@link #FIRST_FRESHNESS_SEED} on, the views have random freshness options. From
- * {@link #FIRST_IDLE_SEED} on, they are idle when the faults begin instead.
+ * {@link #FIRST_IDLE_SEED} on, they are idle when the faults begin instead. From {@link
+ * #FIRST_SELECTIVE_SEED} on, the writes continue, and the views have selective filters.
  */
 final class Simulation {
   static final long FIRST_FRESHNESS_SEED = 1_000_000;
   static final long FIRST_IDLE_SEED = 2_000_000;
+  static final long FIRST_SELECTIVE_SEED = 3_000_000;
 
   /** The first three keep a view within {@link #MAX_COMMIT_GAP_MILLIS}. */
   private static final long[] FRESHNESS_MILLIS = {0, 500, 1000, 1000, 4000, 60_000};
@@ -67,6 +69,7 @@ final class Simulation {
   private final boolean usesRowFiles;
   private final boolean hasMixedFreshness;
   private final boolean hasIdlePeriod;
+  private final boolean hasSelectiveViews;
   private final boolean checksRetention;
   private final FaultScenarios.Kind scenario;
   private final Map<String, WorkerNode> workers = new TreeMap<>();
@@ -85,6 +88,7 @@ final class Simulation {
     isContained = seed % 3 == 0;
     usesRowFiles = seed % 11 < 4;
     hasIdlePeriod = seed >= FIRST_IDLE_SEED;
+    hasSelectiveViews = seed >= FIRST_SELECTIVE_SEED;
     hasMixedFreshness = seed >= FIRST_FRESHNESS_SEED && !hasIdlePeriod;
     int coordinatorCount = layout.nextInt(4) == 0 ? 1 : 3;
     int logServerCount = layout.nextInt(3) == 0 ? 1 : seed % 7 == 1 ? 6 : 3;
@@ -100,7 +104,7 @@ final class Simulation {
     int hostCount = isLarge ? 25 : Math.min(workerCount, layout.nextInt(minHostCount, 9));
     SimulatedCluster world = new SimulatedCluster(seed, coordinatorCount, logServerCount);
     cluster = world;
-    hasDependentViews = seed % 5 >= 3;
+    hasDependentViews = seed % 5 >= 3 && !hasSelectiveViews;
     commitObserver = new CommitObserver(world.getConsensus(), history);
     random = cluster.getRandom();
     trace = line -> output.accept(world.getTimeMicros() / 1000 + " ms: " + line);
@@ -194,7 +198,10 @@ final class Simulation {
           new History.View(createRelation(shape.view(), random.nextInt(4)), shape.view(), shape));
       assertEquals(shape.view().id(), views.getLast().id());
     }
-    List<Workload.Shape> shapes = hasDependentViews ? Workload.DEPENDENT_SHAPES : Workload.SHAPES;
+    List<Workload.Shape> shapes =
+        hasDependentViews
+            ? Workload.DEPENDENT_SHAPES
+            : hasSelectiveViews ? Workload.SELECTIVE_SHAPES : Workload.SHAPES;
     for (int index = isLarge ? 300 : 2 + random.nextInt(3); index > 0; index--) {
       Workload.Shape shape =
           hasLargeStatements && index == 1
@@ -215,7 +222,7 @@ final class Simulation {
   }
 
   private void runFaults() {
-    int keyCount = random.nextBoolean() ? 10 : 200;
+    int keyCount = random.nextBoolean() && !hasSelectiveViews ? 10 : 200;
     for (int index = 0; index < 3; index++) {
       clients
           .get(index % 2)
@@ -228,13 +235,15 @@ final class Simulation {
     administrator.setLargeStatementCount(hasLargeStatements ? 1 : 0);
     clients.getLast().writeLabels(1, keyCount);
     clients.forEach(client -> client.readViews(views));
-    if (hasDependentViews
+    if ((hasDependentViews || hasSelectiveViews)
         && scenario != FaultScenarios.Kind.LOST_DISKS
         && scenario != FaultScenarios.Kind.LOST_CHECKPOINTS) {
       clients.getLast().subscribe(views.get(random.nextInt(views.size())));
     }
     cluster.runFor(random.nextLong(1500));
-    if (hasIdlePeriod) {
+    if (hasSelectiveViews) {
+      cluster.runFor(7000 + random.nextLong(5000));
+    } else if (hasIdlePeriod) {
       long pauseMillis = 7000 + random.nextLong(15_000);
       clients.forEach(client -> client.pauseWrites(pauseMillis));
       cluster.runFor(7000);

@@ -23,6 +23,11 @@ class SimulationTest {
   }
 
   @Test
+  void keepsEveryPromiseWithIdleViewsOnBusyTables() {
+    assertEquals(Map.of(), SimulationRunner.runSeeds(Simulation.FIRST_SELECTIVE_SEED + 1, 200));
+  }
+
+  @Test
   void repeatsARunFromItsSeed() {
     for (long seed = 1; seed <= 5; seed++) {
       assertEquals(

@@ -171,6 +171,52 @@ final class Workload {
                           group ->
                               List.of(group.getKey(), 1000 / (group.getValue().getCount() - 5)))));
 
+  /** Filters that few of the written rows pass, so that the views are idle on busy tables. */
+  static final List<Shape> SELECTIVE_SHAPES =
+      List.of(
+          createKeyShape(9),
+          createKeyShape(90),
+          createKeyShape(150),
+          createKeyShape(190),
+          createShape(
+              "SELECT k, count(*) FROM events WHERE v = 7 AND p = '' GROUP BY k",
+              false,
+              input ->
+                  summarize(
+                          input.events().stream()
+                              .filter(event -> event.value() == 7 && event.paddingLength() == 0),
+                          Event::key)
+                      .map(group -> List.of(group.getKey(), group.getValue().getCount()))),
+          createShape(
+              "SELECT k, v FROM events WHERE k = 80 AND t > now() - INTERVAL '3 seconds'",
+              false,
+              input ->
+                  input
+                      .getRecentEvents()
+                      .filter(event -> event.key() == 80)
+                      .map(event -> List.of(event.key(), event.value()))),
+          createShape(
+              "SELECT k, v FROM events WHERE k = 110 UNION ALL SELECT k, label FROM labels WHERE k = 5 AND label = 2",
+              false,
+              input ->
+                  Stream.concat(
+                      input.events().stream()
+                          .filter(event -> event.key() == 110)
+                          .map(event -> List.of(event.key(), event.value())),
+                      input.labels().getOrDefault(5L, 0L) == 2
+                          ? Stream.of(List.of(5L, 2L))
+                          : Stream.empty())),
+          createShape(
+              "SELECT k, v FROM events WHERE k = 120 UNION ALL SELECT k, label FROM labels",
+              false,
+              input ->
+                  Stream.concat(
+                      input.events().stream()
+                          .filter(event -> event.key() == 120)
+                          .map(event -> List.of(event.key(), event.value())),
+                      input.labels().entrySet().stream()
+                          .map(entry -> List.of(entry.getKey(), entry.getValue())))));
+
   private static final Shape RECENT =
       addUpstreamShape("recent", findShape("max(v) FROM events WHERE"));
   private static final Shape UNMATCHED = addUpstreamShape("unmatched", findShape("NOT EXISTS"));
@@ -286,6 +332,16 @@ final class Workload {
               input -> input.getPairs(LABELLED).map(pair -> List.of(pair.key(), 0L))));
 
   private Workload() {}
+
+  /** Returns a view of the events with {@code key}. */
+  static Shape createKeyShape(long key) {
+    return createShape(
+        "SELECT v, count(*) FROM events WHERE k = " + key + " GROUP BY v",
+        false,
+        input ->
+            summarize(input.events().stream().filter(event -> event.key() == key), Event::value)
+                .map(group -> List.of(group.getKey(), group.getValue().getCount())));
+  }
 
   /** Subtracts the values of equal keys. */
   private static Stream<List<Long>> subtractValues(Stream<Event> left, Stream<Event> right) {

@@ -1,7 +1,6 @@
 package io.termflow.worker.channel;
 
 import io.termflow.core.batch.Batch;
-import io.termflow.protocol.message.ChannelMessage.ChannelBarrier;
 import io.termflow.protocol.message.ChannelMessage.ChannelBatch;
 import io.termflow.protocol.message.ChannelMessage.ChannelCredit;
 import io.termflow.protocol.message.ChannelMessage.ChannelData;
@@ -14,9 +13,12 @@ import io.termflow.protocol.model.WorkerEndpoint;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.timing.WorkerTiming;
+import io.termflow.worker.runtime.CreditPool;
 import io.termflow.worker.runtime.Peers;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,9 +26,6 @@ import org.jspecify.annotations.Nullable;
  * connection is resumed without a reset. Credits bound what it keeps.
  */
 final class OutboundChannel {
-  /** The cost, roughly in bytes, that one exchange may have unconsumed. */
-  static final long CREDIT_WINDOW = 4 << 20;
-
   private static final long OPEN_TIMEOUT_MILLIS = 3 * WorkerTiming.CHANNEL_PARKING.getMillis();
 
   private final EventLoop loop;
@@ -34,8 +33,7 @@ final class OutboundChannel {
   private final WorkerEndpoint target;
   private final ChannelId channel;
   private final Runnable onCredit;
-  private final long[] sentCosts;
-  private final long[] consumedCosts;
+  private final List<SendQueue> queues = new ArrayList<>();
   private final Deque<ChannelData> unconfirmedData = new ArrayDeque<>();
   private @Nullable Connection connection;
   private long nextSequence;
@@ -47,15 +45,17 @@ final class OutboundChannel {
       Peers peers,
       WorkerEndpoint target,
       ChannelId channel,
-      int exchangeCount,
+      ChannelLimits limits,
+      List<CreditPool.Account> accounts,
       Runnable onCredit) {
     this.loop = loop;
     this.peers = peers;
     this.target = target;
     this.channel = channel;
     this.onCredit = onCredit;
-    sentCosts = new long[exchangeCount];
-    consumedCosts = new long[exchangeCount];
+    for (CreditPool.Account account : accounts) {
+      queues.add(new SendQueue(channel, queues.size(), limits.exclusiveCost(), account));
+    }
   }
 
   void open() {
@@ -67,9 +67,10 @@ final class OutboundChannel {
         candidate.call(new OpenChannel(channel), OPEN_TIMEOUT_MILLIS),
         feedback -> {
           if (feedback instanceof ChannelCredit credit && candidate.isOpen() && !isClosed) {
-            connection = candidate;
+            connection = null;
             backoffMillis = WorkerTiming.MIN_CHANNEL_BACKOFF.getMillis();
             handleCredit(credit);
+            connection = candidate;
             unconfirmedData.forEach(candidate::send);
           } else if (!isStale(feedback)) {
             openAfterBackoff();
@@ -78,18 +79,18 @@ final class OutboundChannel {
         _ -> openAfterBackoff());
   }
 
-  boolean hasCredit(int exchangeIndex) {
-    return sentCosts[exchangeIndex] - consumedCosts[exchangeIndex] < CREDIT_WINDOW;
+  boolean hasCapacity(int exchangeIndex) {
+    return queues.get(exchangeIndex).hasCapacity();
   }
 
   void sendBatch(int exchangeIndex, long epoch, Batch batch) {
-    long cost = batch.estimateBytes();
-    sentCosts[exchangeIndex] += cost;
-    sendData(new ChannelBatch(channel, nextSequence++, exchangeIndex, epoch, cost, batch));
+    queues.get(exchangeIndex).addBatch(epoch, batch);
+    sendQueuedData(queues.get(exchangeIndex));
   }
 
   void sendBarrier(int exchangeIndex, long epoch) {
-    sendData(new ChannelBarrier(channel, nextSequence++, exchangeIndex, epoch));
+    queues.get(exchangeIndex).addBarrier(epoch);
+    sendQueuedData(queues.get(exchangeIndex));
   }
 
   void handleFeedback(ChannelFeedback feedback) {
@@ -113,7 +114,7 @@ final class OutboundChannel {
   /** A committed epoch has arrived everywhere. */
   void discardCommittedData(long committedEpoch) {
     while (!unconfirmedData.isEmpty() && unconfirmedData.getFirst().epoch() <= committedEpoch) {
-      unconfirmedData.removeFirst();
+      confirmFirstData();
     }
   }
 
@@ -121,6 +122,7 @@ final class OutboundChannel {
     isClosed = true;
     connection = null;
     unconfirmedData.clear();
+    queues.forEach(SendQueue::close);
   }
 
   /** The retry of a stale channel is the newer term's own channel; data is never stamped again. */
@@ -132,18 +134,28 @@ final class OutboundChannel {
   private void handleCredit(ChannelCredit credit) {
     while (!unconfirmedData.isEmpty()
         && unconfirmedData.getFirst().sequence() < credit.nextSequence()) {
-      unconfirmedData.removeFirst();
+      confirmFirstData();
     }
-    for (int exchange = 0; exchange < consumedCosts.length; exchange++) {
-      consumedCosts[exchange] = Math.max(consumedCosts[exchange], credit.consumedCosts()[exchange]);
+    for (int exchange = 0; exchange < queues.size(); exchange++) {
+      queues.get(exchange).handleCredit(credit.credits().get(exchange));
+      sendQueuedData(queues.get(exchange));
     }
     onCredit.run();
   }
 
-  private void sendData(ChannelData data) {
-    unconfirmedData.add(data);
-    if (connection != null) {
-      connection.send(data);
+  private void confirmFirstData() {
+    if (unconfirmedData.removeFirst() instanceof ChannelBatch batch) {
+      queues.get(batch.exchangeIndex()).confirmArrival(batch);
+    }
+  }
+
+  private void sendQueuedData(SendQueue queue) {
+    while (queue.pollData(nextSequence) instanceof ChannelData data) {
+      nextSequence++;
+      unconfirmedData.add(data);
+      if (connection != null) {
+        connection.send(data);
+      }
     }
   }
 

@@ -4,6 +4,7 @@ import io.termflow.core.Checks;
 import io.termflow.core.batch.Batch;
 import io.termflow.dataflow.task.TaskProgram;
 import io.termflow.protocol.message.ChannelMessage;
+import io.termflow.protocol.message.ChannelMessage.ChannelBarrier;
 import io.termflow.protocol.message.ChannelMessage.ChannelBatch;
 import io.termflow.protocol.message.ChannelMessage.ChannelData;
 import io.termflow.protocol.message.ChannelMessage.ChannelFeedback;
@@ -15,10 +16,16 @@ import io.termflow.protocol.message.TaskMessage.TaskId;
 import io.termflow.protocol.model.WorkerEndpoint;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.worker.runtime.CreditPool;
+import io.termflow.worker.runtime.InputCost;
 import io.termflow.worker.runtime.Peers;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +42,9 @@ public final class TaskChannels implements TaskProgram.ExchangeOutput {
   /** By exchange, the source tasks whose barrier of the current epoch is outstanding. */
   private final List<BitSet> awaitedSources = new ArrayList<>();
 
+  /** See {@link TaskProgram#isFinalExchange}. */
+  private final BitSet finalExchanges = new BitSet();
+
   private long epoch;
   private boolean isClosed;
 
@@ -44,21 +54,56 @@ public final class TaskChannels implements TaskProgram.ExchangeOutput {
     this.onReady = onReady;
   }
 
-  public void open(EventLoop loop, Peers peers, List<WorkerEndpoint> members, int exchangeCount) {
+  /**
+   * {@code cost} is that of the task's {@link CreditPool.Stage}s, and {@code relationIds} are the
+   * sources of its plan.
+   */
+  public void open(
+      EventLoop loop,
+      Peers peers,
+      CreditPool credits,
+      List<WorkerEndpoint> members,
+      int exchangeCount,
+      IntPredicate isFinalExchange,
+      InputCost cost,
+      Set<Long> relationIds) {
+    ChannelLimits limits = ChannelLimits.fromTaskCount(members.size());
+    Supplier<List<CreditPool.Account>> accountFactory =
+        () ->
+            IntStream.range(0, exchangeCount)
+                .mapToObj(
+                    index ->
+                        new CreditPool.Stage(
+                            finalExchanges.get(index)
+                                ? CreditPool.Stage.FINAL_EXCHANGE_INDEX
+                                : index + 1,
+                            cost))
+                .map(
+                    stage -> {
+                      CreditPool.Account account =
+                          credits.openAccount(stage, limits.exclusiveCost());
+                      account.setOrigin(new CreditPool.Origin(relationIds));
+                      return account;
+                    })
+                .toList();
     for (int exchange = 0; exchange < exchangeCount; exchange++) {
       awaitedSources.add(new BitSet());
+      finalExchanges.set(exchange, isFinalExchange.test(exchange));
     }
     for (int other = 0; exchangeCount > 0 && other < members.size(); other++) {
       inbound.add(
           new InboundChannel(
-              new ChannelId(task.viewId(), task.term(), other, task.taskIndex()), exchangeCount));
+              new ChannelId(task.viewId(), task.term(), other, task.taskIndex()),
+              limits,
+              accountFactory.get()));
       outbound.add(
           new OutboundChannel(
               loop,
               peers,
               members.get(other),
               new ChannelId(task.viewId(), task.term(), task.taskIndex(), other),
-              exchangeCount,
+              limits,
+              accountFactory.get(),
               onReady));
       outbound.getLast().open();
     }
@@ -81,10 +126,10 @@ public final class TaskChannels implements TaskProgram.ExchangeOutput {
           continue;
         }
         Checks.checkState(data.epoch() == epoch, "channel data belongs to another epoch");
-        inbound.get(source).consumeData(exchange);
+        inbound.get(source).removeData(exchange);
         if (data instanceof ChannelBatch batch) {
           program.addInput(firstInputIndex + exchange, batch.batch());
-        } else {
+        } else if (data instanceof ChannelBarrier) {
           sources.clear(source);
           if (sources.isEmpty()) {
             program.finishInput(firstInputIndex + exchange);
@@ -96,10 +141,47 @@ public final class TaskChannels implements TaskProgram.ExchangeOutput {
     return false;
   }
 
+  /**
+   * Returns the credit of the batches that the operators have consumed. The program must have no
+   * step to run and no evaluation in progress, so that only a blocked exchange can retain input.
+   * Exchanges are numbered inputs first, so that input came from the sources or an earlier exchange
+   * that is not final.
+   *
+   * @return whether no exchange is blocked, in which case the sources' input is consumed too
+   */
+  public boolean releaseConsumedInput() {
+    boolean isBlocked = false;
+    for (int exchange = awaitedSources.size() - 1; exchange >= 0; exchange--) {
+      if (!isBlocked || finalExchanges.get(exchange)) {
+        releaseExchange(exchange);
+      }
+      isBlocked = isBlocked || !hasCapacity(exchange);
+    }
+    return !isBlocked;
+  }
+
+  /** Returns the credit of all batches of the completed epoch. */
+  public void finishEpoch() {
+    for (int exchange = 0; exchange < awaitedSources.size(); exchange++) {
+      releaseExchange(exchange);
+    }
+  }
+
+  private void releaseExchange(int exchangeIndex) {
+    for (InboundChannel channel : inbound) {
+      channel.releaseRemovedData(exchangeIndex);
+    }
+  }
+
+  /** Returns whether an indivisible batch waits for the credit of this worker. */
+  public boolean isAwaitingCredit() {
+    return inbound.stream().anyMatch(InboundChannel::isAwaitingCredit);
+  }
+
   @Override
   public boolean hasCapacity(int exchangeIndex) {
     for (OutboundChannel channel : outbound) {
-      if (!channel.hasCredit(exchangeIndex)) {
+      if (!channel.hasCapacity(exchangeIndex)) {
         return false;
       }
     }
@@ -129,7 +211,7 @@ public final class TaskChannels implements TaskProgram.ExchangeOutput {
   public void close() {
     isClosed = true;
     outbound.forEach(OutboundChannel::close);
-    inbound.forEach(InboundChannel::discardData);
+    inbound.forEach(InboundChannel::close);
   }
 
   ChannelFeedback acceptChannel(Connection connection, ChannelId channel) {

@@ -6,6 +6,7 @@ import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.dataflow.result.ResultStore;
 import io.termflow.protocol.message.ReadMessage.ReadChanges;
+import io.termflow.protocol.message.ReadMessage.ReadNextPage;
 import io.termflow.protocol.message.ReadMessage.ReadResult;
 import io.termflow.protocol.message.ReadMessage.ResultPage;
 import io.termflow.protocol.runtime.Connection;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class ResultServer {
   private static final long PAGE_BYTES = 2 << 20;
 
-  /** Readers of changes request the first page before they have reserved any memory. */
+  /** A second page tells a reader of changes that it must wait for memory. */
   private static final long FIRST_CHANGE_PAGE_BYTES = 256 << 10;
 
   private record OpenCursor(
@@ -81,7 +82,8 @@ public final class ResultServer {
               isWhole
                   ? store.openWholeCursor(read.epoch())
                   : store.openCursor(read.epoch(), read.scan(), read.slice());
-          new PageJob(connection, cursor, false, isWhole, PAGE_BYTES, page).start();
+          new PageJob(connection, cursor, false, isWhole, PAGE_BYTES, read.creditBytes(), page)
+              .start();
         };
     ResultStore resident = tasks.findResult(read);
     (resident != null ? CompletableFuture.completedFuture(resident) : loadResult(read, page))
@@ -125,16 +127,17 @@ public final class ResultServer {
         connection,
         store.openChangeCursor(read.from().epoch(), to.epoch(), to.scan(), to.slice()),
         true,
-        FIRST_CHANGE_PAGE_BYTES);
+        FIRST_CHANGE_PAGE_BYTES,
+        to.creditBytes());
   }
 
-  public CompletableFuture<ResultPage> readNextPage(Connection connection, long cursorId) {
-    OpenCursor open = removeCursor(connection, cursorId);
+  public CompletableFuture<ResultPage> readNextPage(Connection connection, ReadNextPage read) {
+    OpenCursor open = removeCursor(connection, read.cursorId());
     if (open == null) {
       throw new TermflowException(
-          SqlState.SERIALIZATION_FAILURE, "result cursor " + cursorId + " has expired");
+          SqlState.SERIALIZATION_FAILURE, "result cursor " + read.cursorId() + " has expired");
     }
-    return readPage(connection, open.cursor(), open.hasChanges(), PAGE_BYTES);
+    return readPage(connection, open.cursor(), open.hasChanges(), PAGE_BYTES, read.creditBytes());
   }
 
   public void closeCursor(Connection connection, long cursorId) {
@@ -154,9 +157,13 @@ public final class ResultServer {
   }
 
   private CompletableFuture<ResultPage> readPage(
-      Connection connection, ResultStore.Cursor cursor, boolean hasChanges, long pageBytes) {
+      Connection connection,
+      ResultStore.Cursor cursor,
+      boolean hasChanges,
+      long pageBytes,
+      long creditBytes) {
     CompletableFuture<ResultPage> page = new CompletableFuture<>();
-    new PageJob(connection, cursor, hasChanges, false, pageBytes, page).start();
+    new PageJob(connection, cursor, hasChanges, false, pageBytes, creditBytes, page).start();
     return page;
   }
 
@@ -166,6 +173,7 @@ public final class ResultServer {
     private final boolean hasChanges;
     private final boolean isWhole;
     private final long pageBytes;
+    private final long creditBytes;
     private final CompletableFuture<ResultPage> page;
     private final List<Batch> batches = new ArrayList<>();
     private long byteCount;
@@ -176,12 +184,15 @@ public final class ResultServer {
         boolean hasChanges,
         boolean isWhole,
         long pageBytes,
+        long creditBytes,
         CompletableFuture<ResultPage> page) {
       this.connection = connection;
       this.cursor = cursor;
       this.hasChanges = hasChanges;
       this.isWhole = isWhole;
-      this.pageBytes = pageBytes;
+      // The batch that ends the page can use the other half of the credit.
+      this.pageBytes = Math.clamp(creditBytes / 2, FIRST_CHANGE_PAGE_BYTES, pageBytes);
+      this.creditBytes = creditBytes;
       this.page = page;
     }
 
@@ -217,7 +228,7 @@ public final class ResultServer {
         Batch batch = cursor.readBatch();
         if (batch == null) {
           cursor.close();
-          page.complete(new ResultPage(batches, 0, isWhole));
+          page.complete(new ResultPage(batches, 0, isWhole, 0));
         } else if (batch.rowCount() > 0) {
           addBatch(batch);
         }
@@ -230,11 +241,16 @@ public final class ResultServer {
     private void addBatch(Batch batch) {
       batches.add(batch);
       byteCount += batch.estimateBytes();
-      if (byteCount >= pageBytes) {
+      if (byteCount > creditBytes) {
+        // Rows that waited here for the reader's credit would be outside this worker's budget.
+        batches.clear();
+        cursor.close();
+        page.complete(new ResultPage(List.of(), 0, false, byteCount));
+      } else if (byteCount >= pageBytes) {
         openCursors.put(
             ++lastCursorId,
             new OpenCursor(connection, cursor, hasChanges, services.loop().getMonotonicMillis()));
-        page.complete(new ResultPage(batches, lastCursorId, isWhole));
+        page.complete(new ResultPage(batches, lastCursorId, isWhole, 0));
       }
     }
   }

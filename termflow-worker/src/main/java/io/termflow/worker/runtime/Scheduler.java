@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.termflow.protocol.runtime.EventLoop;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -13,6 +14,9 @@ import java.util.Map;
  * Gives each slice of the worker's thread to the ready job that has the lowest recent usage, and
  * handles network events between slices. A light job thus waits for one slice, however many heavy
  * ones there are, and those share the rest by their weights.
+ *
+ * <p>A burst on one table makes all of its views ready at once, and for a while none of them has a
+ * high usage. So every fourth slice goes to the input whose ready jobs together have the lowest.
  *
  * <p>Reads have a queue of their own, because clients choose their number. All reads together get a
  * quarter of the time while other jobs, except background ones, are ready.
@@ -26,6 +30,9 @@ public final class Scheduler {
 
   /** How much time other jobs get for each unit of time that reads take. */
   private static final long OTHER_TIME_PER_READ_TIME = 3;
+
+  /** Among this many jobs, each gets a quarter of the slices anyway. */
+  private static final int MAX_UNGROUPED_JOB_COUNT = 4;
 
   /** Work that proceeds in steps of about a millisecond at most. */
   public interface Job {
@@ -62,6 +69,12 @@ public final class Scheduler {
     private long micros;
     private long period;
     private double weight = 1;
+    private int inputKey;
+
+    /** Jobs with equal keys read the same relations. */
+    public void setInputKey(int key) {
+      inputKey = key;
+    }
 
     /**
      * Later processing time counts {@code newWeight} times, so that a busy job's share is inversely
@@ -171,15 +184,25 @@ public final class Scheduler {
     }
   }
 
-  /** Returns the ready job with the lowest usage, among those of the given urgency if possible. */
-  private Job chooseJob(boolean isUrgent) {
+  /**
+   * Returns the ready job with the lowest usage, among those of the given urgency if possible. With
+   * {@code comparesInputs}, the usage of all ready jobs on its input counts first.
+   */
+  private Job chooseJob(boolean isUrgent, boolean comparesInputs) {
     long nowMillis = loop.getMonotonicMillis();
+    Comparator<Map.Entry<Job, Usage>> order =
+        Comparator.comparing(entry -> entry.getKey().isUrgent() != isUrgent);
+    if (comparesInputs) {
+      Map<Integer, Long> inputMicros = new HashMap<>();
+      for (Usage usage : readyJobs.values()) {
+        inputMicros.merge(usage.inputKey, usage.getMicros(nowMillis), Long::sum);
+      }
+      order =
+          order.thenComparingLong(entry -> inputMicros.getOrDefault(entry.getValue().inputKey, 0L));
+    }
     return Collections.min(
             readyJobs.entrySet(),
-            Comparator.comparingLong(
-                entry ->
-                    entry.getValue().getMicros(nowMillis)
-                        + (entry.getKey().isUrgent() == isUrgent ? 0 : Integer.MAX_VALUE)))
+            order.thenComparingLong(entry -> entry.getValue().getMicros(nowMillis)))
         .getKey();
   }
 
@@ -206,7 +229,10 @@ public final class Scheduler {
     if (isBackground) {
       runSlice(backgroundJobs.removeFirst());
     } else {
-      Job job = chooseJob(sliceCount % 4 != 0);
+      Job job =
+          chooseJob(
+              sliceCount % 4 != 0,
+              sliceCount % 4 == 2 && readyJobs.size() > MAX_UNGROUPED_JOB_COUNT);
       runSlice(job, requireNonNull(readyJobs.remove(job)));
     }
   }

@@ -11,11 +11,12 @@ import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.timing.WorkerTiming;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.stream.Collectors;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ChunkCollector {
   private static final long PIN_MILLIS = CommittedEpoch.PIN_MILLIS + 1000;
+
+  /** The coordinator leader answers no read while it computes one response. */
+  private static final int MAX_VIEWS_PER_REQUEST = 1000;
 
   /** The sequence numbers {@code [first, end)}. */
   private record Span(long first, long end) {}
@@ -78,13 +82,10 @@ public final class ChunkCollector {
       store.reclaimSpace((_, _) -> false);
       return;
     }
-    GetNeededChunks request =
-        new GetNeededChunks(writers.stream().map(TaskId::viewId).distinct().toList());
     loop.observe(
-        coordinator.call(request, WorkerTiming.COLLECTION_INTERVAL.getMillis()),
-        needed -> {
-          Map<Long, ViewChunks> views =
-              needed.views().stream().collect(Collectors.toMap(ViewChunks::viewId, view -> view));
+        fetchNeededChunks(
+            writers.stream().map(TaskId::viewId).distinct().toList(), new HashMap<>()),
+        views -> {
           Map<TaskId, List<Span>> spans = new LinkedHashMap<>();
           writers.forEach(
               writer -> spans.put(writer, findObsoleteSpans(writer, views.get(writer.viewId()))));
@@ -95,6 +96,23 @@ public final class ChunkCollector {
                       .noneMatch(span -> sequence >= span.first() && sequence < span.end()));
         },
         _ -> {});
+  }
+
+  /** Adds the answers for {@code viewIds} to {@code views}, and completes with that map. */
+  private CompletableFuture<Map<Long, ViewChunks>> fetchNeededChunks(
+      List<Long> viewIds, Map<Long, ViewChunks> views) {
+    int viewCount = Math.min(viewIds.size(), MAX_VIEWS_PER_REQUEST);
+    return coordinator
+        .call(
+            new GetNeededChunks(List.copyOf(viewIds.subList(0, viewCount))),
+            WorkerTiming.COLLECTION_INTERVAL.getMillis())
+        .thenCompose(
+            needed -> {
+              needed.views().forEach(view -> views.put(view.viewId(), view));
+              return viewCount == viewIds.size()
+                  ? CompletableFuture.completedFuture(views)
+                  : fetchNeededChunks(viewIds.subList(viewCount, viewIds.size()), views);
+            });
   }
 
   private static List<Span> findObsoleteSpans(TaskId writer, @Nullable ViewChunks view) {

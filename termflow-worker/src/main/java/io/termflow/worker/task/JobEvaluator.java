@@ -3,10 +3,7 @@ package io.termflow.worker.task;
 import io.termflow.core.budget.CancellationScope;
 import io.termflow.dataflow.operator.BackgroundEvaluator;
 import io.termflow.dataflow.task.TaskProgram;
-import io.termflow.worker.runtime.EvaluationInputMemory;
 import io.termflow.worker.runtime.Scheduler;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -17,9 +14,6 @@ import java.util.function.Supplier;
 final class JobEvaluator implements BackgroundEvaluator {
   private final WorkerServices services;
   private final Scheduler.Job job;
-  private final List<EvaluationInputMemory.Account> inputAccounts = new ArrayList<>(2);
-  private boolean hasSlowExpressions;
-  private boolean hasSuperlinearExpressions;
   private int pendingCount;
   private long busyMicros;
   private volatile boolean isClosed;
@@ -29,27 +23,9 @@ final class JobEvaluator implements BackgroundEvaluator {
     this.job = job;
   }
 
-  /** Returns an account for one reader of the job. It is closed with this evaluator. */
-  EvaluationInputMemory.Account openInputAccount() {
-    inputAccounts.add(
-        services
-            .memory()
-            .getEvaluationInputs()
-            .openAccount(
-                () -> hasSlowExpressions, () -> !hasSuperlinearExpressions, this::isEvaluating));
-    return inputAccounts.getLast();
-  }
-
-  /** Requires that the program has no step to run. */
-  void releaseProcessedInput() {
-    inputAccounts.forEach(EvaluationInputMemory.Account::releaseProcessedInput);
-  }
-
   void attachProgram(TaskProgram program) {
     if (services.evaluationScheduler() != null) {
       program.setBackgroundEvaluator(this);
-      hasSlowExpressions = program.hasSlowExpressions();
-      hasSuperlinearExpressions = program.hasSuperlinearExpressions();
     }
   }
 
@@ -96,7 +72,6 @@ final class JobEvaluator implements BackgroundEvaluator {
 
   void close() {
     isClosed = true;
-    inputAccounts.forEach(EvaluationInputMemory.Account::close);
   }
 
   private void finishEvaluation(long elapsedMillis) {

@@ -13,20 +13,22 @@ import io.termflow.logclient.DecodingList;
 import io.termflow.logclient.LogClient;
 import io.termflow.protocol.message.LogMessage.PartitionData;
 import io.termflow.protocol.message.LogMessage.PartitionRead;
+import io.termflow.protocol.message.TaskMessage.Barrier;
 import io.termflow.protocol.message.TaskMessage.Deploy;
 import io.termflow.protocol.model.EpochInput;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.timing.WorkerTiming;
-import io.termflow.worker.runtime.EvaluationInputMemory;
-import io.termflow.worker.runtime.EvaluationInputMemory.InputSummary;
+import io.termflow.worker.runtime.CreditPool;
+import io.termflow.worker.runtime.InputCost;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -39,6 +41,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class SourceReader {
   private static final int READ_AHEAD_RESPONSE_COUNT = 2;
+
+  /** Room for a block's other rows, so that a large value which they share is fetched once. */
+  private static final long SHARED_VALUE_MARGIN_BYTES = 64 << 10;
 
   /**
    * An epoch processes every response that it has fetched. If the cost of a row depends on its
@@ -65,6 +70,9 @@ final class SourceReader {
 
     /** Whether the previous epoch ended before its target. */
     boolean hadBacklog;
+
+    /** The credit for the row at {@code offset} after a fetch had too little for it, or 0. */
+    long requiredBytes;
 
     Partition(Relation.Table table, int index, List<Integer> sourceIndexes, List<ScanSpec> scans) {
       tableId = table.id();
@@ -107,14 +115,29 @@ final class SourceReader {
     }
   }
 
+  private record Read(Partition partition, long targetRowCount) {
+    PartitionRead createRequest(long creditBytes) {
+      return new PartitionRead(
+          partition.tableId,
+          partition.index,
+          partition.offset,
+          partition.targetOffset > partition.offset ? partition.targetOffset : -1,
+          partition.scans,
+          partition.missingValues,
+          targetRowCount,
+          /* readsState= */ false,
+          creditBytes);
+    }
+  }
+
   /** {@code fetchNumber} counts the requests. */
   private record Input(
       int fetchNumber, int sourceIndex, boolean isKeyed, long byteCount, Iterator<Batch> batches) {}
 
   private final EventLoop loop;
   private final LogClient log;
-  private final FetchMemory memory;
-  private final EvaluationInputMemory.Account evaluationMemory;
+  private final CreditPool.Account account;
+  private final FetchSize fetchSize = new FetchSize();
   private final long maxResponseRowCount;
   private final BooleanSupplier isEvaluating;
   private final int sourceCount;
@@ -134,6 +157,12 @@ final class SourceReader {
   /** The time limit of an epoch. It starts low, so that readers soon see progress after a reset. */
   private long epochMillis = WorkerTiming.FIRST_EPOCH.getMillis() / 2;
 
+  /** When the task began to consume the input whose credit it releases next. */
+  private long consumptionStartMillis;
+
+  /** The size of the input that the program has received, and that still holds its credit. */
+  private long fedBytes;
+
   private long maxRowCount;
   private long fetchedRowCount;
   private int epochCount;
@@ -148,17 +177,19 @@ final class SourceReader {
       WorkerServices services,
       Deploy deployment,
       RestoreMode mode,
-      EvaluationInputMemory.Account evaluationMemory,
-      boolean hasSuperlinearExpressions,
+      InputCost cost,
       BooleanSupplier isEvaluating,
       Runnable onReady,
       Consumer<TermflowException> onFailure) {
     loop = services.loop();
     log = services.log();
-    memory = new FetchMemory(services.memory());
-    this.evaluationMemory = evaluationMemory;
+    account =
+        services
+            .memory()
+            .getCredits()
+            .openAccount(new CreditPool.Stage(0, cost), CreditPool.EXCLUSIVE_BYTES);
     maxResponseRowCount =
-        hasSuperlinearExpressions ? MAX_SUPERLINEAR_RESPONSE_ROW_COUNT : Long.MAX_VALUE;
+        cost.isSuperlinear() ? MAX_SUPERLINEAR_RESPONSE_ROW_COUNT : Long.MAX_VALUE;
     this.isEvaluating = isEvaluating;
     this.onReady = onReady;
     this.onFailure = onFailure;
@@ -207,9 +238,20 @@ final class SourceReader {
     }
   }
 
+  /** See {@link Barrier#skippedOffsets}. Call it between epochs. */
+  void skipRows(List<PartitionRange> offsets) {
+    for (Partition partition : partitions) {
+      if (partition.findRange(offsets) instanceof PartitionRange range
+          && range.endOffset() > partition.offset) {
+        partition.offset = range.endOffset();
+        partition.minOffset = range.endOffset();
+      }
+    }
+  }
+
   /** Starts the fetch of the first epoch, whose barrier has arrived, while the task restores. */
   void prefetchEpoch(EpochInput input, long rowLimit) {
-    if (!isPrefetched && memory.canFetchAhead()) {
+    if (!isPrefetched) {
       beginEpoch(input, rowLimit);
       isPrefetched = true;
     }
@@ -218,6 +260,7 @@ final class SourceReader {
   /** Over a backlog, the epoch ends after about {@code rowLimit} rows. */
   void beginEpoch(EpochInput input, long rowLimit) {
     epochStartMillis = loop.getMonotonicMillis();
+    consumptionStartMillis = epochStartMillis;
     if (isPrefetched) {
       isPrefetched = false;
       return;
@@ -262,8 +305,7 @@ final class SourceReader {
     Batch batch = input.batches().next();
 
     if (!input.batches().hasNext()) {
-      memory.releaseInput(inputs.remove().byteCount());
-      evaluationMemory.recordFedInput(input.byteCount());
+      fedBytes += inputs.remove().byteCount();
       fetchAhead();
     }
     if (netInput != null && input.isKeyed()) {
@@ -272,6 +314,18 @@ final class SourceReader {
       program.addInput(input.sourceIndex(), batch);
     }
     return true;
+  }
+
+  /** Returns the credit of the input that the program has received. It must have consumed that. */
+  void releaseConsumedInput() {
+    if (fedBytes > 0) {
+      long nowMillis = loop.getMonotonicMillis();
+      fetchSize.recordConsumption(fedBytes, nowMillis - consumptionStartMillis);
+      consumptionStartMillis = nowMillis;
+      account.releaseBytes(fedBytes);
+      fedBytes = 0;
+      fetchAhead();
+    }
   }
 
   List<PartitionRange> getOffsets() {
@@ -284,7 +338,7 @@ final class SourceReader {
     return offsets;
   }
 
-  boolean hasBacklog() {
+  private boolean hasBacklog() {
     for (Partition partition : partitions) {
       if (!partition.hasReachedTarget()) {
         return true;
@@ -293,12 +347,17 @@ final class SourceReader {
     return false;
   }
 
-  long countBacklogRows() {
-    long rowCount = 0;
+  /** An end offset is -1 if the epoch has not fetched from that partition. */
+  List<PartitionRange> listUnreadRanges() {
+    List<PartitionRange> ranges = new ArrayList<>();
     for (Partition partition : partitions) {
-      rowCount += Math.max(0, partition.targetOffset - partition.offset);
+      if (!partition.hasReachedTarget()) {
+        ranges.add(
+            new PartitionRange(
+                partition.tableId, partition.index, partition.offset, partition.targetOffset));
+      }
     }
-    return rowCount;
+    return ranges;
   }
 
   long getFetchedRowCount() {
@@ -319,7 +378,7 @@ final class SourceReader {
 
   void close() {
     isClosed = true;
-    memory.close();
+    account.close();
     inputs.clear();
     if (netInput != null) {
       netInput.close();
@@ -333,8 +392,7 @@ final class SourceReader {
         || isEpochFetched
         || isClosed
         || (!inputs.isEmpty()
-            && (fetchCount - inputs.element().fetchNumber() + 1 >= READ_AHEAD_RESPONSE_COUNT
-                || !memory.canFetchAhead()))) {
+            && fetchCount - inputs.element().fetchNumber() + 1 >= READ_AHEAD_RESPONSE_COUNT)) {
       return;
     }
     boolean isOverdue =
@@ -349,12 +407,11 @@ final class SourceReader {
         backloggedCount += partition.hadBacklog ? 1 : 0;
       }
     }
-    List<Partition> unfinished = new ArrayList<>();
-    List<PartitionRead> reads = new ArrayList<>();
+    List<Read> reads = new ArrayList<>();
     // The log fills a response in order, so rotating the partitions shares it between them.
-    fetchCount++;
     for (int position = 0; position < partitions.size(); position++) {
-      Partition partition = partitions.get(Math.floorMod(position + fetchCount, partitions.size()));
+      Partition partition =
+          partitions.get(Math.floorMod(position + fetchCount + 1, partitions.size()));
       // A busy worker has time for one fetch, so idle partitions must not dilute a backlog's share.
       long readRowCount =
           Math.ceilDiv(
@@ -366,74 +423,61 @@ final class SourceReader {
               && readRowCount == 0
               && partition.isStatementEnd
               && partition.offset >= 0)) {
-        unfinished.add(partition);
-        reads.add(
-            new PartitionRead(
-                partition.tableId,
-                partition.index,
-                partition.offset,
-                partition.targetOffset > partition.offset ? partition.targetOffset : -1,
-                partition.scans,
-                partition.missingValues,
-                isLimited ? readRowCount : Long.MAX_VALUE));
+        reads.add(new Read(partition, isLimited ? readRowCount : Long.MAX_VALUE));
       }
     }
     isEpochFetched = reads.isEmpty();
-    isFetching = !isEpochFetched;
-    if (isFetching) {
-      sendFetch(unfinished, reads);
+    if (!isEpochFetched) {
+      acquireCredit(reads);
     }
   }
 
-  private void sendFetch(List<Partition> requested, List<PartitionRead> reads) {
-    memory.reserveResponse(
-        () ->
-            loop.observe(
-                log.fetch(reads),
-                response -> admitResponse(requested, reads, response),
-                this::handleFailure));
-  }
-
-  /** The size of a response is unknown in advance, so one that does not fit is fetched again. */
-  private void admitResponse(
-      List<Partition> requested, List<PartitionRead> reads, List<PartitionData> response) {
-    if (isClosed) {
-      isFetching = false;
-      return;
-    }
-    InputSummary input = summarizeResponse(requested, response);
-    Runnable repeatFetch = () -> sendFetch(requested, reads);
-    if (!memory.tryRetainResponse(input.byteCount(), input.rowCount(), repeatFetch)) {
-      return;
-    }
-    if (evaluationMemory.tryRetainInput(input)) {
-      handleResponse(requested, response);
-    } else {
-      memory.releaseInput(input.byteCount());
-      evaluationMemory.awaitAdmission(input, repeatFetch);
-    }
-  }
-
-  private static InputSummary summarizeResponse(
-      List<Partition> requested, List<PartitionData> response) {
-    long rowCount = 0;
-    long totalBytes = 0;
-    long maxScanBytes = 0;
-    long tableId = 0;
-    for (int index = 0; index < requested.size(); index++) {
-      for (List<Batch> batches : response.get(index).batches()) {
-        if (!batches.isEmpty()) {
-          long scanBytes = DecodingList.estimateBytes(batches);
-          rowCount += DecodingList.countRows(batches);
-          totalBytes += scanBytes;
-          if (scanBytes > maxScanBytes) {
-            maxScanBytes = scanBytes;
-            tableId = requested.get(index).tableId;
-          }
-        }
+  /** Sends the fetch unless it must wait for the release of this task's earlier input. */
+  private void acquireCredit(List<Read> reads) {
+    long minReadBytes = 1;
+    Partition widest = reads.getFirst().partition();
+    for (Read read : reads) {
+      if (read.partition().requiredBytes > minReadBytes) {
+        minReadBytes = read.partition().requiredBytes;
+        widest = read.partition();
       }
     }
-    return new InputSummary(tableId, rowCount, totalBytes);
+    long requiredBytes = minReadBytes;
+    boolean isEmpty = account.getHeldBytes() == 0;
+    // Half of the limit remains for the fetch that overlaps the processing of this one.
+    long fetchBytes =
+        Math.max(
+            CreditPool.EXCLUSIVE_BYTES,
+            Math.min(fetchSize.getDesiredBytes(), account.getLimitBytes() / 2));
+    long creditBytes = account.acquireAvailableBytes(fetchBytes);
+    if (creditBytes >= Math.max(requiredBytes, isEmpty ? 0 : fetchBytes / 2)) {
+      sendFetch(reads, requiredBytes, creditBytes);
+      return;
+    }
+    account.releaseBytes(creditBytes);
+    if (isEmpty) {
+      isFetching = true;
+      account.setOrigin(new CreditPool.Origin(Set.of(widest.tableId), widest.index, widest.offset));
+      account.acquireBytes(requiredBytes, () -> sendFetch(reads, requiredBytes, requiredBytes));
+    }
+  }
+
+  /** Divides {@code creditBytes} among as many reads as can each have {@code minReadBytes}. */
+  private void sendFetch(List<Read> reads, long minReadBytes, long creditBytes) {
+    isFetching = true;
+    fetchCount++;
+    List<Read> sent = reads.subList(0, (int) Math.min(reads.size(), creditBytes / minReadBytes));
+    List<PartitionRead> requests = new ArrayList<>(sent.size());
+    for (Read read : sent) {
+      requests.add(read.createRequest(creditBytes / sent.size()));
+    }
+    loop.observe(
+        log.fetch(requests),
+        response -> handleResponse(sent, creditBytes, response),
+        failure -> {
+          account.releaseBytes(creditBytes);
+          handleFailure(failure);
+        });
   }
 
   /**
@@ -456,10 +500,19 @@ final class SourceReader {
         && !(partition.isResized && epochCount == 1 && mode instanceof RestoreMode.NewView);
   }
 
-  private void handleResponse(List<Partition> requested, List<PartitionData> response) {
+  private void handleResponse(
+      List<Read> requested, long creditBytes, List<PartitionData> response) {
     isFetching = false;
+    if (isClosed) {
+      return;
+    }
+    long responseBytes = 0;
+    long maxPartitionBytes = 0;
+    if (inputs.isEmpty() && fedBytes == 0) {
+      consumptionStartMillis = loop.getMonotonicMillis();
+    }
     for (int index = 0; index < requested.size(); index++) {
-      Partition partition = requested.get(index);
+      Partition partition = requested.get(index).partition();
       PartitionData data = response.get(index);
       if (partition.offset < 0) {
         partition.startOffset = data.startOffset();
@@ -472,10 +525,14 @@ final class SourceReader {
       if (partition.targetOffset < 0) {
         partition.targetOffset = data.endOffset();
       }
+      partition.requiredBytes =
+          data.requiredBytes() == 0 ? 0 : data.requiredBytes() + SHARED_VALUE_MARGIN_BYTES;
+      long partitionBytes = 0;
       for (int scan = 0; scan < data.batches().size(); scan++) {
         List<Batch> batches = data.batches().get(scan);
         if (!batches.isEmpty()) {
           long byteCount = DecodingList.estimateBytes(batches);
+          partitionBytes += byteCount;
           fetchedRowCount += DecodingList.countRows(batches);
           inputs.add(
               new Input(
@@ -486,7 +543,11 @@ final class SourceReader {
                   batches.iterator()));
         }
       }
+      responseBytes += partitionBytes;
+      maxPartitionBytes = Math.max(maxPartitionBytes, partitionBytes);
     }
+    fetchSize.recordResponse(maxPartitionBytes * partitions.size(), hasBacklog());
+    account.releaseBytes(creditBytes - responseBytes);
     fetchAhead();
     onReady.run();
   }

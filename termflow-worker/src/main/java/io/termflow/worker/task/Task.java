@@ -23,13 +23,16 @@ import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.runtime.MemoryShares;
 import io.termflow.worker.channel.TaskChannels;
 import io.termflow.worker.checkpoint.CheckpointWriter;
+import io.termflow.worker.runtime.InputCost;
 import io.termflow.worker.runtime.Scheduler;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,6 +61,7 @@ final class Task implements Scheduler.Job {
   private final EpochRowLimit rowLimit = new EpochRowLimit();
   private final ViewSourceReader viewSources;
   private final CheckpointWriter checkpoints;
+  private final CheckpointCredit checkpointCredit;
   private final StateRestorer restorer;
   private final Deque<Barrier> openBarriers = new ArrayDeque<>();
   private final Queue<Barrier> waitingBarriers = new ArrayDeque<>();
@@ -98,13 +102,18 @@ final class Task implements Scheduler.Job {
     evaluator.attachProgram(state.getProgram());
     RestoreMode mode = state.getRestoreMode(deployment);
     timeline = new RecoveryTimeline(services.loop(), deployment, mode);
+    InputCost inputCost = InputCost.fromProgram(state.getProgram());
+    Set<Long> relationIds =
+        deployment.plan().sources().stream()
+            .map(source -> source.relationId())
+            .collect(Collectors.toUnmodifiableSet());
+    usage.setInputKey(relationIds.stream().sorted().toList().hashCode());
     sources =
         new SourceReader(
             services,
             deployment,
             mode,
-            evaluator.openInputAccount(),
-            state.getProgram().hasSuperlinearExpressions(),
+            inputCost,
             evaluator::isEvaluating,
             wake,
             error -> handleLogFailure(mode, error));
@@ -112,16 +121,10 @@ final class Task implements Scheduler.Job {
         new ViewSourceReader(
             services,
             deployment,
-            evaluator.openInputAccount(),
+            inputCost,
+            relationIds,
             wake,
-            error -> failTask(FailureKind.QUERY, error, null),
-            () ->
-                failTask(
-                    FailureKind.CAPACITY,
-                    new TermflowException(
-                        SqlState.OUT_OF_MEMORY,
-                        "a stalled task keeps rows of its input views in memory that other views need"),
-                    null));
+            error -> failTask(FailureKind.QUERY, error, null));
     checkpoints =
         state.obtainWriter(
             deployment,
@@ -134,6 +137,12 @@ final class Task implements Scheduler.Job {
                     new TermflowException(
                         error.getSqlState(), "cannot write a checkpoint: " + error.getMessage()),
                     null));
+    checkpointCredit =
+        new CheckpointCredit(
+            services.memory().getCredits(),
+            services.memory().getMaxUploadBytes(),
+            relationIds,
+            wake);
     restorer =
         new StateRestorer(
             services,
@@ -146,8 +155,12 @@ final class Task implements Scheduler.Job {
     channels.open(
         services.loop(),
         services.peers(),
+        services.memory().getCredits(),
         deployment.members(),
-        state.getProgram().getExchangeCount());
+        state.getProgram().getExchangeCount(),
+        state.getProgram()::isFinalExchange,
+        inputCost,
+        relationIds);
     memory =
         new TaskMemory(
             services.loop(),
@@ -197,6 +210,8 @@ final class Task implements Scheduler.Job {
     return !restorer.isFinished()
         || sources.isFetching()
         || viewSources.isFetching()
+        || channels.isAwaitingCredit()
+        || checkpointCredit.isWaiting()
         || checkpoints.isWriting();
   }
 
@@ -211,7 +226,7 @@ final class Task implements Scheduler.Job {
       phase = TaskPhase.STOPPED;
     } else if (!restorer.isFinished()) {
       phase = TaskPhase.RESTORING;
-    } else if (checkpoints.isWriting()) {
+    } else if (checkpoints.isWriting() || checkpointCredit.isWaiting()) {
       phase = TaskPhase.WRITING_CHECKPOINT;
     } else if (runningBarrier == null) {
       phase = TaskPhase.IDLE;
@@ -414,6 +429,7 @@ final class Task implements Scheduler.Job {
     sources.close();
     viewSources.close();
     checkpoints.cancel();
+    checkpointCredit.close();
   }
 
   private boolean advanceTask() {
@@ -446,21 +462,39 @@ final class Task implements Scheduler.Job {
           null);
       return false;
     }
-    if (checkpoints.countPendingBytes() > services.memory().getMaxUploadBytes()) {
+    if (!checkpointCredit.admitStep(program.getMaxDeltaValueBytes())) {
       return false;
     }
-    StateDelta partialDelta = program.pollPartialDelta();
-    if (partialDelta != null) {
-      checkpoints.writeDelta(partialDelta, 0, _ -> services.scheduler().wakeJob(this));
-    }
     if (program.runStep()) {
+      writePartialDelta(program);
       return true;
     }
-    evaluator.releaseProcessedInput();
+    if (!evaluator.isEvaluating() && channels.releaseConsumedInput()) {
+      releaseSourceInput();
+    }
     return channels.feedProgram(program, deployment.plan().sources().size())
         || viewSources.feedProgram(program)
         || sources.feedProgram(program, viewSources.isFinished())
         || program.isEpochComplete();
+  }
+
+  private void writePartialDelta(TaskProgram program) {
+    StateDelta delta = program.pollPartialDelta();
+    if (delta != null) {
+      checkpoints.writeDelta(
+          delta,
+          0,
+          _ -> {
+            checkpointCredit.setUploadBytes(checkpoints.countPendingBytes());
+            services.scheduler().wakeJob(this);
+          });
+      checkpointCredit.setUploadBytes(checkpoints.countPendingBytes());
+    }
+  }
+
+  private void releaseSourceInput() {
+    sources.releaseConsumedInput();
+    viewSources.releaseConsumedInput();
   }
 
   /**
@@ -495,6 +529,7 @@ final class Task implements Scheduler.Job {
     }
     evaluator.attachProgram(state.getProgram());
     rowLimit.raiseLimit(barrier.minRowLimit());
+    sources.skipRows(barrier.skippedOffsets());
     sources.beginEpoch(barrier.input(), rowLimit.beginEpoch(services.loop().getMonotonicMillis()));
     viewSources.beginEpoch(barrier);
     channels.beginEpoch(barrier.epoch());
@@ -513,7 +548,8 @@ final class Task implements Scheduler.Job {
 
   private void finishEpoch(Barrier barrier) {
     runningBarrier = null;
-    evaluator.releaseProcessedInput();
+    channels.finishEpoch();
+    releaseSourceInput();
     TaskProgram program = state.getProgram();
     StateDelta delta = program.takeDelta();
     state.createSavepoint(committedEpoch);
@@ -521,8 +557,8 @@ final class Task implements Scheduler.Job {
     List<PartitionRange> offsets = sources.getOffsets();
     viewSources.collectOffsets(offsets);
     long rowCount = sources.getRowCountWithinLimit();
-    boolean hasBacklog = sources.hasBacklog();
-    long backlogRowCount = sources.countBacklogRows();
+    List<PartitionRange> unreadRanges = sources.listUnreadRanges();
+    boolean hasBacklog = !unreadRanges.isEmpty();
     FailureReport failures = program.getFailureReport();
     long epochBusyMicros = busyMicros + evaluator.takeBusyMicros();
     busyMicros = 0;
@@ -533,6 +569,7 @@ final class Task implements Scheduler.Job {
         delta,
         measureCheckpointBytes(program),
         checkpoint -> {
+          checkpointCredit.setUploadBytes(checkpoints.countPendingBytes());
           long deltaBytes = checkpoints.takeDurableBytes();
           Acknowledge acknowledgement =
               new Acknowledge(
@@ -548,7 +585,7 @@ final class Task implements Scheduler.Job {
                       .diskCongestion()
                       .computeIntervalMillis(deltaBytes, services.loop().getMonotonicMillis()),
                   hasBacklog,
-                  backlogRowCount,
+                  unreadRanges,
                   failures);
           timeline.recordAcknowledgement(acknowledgement);
           if (trace != null && span != null) {
@@ -564,5 +601,6 @@ final class Task implements Scheduler.Job {
             services.scheduler().wakeJob(this);
           }
         });
+    checkpointCredit.finishDelta(checkpoints.countPendingBytes());
   }
 }

@@ -15,12 +15,12 @@ import io.termflow.protocol.model.EpochStep;
 import io.termflow.protocol.model.Freshness;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.timing.WorkerTiming;
-import io.termflow.worker.runtime.EvaluationInputMemory;
-import io.termflow.worker.runtime.EvaluationInputMemory.InputSummary;
-import io.termflow.worker.runtime.ViewInputMemory;
+import io.termflow.worker.runtime.CreditPool;
+import io.termflow.worker.runtime.InputCost;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -47,8 +47,8 @@ final class ViewSourceReader {
 
   private final WorkerServices services;
   private final Deploy deployment;
-  private final ViewInputMemory.Account memory;
-  private final EvaluationInputMemory.Account evaluationMemory;
+  private final CreditPool.Account account;
+  private final PartCredit partCredit;
   private final Runnable onReady;
   private final Consumer<TermflowException> onFailure;
   private final Queue<Source> sources = new ArrayDeque<>();
@@ -66,8 +66,8 @@ final class ViewSourceReader {
   private long epoch;
   private Freshness freshness = Freshness.DEFAULT;
 
-  /** Describes the current part if it was discarded for lack of memory. */
-  private @Nullable InputSummary discardedPart;
+  /** The size of the input that the program has received, and that still holds its credit. */
+  private long fedBytes;
 
   private boolean isFetching;
   private boolean isClosed;
@@ -75,15 +75,20 @@ final class ViewSourceReader {
   ViewSourceReader(
       WorkerServices services,
       Deploy deployment,
-      EvaluationInputMemory.Account evaluationMemory,
+      InputCost cost,
+      Set<Long> relationIds,
       Runnable onReady,
-      Consumer<TermflowException> onFailure,
-      Runnable onEvicted) {
-    memory = services.memory().getViewInputs().openAccount(onEvicted);
+      Consumer<TermflowException> onFailure) {
+    account =
+        services
+            .memory()
+            .getCredits()
+            .openAccount(new CreditPool.Stage(0, cost), CreditPool.EXCLUSIVE_BYTES);
+    account.setOrigin(new CreditPool.Origin(relationIds));
+    partCredit = new PartCredit(account, services.memory().getMaxPartBytes());
     netInput = new NetInput(services.memory().getBufferPool()::createSpace);
     this.services = services;
     this.deployment = deployment;
-    this.evaluationMemory = evaluationMemory;
     this.onReady = onReady;
     this.onFailure = onFailure;
   }
@@ -112,9 +117,8 @@ final class ViewSourceReader {
       netInput.addBatch(input.sourceIndex(), input.batch());
       nettedBytes += byteCount;
       isPartNetted = input.isLastOfPart();
-      releaseInput(0);
     } else {
-      releaseInput(byteCount);
+      fedBytes += byteCount;
       program.addInput(input.sourceIndex(), input.batch());
     }
     return true;
@@ -125,17 +129,20 @@ final class ViewSourceReader {
       return false;
     }
     isPartNetted = !netInput.isEmpty();
-    long byteCount = isPartNetted ? 0 : nettedBytes;
-    nettedBytes -= byteCount;
-    releaseInput(byteCount);
+    if (!isPartNetted) {
+      fedBytes += nettedBytes;
+      nettedBytes = 0;
+    }
     return true;
   }
 
-  /** Even with a {@code byteCount} of 0, this records that the task is not stalled. */
-  private void releaseInput(long byteCount) {
-    memory.releaseInput(byteCount);
-    evaluationMemory.recordFedInput(byteCount);
-    readAhead();
+  /** Returns the credit of the input that the program has received. It must have consumed that. */
+  void releaseConsumedInput() {
+    if (fedBytes > 0) {
+      account.releaseBytes(fedBytes);
+      fedBytes = 0;
+      readAhead();
+    }
   }
 
   /** Returns whether the program has received all changes of the epoch. */
@@ -158,7 +165,7 @@ final class ViewSourceReader {
     isClosed = true;
     inputs.clear();
     netInput.close();
-    memory.close();
+    account.close();
     if (pendingRead != null) {
       pendingRead.completeExceptionally(
           new TermflowException(SqlState.QUERY_CANCELED, "the task has stopped"));
@@ -191,7 +198,7 @@ final class ViewSourceReader {
     for (int index = 0; index < deployment.plan().sources().size(); index++) {
       DataflowPlan.Source source = deployment.plan().sources().get(index);
       if (source.relationId() == step.viewId()) {
-        var reader = new ChangeReader(services.views(), step, source.scan(), isOwnTask, memory);
+        var reader = new ChangeReader(services.views(), step, source.scan(), isOwnTask, partCredit);
         reader.setFreshness(freshness);
         sources.add(new Source(index, reader));
       }
@@ -211,13 +218,13 @@ final class ViewSourceReader {
     }
     sources.removeIf(source -> source.reader().isFinished());
     Source source = sources.peek();
-    if (source == null || !memory.canReadAhead()) {
+    if (source == null
+        || account.getHeldBytes()
+            >= Math.min(partCredit.getMaxPartBytes(), account.getLimitBytes() / 2)) {
       return;
     }
     isFetching = true;
-    discardedPart = null;
-    CompletableFuture<List<Batch>> part =
-        source.reader().readNextPart(batches -> tryRetainPart(source, batches));
+    CompletableFuture<List<Batch>> part = source.reader().readNextPart();
     pendingRead = part;
     services
         .loop()
@@ -225,14 +232,10 @@ final class ViewSourceReader {
             part,
             batches -> {
               addInputs(source, batches);
-              memory.finishPart(batches.stream().mapToLong(Batch::estimateBytes).sum());
+              partCredit.finishPart(batches.stream().mapToLong(Batch::estimateBytes).sum());
               // Timers and abandoned requests keep the part reachable.
               batches.clear();
-              if (discardedPart != null && !isClosed) {
-                evaluationMemory.awaitAdmission(discardedPart, this::continueReading);
-              } else {
-                continueReading();
-              }
+              continueReading();
             },
             this::handleFailure);
   }
@@ -245,22 +248,11 @@ final class ViewSourceReader {
     }
   }
 
-  private boolean tryRetainPart(Source source, List<Batch> batches) {
-    InputSummary part =
-        new InputSummary(
-            deployment.plan().sources().get(source.index()).relationId(),
-            batches.stream().mapToLong(Batch::rowCount).sum(),
-            batches.stream().mapToLong(Batch::estimateBytes).sum());
-    boolean isRetained = evaluationMemory.tryRetainInput(part);
-    discardedPart = isRetained ? null : part;
-    return isRetained;
-  }
-
   private void handleFailure(TermflowException failure) {
     if (isClosed) {
       return;
     }
-    memory.finishPart(0);
+    partCredit.finishPart(0);
     if (failure.getSqlState().isRetryable()) {
       LOGGER.warn(
           "view {} term {}: epoch {} waits for an input view: {}",

@@ -9,6 +9,7 @@ import io.termflow.protocol.message.TaskMessage.Deploy;
 import io.termflow.protocol.message.TaskMessage.WarmUpView;
 import io.termflow.protocol.model.EpochInput;
 import io.termflow.protocol.timing.WorkerTiming;
+import io.termflow.worker.runtime.InputCost;
 import io.termflow.worker.runtime.Scheduler;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -68,8 +69,7 @@ final class WarmUpRun implements Scheduler.Job, TaskProgram.ExchangeOutput {
             services,
             input,
             new RestoreMode.WarmUp(requireNonNull(input.restoredEpoch()).offsets()),
-            evaluator.openInputAccount(),
-            program.hasSuperlinearExpressions(),
+            InputCost.fromProgram(program),
             evaluator::isEvaluating,
             this::wakeJob,
             _ -> endRun());
@@ -135,10 +135,13 @@ final class WarmUpRun implements Scheduler.Job, TaskProgram.ExchangeOutput {
       if (program.runStep()) {
         return true;
       }
-      evaluator.releaseProcessedInput();
+      if (!evaluator.isEvaluating()) {
+        sources.releaseConsumedInput();
+      }
       return sources.feedProgram(program, true) || program.isEpochComplete();
     }
     isInEpoch = false;
+    sources.releaseConsumedInput();
     StateDelta delta = program.takeDelta();
     if (epoch == EPOCH_COUNT
         || busyMicros > MAX_BUSY_MICROS / 2

@@ -5,12 +5,14 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 
 import io.termflow.core.batch.Batch;
+import io.termflow.core.budget.Budget;
 import io.termflow.protocol.message.ChannelMessage.ChannelBarrier;
 import io.termflow.protocol.message.ChannelMessage.ChannelBatch;
 import io.termflow.protocol.message.ChannelMessage.ChannelCredit;
 import io.termflow.protocol.message.ChannelMessage.ChannelFeedback;
 import io.termflow.protocol.message.ChannelMessage.ChannelId;
 import io.termflow.protocol.message.ChannelMessage.ChannelRefused;
+import io.termflow.protocol.message.ChannelMessage.ExchangeCredit;
 import io.termflow.protocol.message.ChannelMessage.OpenChannel;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.ReadMessage.RefusalCount;
@@ -24,9 +26,12 @@ import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.timing.WorkerTiming;
 import io.termflow.simulation.SimulatedCluster;
+import io.termflow.worker.runtime.CreditPool;
+import io.termflow.worker.runtime.InputCost;
 import io.termflow.worker.runtime.Peers;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -57,6 +62,8 @@ class ChannelGateTest {
               return new CompletableFuture<Message>();
             }
           });
+  private final CreditPool credits =
+      new CreditPool(loop, Budget.createMemoryBudget("worker-0", 1 << 30), 1 << 20);
   private int wakeCount;
 
   private static ChannelId getChannel(long term) {
@@ -66,7 +73,7 @@ class ChannelGateTest {
   private void deployTerm(long term) {
     TaskId task = new TaskId(VIEW_ID, term, 0);
     TaskChannels channels = new TaskChannels(task, () -> wakeCount++);
-    channels.open(loop, peers, List.of(SELF), 1);
+    channels.open(loop, peers, credits, List.of(SELF), 1, _ -> true, InputCost.LINEAR, Set.of());
     gate.raiseFence(VIEW_ID, term);
     gate.admitTask(task, channels);
   }
@@ -94,7 +101,9 @@ class ChannelGateTest {
   void keepsDataAndCreditOfOlderTermsFromTheTask() {
     deployTerm(5);
     gate.handleMessage(peers.getLoopback(), new ChannelBarrier(getChannel(4), 0, 0, 1));
-    gate.handleMessage(peers.getLoopback(), new ChannelCredit(getChannel(4), 9, new long[] {9}));
+    gate.handleMessage(
+        peers.getLoopback(),
+        new ChannelCredit(getChannel(4), 9, List.of(new ExchangeCredit(9, 0, 0))));
     cluster.runFor(1);
     assertEquals(0, wakeCount);
     assertEquals(List.of(new ChannelRefused(getChannel(4), RefusalReason.STALE_TERM, 5)), replies);
@@ -120,7 +129,13 @@ class ChannelGateTest {
 
   @Test
   void sendsCreditOnTheNewConnectionAfterADelayedRequestOnTheOldOne() {
-    InboundChannel channel = new InboundChannel(getChannel(1), 1);
+    InboundChannel channel =
+        new InboundChannel(
+            getChannel(1),
+            ChannelLimits.fromTaskCount(1),
+            List.of(
+                credits.openAccount(
+                    new CreditPool.Stage(1, InputCost.LINEAR), CreditPool.EXCLUSIVE_BYTES)));
     channel.accept(peers.getLoopback());
     Connection oldConnection = loop.connect(new Address("worker-1", 1), Connection.Handler.NONE);
     channel.accept(oldConnection);
@@ -131,9 +146,8 @@ class ChannelGateTest {
             0,
             0,
             1,
-            OutboundChannel.CREDIT_WINDOW,
+            CreditPool.EXCLUSIVE_BYTES,
             Batch.fromRows(List.of(), List.of())));
-    channel.consumeData(0);
     cluster.runFor(1);
     assertEquals(1, replies.size());
     assertInstanceOf(ChannelCredit.class, replies.getFirst());

@@ -3,6 +3,7 @@ package io.termflow.worker.channel;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.termflow.core.batch.Batch;
+import io.termflow.core.budget.Budget;
 import io.termflow.dataflow.task.TaskProgram;
 import io.termflow.protocol.message.ChannelMessage.ChannelBarrier;
 import io.termflow.protocol.message.ChannelMessage.ChannelBatch;
@@ -14,10 +15,13 @@ import io.termflow.protocol.model.WorkerEndpoint;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.simulation.SimulatedCluster;
+import io.termflow.worker.runtime.CreditPool;
+import io.termflow.worker.runtime.InputCost;
 import io.termflow.worker.runtime.Peers;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class TaskChannelsTest {
@@ -41,7 +45,14 @@ class TaskChannelsTest {
         new SimulatedCluster(1, 1, 1).addMachine("worker-0", Role.WORKER, "host-0").startProcess();
     WorkerEndpoint self = new WorkerEndpoint("worker-0", 1, "host-0", new Address("worker-0", 1));
     channels.open(
-        loop, new Peers(loop, "worker-0", Connection.Handler.NONE), List.of(self, self), 1);
+        loop,
+        new Peers(loop, "worker-0", Connection.Handler.NONE),
+        new CreditPool(loop, Budget.createMemoryBudget("worker-0", 1 << 30), 1 << 20),
+        List.of(self, self),
+        1,
+        _ -> true,
+        InputCost.LINEAR,
+        Set.of());
     channels.beginEpoch(1);
   }
 

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 class SchedulerTest {
   private static final int URGENT_INDEX = 21;
   private static final int BACKGROUND_INDEX = 22;
+  private static final int OTHER_INPUT_INDEX = 23;
   private static final int FIRST_READ_INDEX = 100;
 
   private final SimulatedCluster cluster = new SimulatedCluster(1, 1, 1);
@@ -57,6 +58,15 @@ class SchedulerTest {
     scheduler.wakeJob(new TestJob(20, false));
     cluster.runFor(1);
     assertTrue(slices.subList(0, 8).contains(20), slices::toString);
+  }
+
+  @Test
+  void jobOnAnotherInputGetsAQuarter() {
+    scheduler.wakeJob(new TestJob(OTHER_INPUT_INDEX, true));
+    cluster.runFor(1000);
+    // It also takes part in the other slices while its usage is low.
+    assertEquals(
+        0.26, Collections.frequency(slices, OTHER_INPUT_INDEX) / (double) slices.size(), 0.01);
   }
 
   @Test
@@ -108,6 +118,13 @@ class SchedulerTest {
     @Override
     public boolean runStep() {
       return hasWork;
+    }
+
+    @Override
+    public Scheduler.Usage getUsage() {
+      Scheduler.Usage usage = new Scheduler.Usage();
+      usage.setInputKey(index == OTHER_INPUT_INDEX ? 1 : 0);
+      return usage;
     }
 
     @Override

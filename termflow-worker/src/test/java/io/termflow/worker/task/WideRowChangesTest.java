@@ -1,5 +1,6 @@
 package io.termflow.worker.task;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -10,6 +11,7 @@ import io.termflow.client.read.ViewReader;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.LongVector;
 import io.termflow.core.batch.Value;
+import io.termflow.core.budget.Budget;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.protocol.message.Message;
@@ -21,6 +23,8 @@ import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.EpochStep;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.worker.runtime.CreditPool;
+import io.termflow.worker.runtime.InputCost;
 import io.termflow.worker.runtime.Peers;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -40,6 +44,8 @@ class WideRowChangesTest {
   private final WorkerFixture worker = new WorkerFixture();
   private final List<Long> admissionByteCounts = new ArrayList<>();
 
+  private int refusedPageCount;
+
   private final PartMemory memory =
       new PartMemory() {
         @Override
@@ -54,12 +60,14 @@ class WideRowChangesTest {
         }
 
         @Override
-        public void reserveBytes(long byteCount) {}
+        public boolean tryReserveBytes(long byteCount) {
+          return true;
+        }
       };
 
   @Test
   void dividesAdjacentRowsAndReadsEachOnce() {
-    ChangeReader reader = createReader();
+    ChangeReader reader = createReader(memory);
     List<Long> retractedKeys = new ArrayList<>();
     List<Long> insertedKeys = new ArrayList<>();
     while (!reader.isFinished()) {
@@ -77,14 +85,39 @@ class WideRowChangesTest {
     assertEquals(expectedKeys, insertedKeys.stream().sorted().toList());
   }
 
-  private ChangeReader createReader() {
+  @Test
+  void readsRefusedPagesAgainWithLargerCredit() {
+    Budget budget = Budget.createMemoryBudget("worker-0", 1 << 30);
+    // The pool lends nothing, so a part has only the credit for which it has waited.
+    CreditPool.Account account =
+        new CreditPool(worker.services.loop(), budget, 0)
+            .openAccount(new CreditPool.Stage(0, InputCost.LINEAR), 0);
+    PartCredit credit = new PartCredit(account, 1 << 20);
+    ChangeReader reader = createReader(credit, /* stateBytes= */ 1000);
+    long[] rowCountsBySign = new long[2];
+    while (!reader.isFinished()) {
+      for (Batch batch : worker.cluster.await(reader.readNextPart(), 1000)) {
+        rowCountsBySign[batch.getWeight(0) < 0 ? 0 : 1] += batch.rowCount();
+      }
+      credit.finishPart(0);
+    }
+    assertTrue(refusedPageCount > 0);
+    assertArrayEquals(new long[] {ROW_COUNT, ROW_COUNT}, rowCountsBySign);
+    assertEquals(0, budget.getUsedBytes());
+  }
+
+  private ChangeReader createReader(PartMemory partMemory) {
+    return createReader(partMemory, (long) ROW_COUNT * ROW_BYTES);
+  }
+
+  private ChangeReader createReader(PartMemory partMemory, long stateBytes) {
     EventLoop loop = worker.services.loop();
     Connection.Handler handler =
         new Connection.Handler() {
           @Override
           public CompletableFuture<? extends Message> handleRequest(
               Connection connection, Request<?> request) {
-            return CompletableFuture.completedFuture(readSlice((ReadResult) request));
+            return CompletableFuture.completedFuture(readWithinCredit((ReadResult) request));
           }
         };
     ViewReader views =
@@ -95,18 +128,19 @@ class WideRowChangesTest {
     views.addWorkers(worker.createDeployment(1, null, 1).members());
     return new ChangeReader(
         views,
-        new EpochStep(WorkerFixture.VIEW_ID, "v", createEpoch(1), createEpoch(2)),
+        new EpochStep(
+            WorkerFixture.VIEW_ID, "v", createEpoch(1, stateBytes), createEpoch(2, stateBytes)),
         new ScanSpec(List.of(0, 1), null, List.of(), -1, "UTC"),
         _ -> true,
-        memory);
+        partMemory);
   }
 
   /** The term, the epoch and the task count are equal. */
-  private static CommittedEpoch createEpoch(int taskCount) {
+  private static CommittedEpoch createEpoch(int taskCount, long stateBytes) {
     Checkpoint checkpoint =
         new Checkpoint(
             List.of(new Checkpoint.ChunkRange(taskCount, 0, 1, List.of("worker-0"))),
-            (long) ROW_COUNT * ROW_BYTES / taskCount);
+            stateBytes / taskCount);
     return new CommittedEpoch(
         taskCount,
         taskCount,
@@ -114,6 +148,16 @@ class WideRowChangesTest {
         List.of(),
         Collections.nCopies(taskCount, checkpoint),
         Collections.nCopies(taskCount, "worker-0"));
+  }
+
+  private ResultPage readWithinCredit(ReadResult read) {
+    ResultPage page = readSlice(read);
+    long byteCount = page.batches().stream().mapToLong(Batch::estimateBytes).sum();
+    if (byteCount <= read.creditBytes()) {
+      return page;
+    }
+    refusedPageCount++;
+    return new ResultPage(List.of(), 0, false, byteCount);
   }
 
   private static ResultPage readSlice(ReadResult read) {

@@ -184,7 +184,14 @@ final class WorkerFixture {
     ResultStore result =
         state.findResult(
             new ReadResult(
-                VIEW_ID, term, epoch, 0, new Checkpoint(List.of(), 0), SCAN, RowSlice.ALL));
+                VIEW_ID,
+                term,
+                epoch,
+                0,
+                new Checkpoint(List.of(), 0),
+                SCAN,
+                RowSlice.ALL,
+                Long.MAX_VALUE));
     if (result == null) {
       return -1;
     }

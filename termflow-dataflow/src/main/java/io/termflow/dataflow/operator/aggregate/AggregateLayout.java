@@ -104,6 +104,14 @@ final class AggregateLayout implements RowReader {
     }
   }
 
+  @Override
+  public boolean hasSameValue(
+      int column, RowStore store, int row, RowStore otherStore, int otherRow) {
+    return column < keyCount
+        ? store.hasSameValue(row, column, otherStore, otherRow)
+        : outputs.get(column - keyCount).hasSameOutput(store, row, otherStore, otherRow);
+  }
+
   /** Raises the errors that {@link #readColumn} would raise for any column. */
   void checkOutputs(RowStore store, int[] rows, int count) {
     for (int call = 0; call < outputs.size(); call++) {

@@ -46,6 +46,7 @@ final class ExtremeCandidates extends DerivedIndex {
   private final RowSchedule unlinkedRows;
 
   private final int[] rows = new int[Batch.TARGET_ROW_COUNT];
+  private final int[] prefetchedRows = new int[Batch.TARGET_ROW_COUNT];
 
   private ExtremeCandidates(StateTable table, StateTable groups, PaneExtreme call, int endsWord) {
     this.table = table;
@@ -106,7 +107,7 @@ final class ExtremeCandidates extends DerivedIndex {
     for (int index = 0; index < count; index++) {
       rows[index] = getFirst(rows[index]);
     }
-    table.prefetchRows(rows, count);
+    prefetchNeighbors(rows, count);
     for (int index = 0; index < count; index++) {
       int first = rows[index];
       int group = getGroup(first);
@@ -123,8 +124,12 @@ final class ExtremeCandidates extends DerivedIndex {
 
   @Override
   public void handleUpdate(int row) {
-    unlinkRow(row);
-    markPending(row);
+    if (!isLinkedInOrder(row)) {
+      unlinkRow(row);
+      markPending(row);
+    } else if (getPrevious(row) == NONE) {
+      deriveResult(getGroup(row));
+    }
   }
 
   @Override
@@ -138,6 +143,11 @@ final class ExtremeCandidates extends DerivedIndex {
   protected boolean finishLinks() {
     int count = unlinkedRows.pollRows(StateTable.NEVER, rows);
     table.prefetchRows(rows, count);
+    int groupCount = prefetchGroups(rows, count);
+    for (int index = 0; index < groupCount; index++) {
+      prefetchedRows[index] = getLast(prefetchedRows[index]);
+    }
+    table.prefetchRows(prefetchedRows, groupCount);
     for (int index = 0; index < count; index++) {
       int row = rows[index];
       if (table.isLive(row) && table.getWord(row, LINKS_WORD) == 0) {
@@ -155,7 +165,8 @@ final class ExtremeCandidates extends DerivedIndex {
 
   @Override
   protected void unlinkRows(int[] deletedRows, int count) {
-    table.prefetchRows(deletedRows, count);
+    prefetchNeighbors(deletedRows, count);
+    prefetchGroups(deletedRows, count);
     for (int index = 0; index < count; index++) {
       unlinkRow(deletedRows[index]);
     }
@@ -164,6 +175,10 @@ final class ExtremeCandidates extends DerivedIndex {
   @Override
   protected boolean discardStaleEntries(long second) {
     int count = pollChecks(second);
+    for (int index = 0; index < count; index++) {
+      prefetchedRows[index] = getFirst(rows[index]);
+    }
+    table.prefetchRows(prefetchedRows, count);
     boolean hasExpiredRow = false;
     for (int index = 0; index < count; index++) {
       hasExpiredRow |= getSecond(getFirst(rows[index])) <= second;
@@ -208,6 +223,39 @@ final class ExtremeCandidates extends DerivedIndex {
       }
     }
     table.prefetchRows(rows, previousCount);
+  }
+
+  /** Loads {@code loadedRows[0..count)} and the next row of each. */
+  private void prefetchNeighbors(int[] loadedRows, int count) {
+    table.prefetchRows(loadedRows, count);
+    for (int index = 0; index < count; index++) {
+      prefetchedRows[index] = getNext(loadedRows[index]);
+    }
+    table.prefetchRows(prefetchedRows, count);
+  }
+
+  /**
+   * Loads the live groups of the live {@code loadedRows[0..count)}, stores their ids in {@link
+   * #prefetchedRows}, and returns their number.
+   */
+  private int prefetchGroups(int[] loadedRows, int count) {
+    int groupCount = 0;
+    for (int index = 0; index < count; index++) {
+      if (table.isLive(loadedRows[index]) && groups.isLive(getGroup(loadedRows[index]))) {
+        prefetchedRows[groupCount++] = getGroup(loadedRows[index]);
+      }
+    }
+    groups.prefetchRows(prefetchedRows, groupCount);
+    return groupCount;
+  }
+
+  /** Returns whether {@code row} is in a list, between an earlier and a later second. */
+  private boolean isLinkedInOrder(int row) {
+    int previous = getPrevious(row);
+    int next = getNext(row);
+    return table.getWord(row, LINKS_WORD) != 0
+        && (previous == NONE || getSecond(previous) < getSecond(row))
+        && (next == NONE || getSecond(row) < getSecond(next));
   }
 
   private void addValue(int group, long second, long value) {

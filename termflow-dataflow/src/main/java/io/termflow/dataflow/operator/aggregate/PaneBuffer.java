@@ -1,6 +1,7 @@
 package io.termflow.dataflow.operator.aggregate;
 
 import io.termflow.core.batch.Batch;
+import io.termflow.dataflow.paging.PageSpace;
 import io.termflow.dataflow.state.Thresholds;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,7 +13,17 @@ import org.jspecify.annotations.Nullable;
  * group, those of the latest seconds go to a {@link PaneGrid}. The others are kept and then sorted.
  */
 final class PaneBuffer {
-  private static final int FULL_ROW_COUNT = Thresholds.selectValue(1 << 16, 24);
+  private static final int MIN_ROW_LIMIT = Thresholds.selectValue(1 << 16, 24);
+  private static final int MAX_ROW_LIMIT = Thresholds.selectValue(1 << 19, 64);
+
+  /**
+   * With several rows per group, many rows merge, and the panes visit the groups almost in order.
+   */
+  private static final int BUFFERED_ROWS_PER_GROUP = 8;
+
+  /** The group, the second, the sort key and the pane index of a row and its pane. */
+  private static final int FIXED_WORDS_PER_ROW = 5;
+
   private static final int FULL_BATCH_COUNT = 256;
   private static final int MIN_GRID_SECOND_COUNT = 4;
   private static final int MAX_GRID_SECOND_COUNT = 32;
@@ -22,6 +33,7 @@ final class PaneBuffer {
   private record Part(Batch batch, boolean hasStates, int[] groups, long[] seconds) {}
 
   private final List<PaneCall> calls;
+  private final PageSpace space;
   private final int fieldCount;
   private final List<Part> parts = new ArrayList<>();
   private final int[] paneIndexes = new int[Batch.TARGET_ROW_COUNT];
@@ -36,9 +48,11 @@ final class PaneBuffer {
 
   private long epochRowCount;
   private int keptRowCount;
+  private int rowLimit = MIN_ROW_LIMIT;
 
-  PaneBuffer(List<PaneCall> calls) {
+  PaneBuffer(List<PaneCall> calls, PageSpace space) {
     this.calls = calls;
+    this.space = space;
     fieldCount = calls.stream().mapToInt(PaneCall::getFieldCount).sum();
   }
 
@@ -54,6 +68,7 @@ final class PaneBuffer {
   void addBatch(Batch batch, boolean hasStates, int[] groups, long[] seconds, int groupLimit) {
     int count = batch.rowCount();
     epochRowCount += count;
+    rowLimit = computeRowLimit(batch.columns().size(), groupLimit);
     if (grid == null) {
       grid = createGrid(seconds, count, groupLimit);
     }
@@ -76,7 +91,7 @@ final class PaneBuffer {
   }
 
   boolean isFull() {
-    return keptRowCount >= FULL_ROW_COUNT || parts.size() >= FULL_BATCH_COUNT || isGridOutdated;
+    return keptRowCount >= rowLimit || parts.size() >= FULL_BATCH_COUNT || isGridOutdated;
   }
 
   /** Empties the buffer. Each element of the result is ordered by second and group. */
@@ -108,6 +123,15 @@ final class PaneBuffer {
     Arrays.sort(samples);
     long endSecond = samples[1] + 1 + secondCount / MIN_GRID_SECOND_COUNT;
     return new PaneGrid(calls, fieldCount, endSecond - secondCount, secondCount, width);
+  }
+
+  private int computeRowLimit(int columnCount, int groupLimit) {
+    long rowBytes = (long) Long.BYTES * (columnCount + fieldCount + FIXED_WORDS_PER_ROW);
+    long maxRowCount = space.getMergeBufferBytes() / rowBytes;
+    return Math.clamp(
+        Math.min((long) BUFFERED_ROWS_PER_GROUP * groupLimit, maxRowCount),
+        MIN_ROW_LIMIT,
+        MAX_ROW_LIMIT);
   }
 
   private Panes reduceParts() {

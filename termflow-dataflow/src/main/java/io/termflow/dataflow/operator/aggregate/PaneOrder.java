@@ -10,7 +10,7 @@ import java.util.Arrays;
  * @param paneIndexes the pane of each item
  */
 record PaneOrder(int paneCount, int[] paneIndexes) {
-  private static final int POSITION_BITS = 18;
+  private static final int POSITION_BITS = 20;
   static final int MAX_ITEM_COUNT = 1 << POSITION_BITS;
 
   /**

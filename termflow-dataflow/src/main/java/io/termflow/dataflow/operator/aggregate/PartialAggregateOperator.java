@@ -19,6 +19,18 @@ import java.util.List;
 /** Executes {@link PlanNode.PartialAggregate}. Each weighted row is a group of its own. */
 public final class PartialAggregateOperator extends PreReduction {
   private static final double MIN_REDUCTION_FACTOR = 1.3;
+
+  /** Beyond {@link #MAX_ROW_COUNT} rows, the table grows only while it reduces by this factor. */
+  private static final double MIN_GROWING_REDUCTION_FACTOR = 1.1;
+
+  private static final int MAX_GROWN_ROW_COUNT = Thresholds.selectValue(1 << 19, 32);
+
+  /** A grown table frees its memory when it has used less than one in this many of its rows. */
+  private static final int MAX_ALLOCATED_ROWS_PER_ROW = 8;
+
+  /** The hash index has up to this many slots per row. */
+  private static final int INDEX_WORDS_PER_ROW = 4;
+
   private static final long SPARSE_ROWS_PER_SAMPLE = Thresholds.selectValue(128, 4);
 
   private final OperatorContext context;
@@ -30,6 +42,7 @@ public final class PartialAggregateOperator extends PreReduction {
   private final boolean[][] hasResults;
   private final long[] recentHashes = new long[256];
   private int reducedRowCount;
+  private int allocatedRowCount;
 
   /** After a table that hardly reduced its input, only the hot keys of so many rows reach it. */
   private long sparseRowCount;
@@ -145,6 +158,27 @@ public final class PartialAggregateOperator extends PreReduction {
     hasSparseInput = false;
     reducedRowCount = 0;
     table.clear();
+    allocatedRowCount = Math.max(allocatedRowCount, (int) rowCount);
+    if (allocatedRowCount > Math.max(2L * MAX_ROW_COUNT, MAX_ALLOCATED_ROWS_PER_ROW * rowCount)) {
+      table.freeUnusedPages();
+      Arrays.fill(results, new long[0]);
+      Arrays.fill(hasResults, new boolean[0]);
+      allocatedRowCount = 0;
+    }
+  }
+
+  /**
+   * A row that merges saves its storage and two lookups in the join, which outweigh a cache miss.
+   */
+  @Override
+  protected int getRowLimit() {
+    if (reducedRowCount < MIN_GROWING_REDUCTION_FACTOR * table.getRowCount()) {
+      return MAX_ROW_COUNT;
+    }
+    long rowBytes =
+        Long.BYTES * (node.groupKeys().size() + INDEX_WORDS_PER_ROW + 2L * results.length);
+    return Math.clamp(
+        table.getSpace().getMergeBufferBytes() / rowBytes, MAX_ROW_COUNT, MAX_GROWN_ROW_COUNT);
   }
 
   /** A change of a hot key's joined row would otherwise revisit each of its events. */

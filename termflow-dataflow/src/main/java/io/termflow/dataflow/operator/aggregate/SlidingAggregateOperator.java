@@ -14,9 +14,11 @@ import io.termflow.dataflow.state.IntList;
 import io.termflow.dataflow.state.RowStore;
 import io.termflow.dataflow.state.StateTable;
 import io.termflow.dataflow.state.Thresholds;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +44,11 @@ public final class SlidingAggregateOperator extends TableOperator {
   private final List<ExtremeCandidates> extremes = new ArrayList<>();
   private final PaneConverter converter;
 
+  /** The panes that left {@link #buffer}, and that later steps add to their groups. */
+  private final Queue<Panes> pendingPanes = new ArrayDeque<>();
+
+  private int nextPendingPane;
+
   /**
    * Creates the operator. With {@code isInputReduced}, its input is the output of the pre-reduction
    * of {@link PlanNode.SlidingAggregate#getPanes}.
@@ -64,7 +71,7 @@ public final class SlidingAggregateOperator extends TableOperator {
     expiry =
         new ExpiryFilter(
             node.input(), new Expression.Column(layout.keyCount, DataType.TIMESTAMPTZ), context);
-    buffer = new PaneBuffer(calls.paneCalls);
+    buffer = new PaneBuffer(calls.paneCalls, table.getSpace());
     log = calls.sums.calls.isEmpty() ? null : PaneLog.obtainLog(context.state(), table, calls.sums);
     for (PaneExtreme call : calls.extremes) {
       int firstWord =
@@ -118,6 +125,7 @@ public final class SlidingAggregateOperator extends TableOperator {
   @Override
   public boolean hasPendingWork() {
     return super.hasPendingWork()
+        || !pendingPanes.isEmpty()
         || findDueCandidates() != null
         || (log != null && (log.hasExpiredPanes(getEpochSecond()) || log.hasSecondsToMerge()));
   }
@@ -126,7 +134,9 @@ public final class SlidingAggregateOperator extends TableOperator {
   @Override
   public void runStep() {
     ExtremeCandidates candidates = findDueCandidates();
-    if (candidates != null) {
+    if (!pendingPanes.isEmpty()) {
+      addNextPanes();
+    } else if (candidates != null) {
       candidates.expireValues(getEpochSecond());
     } else if (log != null && log.hasExpiredPanes(getEpochSecond())) {
       log.expirePanes(getEpochSecond());
@@ -138,8 +148,9 @@ public final class SlidingAggregateOperator extends TableOperator {
   }
 
   @Override
-  protected void flushInput() {
-    buffer.takePanes().forEach(this::addPanes);
+  protected boolean flushInput() {
+    pendingPanes.addAll(buffer.takePanes());
+    return pendingPanes.isEmpty();
   }
 
   /** Gives the expired rows the epoch's second, and returns their number. */
@@ -184,22 +195,31 @@ public final class SlidingAggregateOperator extends TableOperator {
     table.deleteRows(deletedGroups, deletedGroups.length);
   }
 
-  /** Each call makes a pass over the groups, which stay in the processor's cache for a part. */
-  private void addPanes(Panes panes) {
+  /**
+   * Adds the next part of the first {@link #pendingPanes}. Each call makes a pass over the part's
+   * groups, which stay in the processor's cache.
+   */
+  private void addNextPanes() {
+    Panes panes = pendingPanes.element();
     long[] seconds = panes.seconds();
-    int start = 0;
+    int start = nextPendingPane;
     while (start < seconds.length && seconds[start] <= getEpochSecond()) {
       start++;
     }
-    for (int end; start < seconds.length; start = end) {
-      end = Math.min(seconds.length, start + PART_PANE_COUNT);
-      // Dividing a short second would give it a further segment.
-      while (end < seconds.length
-          && seconds[start] != seconds[end]
-          && seconds[end - 1] == seconds[end]) {
-        end--;
-      }
+    int end = Math.min(seconds.length, start + PART_PANE_COUNT);
+    // Dividing a short second would give it a further segment.
+    while (end < seconds.length
+        && seconds[start] != seconds[end]
+        && seconds[end - 1] == seconds[end]) {
+      end--;
+    }
+    if (start < end) {
       addLivePanes(panes.copyRange(start, end, panes.fields().length));
+    }
+    nextPendingPane = end;
+    if (end == seconds.length) {
+      pendingPanes.remove();
+      nextPendingPane = 0;
     }
   }
 

@@ -2,6 +2,7 @@ package io.termflow.dataflow.operator.topn;
 
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.LongVector;
+import io.termflow.core.batch.Vector;
 import io.termflow.dataflow.batch.Batches;
 import io.termflow.dataflow.operator.ExpiryFilter;
 import io.termflow.dataflow.operator.Operator;
@@ -10,8 +11,10 @@ import io.termflow.dataflow.operator.PreReduction;
 import io.termflow.dataflow.operator.TableOperator;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.state.RowReader;
+import io.termflow.dataflow.state.RowStore;
 import io.termflow.dataflow.state.TableSpec;
 import java.util.Arrays;
+import java.util.List;
 
 /** Executes a top-N with limit 1 over an append-only input, with one table row per group. */
 public final class FirstRowOperator extends TableOperator {
@@ -25,7 +28,7 @@ public final class FirstRowOperator extends TableOperator {
         context,
         node,
         layout.createSpec(0).setKeyCount(layout.groupKeyCount),
-        createReader(layout),
+        new FirstRowReader(layout.tableColumns),
         node.groupKeys());
     this.layout = layout;
     writer = new FirstRowWriter(layout, table);
@@ -70,14 +73,23 @@ public final class FirstRowOperator extends TableOperator {
     return true;
   }
 
-  private static RowReader createReader(TopNLayout layout) {
-    return (column, store, rows, count) -> {
-      if (column < layout.tableColumns.size()) {
-        return store.gatherColumn(layout.tableColumns.get(column), rows, count);
+  /** Reads the stored columns, and after them the row number. */
+  private record FirstRowReader(List<Integer> tableColumns) implements RowReader {
+    @Override
+    public Vector readColumn(int column, RowStore store, int[] rows, int count) {
+      if (column < tableColumns.size()) {
+        return store.gatherColumn(tableColumns.get(column), rows, count);
       }
       long[] rowNumbers = new long[count];
       Arrays.fill(rowNumbers, 1);
       return new LongVector(rowNumbers, null);
-    };
+    }
+
+    @Override
+    public boolean hasSameValue(
+        int column, RowStore store, int row, RowStore otherStore, int otherRow) {
+      return column >= tableColumns.size()
+          || store.hasSameValue(row, tableColumns.get(column), otherStore, otherRow);
+    }
   }
 }

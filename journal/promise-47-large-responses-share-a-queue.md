@@ -1,12 +1,0 @@
-# PROMISE-47: a large write waits behind the slow views of another table (open)
-
-Found by an independent tester of the fix of CRASH-19, whose cost it is.
-
-**Symptom.** After one `INSERT` of 4 MB under 60 slow joins, on a worker of 256 MB, a write of 0.5 MB to another table reached its view after 4 to 5 s instead of 0.2 s.
-Before that fix the worker ran out of memory instead, so the fix stays.
-
-**Cause.** By the code, `ResponseAdmission` has one queue for all tables.
-
-No fix has been tried. A reserve for each table could help.
-
-**Test.** `reproductions/guards/large_responses_delay_other_table.py` is an intermittent expected failure.
