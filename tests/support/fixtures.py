@@ -195,3 +195,8 @@ def second_release() -> Path:
 @pytest.fixture(scope="session")
 def third_release() -> Path:
     return get_release("TERMFLOW_THIRD_RELEASE")
+
+
+@pytest.fixture(scope="session")
+def fourth_release() -> Path:
+    return get_release("TERMFLOW_FOURTH_RELEASE")

@@ -9,7 +9,8 @@ from support.resources import Demand
 SHARED_SERVER_FIXTURES = {"shared_clusters", "kafka", "postgres_server"}
 PRIVATE_SERVER_FIXTURE = "private_ports"
 # These fixtures outlive a test, but are cheap to create again.
-STATELESS_FIXTURES = {"first_release", "second_release", "third_release", "tmp_path_factory", "pytestconfig"}
+RELEASE_FIXTURES = {"first_release", "second_release", "third_release", "fourth_release"}
+STATELESS_FIXTURES = {*RELEASE_FIXTURES, "tmp_path_factory", "pytestconfig"}
 
 DEFAULT_SECONDS = 30
 DEFAULT_SHARED_SECONDS = 2

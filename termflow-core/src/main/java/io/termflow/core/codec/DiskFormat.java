@@ -22,9 +22,9 @@ public enum DiskFormat {
   RAFT_REPLICATION(1, 1),
   RAFT_SNAPSHOT(1, 1),
   /** The coordinator's entries and snapshots, which include the plans of the views. */
-  COORDINATOR_STATE(3, 6),
+  COORDINATOR_STATE(3, 7, Map.of(7, 2)),
   /** The log server's frames, entries and snapshots. */
-  LOG(1, 4),
+  LOG(1, 5, Map.of(5, 2)),
   /** From version 2, a chunk can be compressed. */
   CHECKPOINT_SEGMENT(1, 2),
   /** The header of a chunk, and the state tables of every operator. */

@@ -11,7 +11,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 public final class FeatureVersion {
   private static final int OLDEST = 1;
-  private static final int LATEST = 1;
+  private static final int LATEST = 2;
 
   /** A node resets it at its start. Tools and tests keep {@link #LATEST}. */
   private static final AtomicInteger ACTIVE = new AtomicInteger(LATEST);
