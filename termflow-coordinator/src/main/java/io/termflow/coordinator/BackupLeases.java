@@ -30,13 +30,13 @@ final class BackupLeases {
 
   BackupMessage.ViewSnapshots beginBackup(long backupId) {
     List<ViewSnapshot> views = state.getViews().stream().map(state::createViewSnapshot).toList();
-    List<ViewSnapshot.EpochOfView> epochs =
-        views.stream().flatMap(view -> view.listEpochs().stream()).toList();
     renewLease(
-        new BackupMessage.BackupLease(
+        BackupMessage.BackupLease.fromViews(
             backupId,
-            epochs,
-            epochs.stream().flatMap(epoch -> epoch.epoch().offsets().stream()).toList()));
+            views,
+            view ->
+                PartitionRange.listReaderOffsets(
+                    state.getCatalog().listInputTables(view.viewId()), view.committed())));
     return new BackupMessage.ViewSnapshots(state.getCatalog().getVersion(), views);
   }
 

@@ -18,7 +18,6 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.Stream;
 
 /** Determines which rows of each table the views still need. */
@@ -103,14 +102,8 @@ final class RetentionOffsets {
   }
 
   private List<PartitionRange> listCommittedOffsets(ViewRecord view) {
-    List<PartitionRange> committed =
-        view.committed() == null ? List.of() : view.committed().offsets();
-    return state.getCatalog().listZeroOffsets(view.viewId()).stream()
-        .map(
-            zero ->
-                Objects.requireNonNullElse(
-                    PartitionRange.findRange(committed, zero.relationId(), zero.partition()), zero))
-        .toList();
+    return PartitionRange.listReaderOffsets(
+        state.getCatalog().listInputTables(view.viewId()), view.committed());
   }
 
   /**

@@ -40,6 +40,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Streams as COPY data the catalog, the rows of all tables at one instant, and the checkpoint of an
@@ -51,7 +52,7 @@ final class BackupExecutor {
 
   /**
    * {@code ranges} and {@code producers} were read at one instant, while {@code catalog} was
-   * current.
+   * current. {@code lease} has been renewed since before that instant.
    */
   private record Snapshot(
       CatalogVersion catalog,
@@ -59,7 +60,8 @@ final class BackupExecutor {
       List<ProducerPosition> producers,
       List<ViewEpoch> views,
       List<ViewSnapshot> viewSnapshots,
-      List<BackupRecord.SavedSource> sources) {}
+      List<BackupRecord.SavedSource> sources,
+      LeaseRenewer lease) {}
 
   private final Execution execution;
   private final ClusterGateway cluster;
@@ -67,10 +69,10 @@ final class BackupExecutor {
   private final boolean skipsKafkaRows;
   private final boolean omitsInvalidViews;
   private final Snapshot snapshot;
-  private final long backupId = ThreadLocalRandom.current().nextLong();
   private final boolean allowsRemovedRows;
   private final SavedOffsets offsets = new SavedOffsets();
   private final RowExport rows;
+  private final NeededOffsets neededOffsets;
 
   BackupExecutor(
       Execution execution,
@@ -85,11 +87,12 @@ final class BackupExecutor {
     snapshot = takeSnapshot();
     this.allowsRemovedRows = allowsRemovedRows;
     rows = new RowExport(execution, offsets, this::sendRecord);
+    neededOffsets = new NeededOffsets(execution, rows, snapshot.catalog(), snapshot.ranges());
   }
 
   /** Returns the number of saved rows. */
   long streamBackup() {
-    try (var lease = new LeaseRenewer(cluster, backupId, snapshot.viewSnapshots());
+    try (var lease = snapshot.lease();
         RowRetainer retainer =
             cluster.retainRows(
                 snapshot.ranges().stream()
@@ -133,6 +136,10 @@ final class BackupExecutor {
             allowsRemovedRows);
     snapshot.ranges().forEach(range -> recordStartOffset(removedRows, range, range.startOffset()));
     removedRows.checkAffectedViews();
+    viewSnapshots.stream()
+        .filter(view -> view.committed() != null || !readsSkippedTable(view))
+        .forEach(neededOffsets::addView);
+    warnings.addAll(neededOffsets.getWarnings());
 
     client.beginCopyOut(true, 0);
     snapshot.sources().forEach(this::sendRecord);
@@ -146,7 +153,7 @@ final class BackupExecutor {
         .forEach(entry -> sendRecord(new BackupRecord.SavedAccessEntry(entry)));
     views.forEach(this::sendView);
     for (ViewSnapshot view : viewSnapshots) {
-      offsets.addSnapshot((Relation.View) snapshot.catalog().getRelation(view.viewId()), view);
+      offsets.addSnapshot(view);
       sendRecord(new BackupRecord.SavedViewSnapshot(view));
     }
 
@@ -269,6 +276,11 @@ final class BackupExecutor {
     return selected;
   }
 
+  private boolean readsSkippedTable(ViewSnapshot view) {
+    return snapshot.catalog().listUpstream(snapshot.catalog().getRelation(view.viewId())).stream()
+        .anyMatch(input -> input instanceof Relation.Table table && isSkipped(table));
+  }
+
   /** Returns the size of the chunks. */
   private long sendCheckpoints(List<ViewSnapshot> views) {
     Map<Long, List<CommittedEpoch>> epochsByViewId = new TreeMap<>();
@@ -319,46 +331,28 @@ final class BackupExecutor {
     for (int attempt = 0; attempt < MAX_SNAPSHOT_ATTEMPTS; attempt++) {
       CatalogVersion catalog =
           execution.session.services.catalogCache().getCurrent(execution.cancellation);
+      long backupId = ThreadLocalRandom.current().nextLong();
       // The log's snapshot is the later one, so it contains the input of each of these epochs.
       BackupMessage.ViewSnapshots views =
           cluster.callCoordinator(new BackupMessage.BeginBackup(backupId), execution.cancellation);
-      LogPositions positions =
-          cluster.takeSnapshot(
-              listTables(catalog).stream()
-                  .map(
-                      table ->
-                          table.kafka() == null
-                              ? table
-                              : KafkaError.createLogTable(table, cluster.getLogGroupCount(table)))
-                  .toList(),
-              execution.cancellation);
-      SourceMessage.SourceStatuses sources = cluster.getSources(execution.cancellation);
-      Epochs epochs =
-          cluster.getEpochs(
-              listRelations(catalog, Relation.View.class).stream().map(Relation.View::id).toList(),
-              execution.cancellation);
-      if (epochs.catalogVersion() == catalog.getVersion()) {
-
-        return new Snapshot(
-            catalog,
-            // The log can have a part of a source's next transaction.
-            Stream.concat(
-                    positions.ranges().stream()
-                        .filter(
-                            range ->
-                                ((Relation.Table) catalog.getRelation(range.relationId())).source()
-                                    == null),
-                    sources.listRanges(listTables(catalog)).stream())
-                .toList(),
-            positions.producers(),
-            listRelations(catalog, Relation.View.class).stream()
-                .map(view -> requireNonNull(EpochClient.findView(epochs, view.id())))
-                .toList(),
-            views.views(),
-            sources.sources().stream()
-                .filter(status -> !status.task().isDropped())
-                .map(BackupRecord.SavedSource::fromStatus)
-                .toList());
+      if (views.catalogVersion() != catalog.getVersion()) {
+        continue;
+      }
+      var lease =
+          new LeaseRenewer(
+              cluster,
+              BackupMessage.BackupLease.fromViews(
+                  backupId, views.views(), view -> NeededOffsets.listReaderOffsets(catalog, view)));
+      Snapshot taken = null;
+      try {
+        taken = tryTakeLogSnapshot(catalog, views, lease);
+      } finally {
+        if (taken == null) {
+          lease.close();
+        }
+      }
+      if (taken != null) {
+        return taken;
       }
     }
     throw new TermflowException(
@@ -366,6 +360,50 @@ final class BackupExecutor {
         "the catalog changed during each of "
             + MAX_SNAPSHOT_ATTEMPTS
             + " attempts to start the backup; repeat it");
+  }
+
+  /** Returns null if the catalog has changed meanwhile. */
+  private @Nullable Snapshot tryTakeLogSnapshot(
+      CatalogVersion catalog, BackupMessage.ViewSnapshots views, LeaseRenewer lease) {
+    LogPositions positions =
+        cluster.takeSnapshot(
+            listTables(catalog).stream()
+                .map(
+                    table ->
+                        table.kafka() == null
+                            ? table
+                            : KafkaError.createLogTable(table, cluster.getLogGroupCount(table)))
+                .toList(),
+            execution.cancellation);
+    SourceMessage.SourceStatuses sources = cluster.getSources(execution.cancellation);
+    Epochs epochs =
+        cluster.getEpochs(
+            listRelations(catalog, Relation.View.class).stream().map(Relation.View::id).toList(),
+            execution.cancellation);
+    if (epochs.catalogVersion() != catalog.getVersion()) {
+      return null;
+    }
+    return new Snapshot(
+        catalog,
+        // The log can have a part of a source's next transaction.
+        Stream.concat(
+                positions.ranges().stream()
+                    .filter(
+                        range ->
+                            ((Relation.Table) catalog.getRelation(range.relationId())).source()
+                                == null),
+                sources.listRanges(listTables(catalog)).stream())
+            .toList(),
+        positions.producers(),
+        listRelations(catalog, Relation.View.class).stream()
+            .map(view -> requireNonNull(EpochClient.findView(epochs, view.id())))
+            .toList(),
+        views.views(),
+        sources.sources().stream()
+            .filter(status -> !status.task().isDropped())
+            .map(BackupRecord.SavedSource::fromStatus)
+            .toList(),
+        lease);
   }
 
   /** Omits the tables that a transaction block fills before its commit. */
@@ -416,7 +454,7 @@ final class BackupExecutor {
         rowCount +=
             table.primaryKey().isEmpty()
                 ? sendPartition(table, range, removedRows)
-                : rows.sendChanges(table, range);
+                : rows.sendChanges(table, range, neededOffsets.getOffset(range));
       }
       lease.releaseRows(table.id(), range.partition());
     }
@@ -429,7 +467,7 @@ final class BackupExecutor {
    */
   private long sendPartition(
       Relation.Table table, PartitionRange range, RemovedRowsCheck removedRows) {
-    long neededOffset = rows.findFirstNeededOffset(table, range);
+    long neededOffset = neededOffsets.getOffset(range);
     long startOffset = Math.min(range.startOffset(), neededOffset);
     while (true) {
       try {
@@ -452,12 +490,7 @@ final class BackupExecutor {
         }
         startOffset = Math.min(retainedOffset, range.endOffset());
         if (startOffset > neededOffset) {
-          throw new TermflowException(
-              SqlState.SERIALIZATION_FAILURE,
-              "retention has removed rows of table \""
-                  + table.name()
-                  + "\" that the saved views need, as it does when a log disk is short; repeat the backup",
-              failure);
+          throw NeededOffsets.createRemovedError(table, failure);
         }
         recordStartOffset(removedRows, range, startOffset);
         removedRows.checkAffectedViews();

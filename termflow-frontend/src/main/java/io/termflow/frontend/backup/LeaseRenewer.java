@@ -16,12 +16,11 @@ final class LeaseRenewer implements AutoCloseable {
   private volatile List<PartitionRange> offsets;
   private final Thread thread;
 
-  LeaseRenewer(ClusterGateway cluster, long backupId, List<ViewSnapshot> views) {
+  LeaseRenewer(ClusterGateway cluster, BackupMessage.BackupLease lease) {
     this.cluster = cluster;
-    this.backupId = backupId;
-    epochs = views.stream().flatMap(view -> view.listEpochs().stream()).distinct().toList();
-    offsets =
-        epochs.stream().flatMap(epoch -> epoch.epoch().offsets().stream()).distinct().toList();
+    backupId = lease.backupId();
+    epochs = lease.epochs();
+    offsets = lease.offsets();
     thread = Thread.ofVirtual().name("backup-lease").start(this::renewUntilClosed);
   }
 

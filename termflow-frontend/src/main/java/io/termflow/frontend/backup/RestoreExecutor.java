@@ -184,7 +184,8 @@ final class RestoreExecutor {
         case BackupRecord.SavedView view -> createView(view);
         case BackupRecord.SavedPlannedView(Relation.View view) -> createPlannedView(view);
         case BackupRecord.SavedViewSnapshot(ViewSnapshot snapshot) -> {
-          offsets.addSnapshot(getPlannedView(snapshot.viewId()), snapshot);
+          getPlannedView(snapshot.viewId());
+          offsets.addSnapshot(snapshot);
           snapshots.add(snapshot);
         }
         case BackupRecord.SavedPartition partition ->

@@ -37,24 +37,17 @@ final class RowExport {
     cluster = execution.cluster;
   }
 
-  /**
-   * Returns the lowest offset from which a view continues. It ignores a view that a short disk has
-   * cost its input, which fails in the restored cluster as it does here.
-   */
-  long findFirstNeededOffset(Relation.Table table, PartitionRange range) {
-    for (long offset : offsets.getReaderOffsets(range.relationId(), range.partition())) {
-      try {
-        if (offset < range.startOffset()) {
-          readFirstOffset(table, range.partition(), offset, offset);
-        }
-        return offset;
-      } catch (TermflowException failure) {
-        if (failure.getSqlState() != SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE) {
-          throw failure;
-        }
+  /** Returns false if retention or a compaction has removed the rows from {@code offset} on. */
+  boolean isRetained(Relation.Table table, int partition, long offset) {
+    try {
+      readFirstOffset(table, partition, offset, offset);
+      return true;
+    } catch (TermflowException failure) {
+      if (failure.getSqlState() != SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE) {
+        throw failure;
       }
+      return false;
     }
-    return range.endOffset();
   }
 
   private long readFirstOffset(
@@ -112,13 +105,18 @@ final class RowExport {
         .toList();
   }
 
-  /** Sends the log of a table with a primary key, and returns the table's number of rows. */
-  long sendChanges(Relation.Table table, PartitionRange range) {
-    long neededOffset = findFirstNeededOffset(table, range);
+  /**
+   * Sends the log of a table with a primary key, from a base that precedes {@code neededOffset}.
+   * Returns the table's number of rows.
+   */
+  long sendChanges(Relation.Table table, PartitionRange range, long neededOffset) {
     long offset =
         neededOffset == range.endOffset()
             ? range.startOffset()
             : readFirstOffset(table, 0, -1, neededOffset);
+    if (offset > neededOffset) {
+      throw NeededOffsets.createRemovedError(table, null);
+    }
     output.accept(new BackupRecord.SavedPartition(table.id(), 0, offset, List.of()));
 
     long windowBytes = Math.min(MAX_WINDOW_BYTES, execution.memory.getLimitBytes() / 4);

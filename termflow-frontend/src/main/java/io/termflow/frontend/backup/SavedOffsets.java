@@ -1,6 +1,5 @@
 package io.termflow.frontend.backup;
 
-import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.ViewSnapshot;
 import java.util.HashMap;
 import java.util.Map;
@@ -12,9 +11,8 @@ final class SavedOffsets {
   private record Partition(long tableId, int index) {}
 
   private final Map<Partition, NavigableSet<Long>> epochOffsets = new HashMap<>();
-  private final Map<Partition, NavigableSet<Long>> readerOffsets = new HashMap<>();
 
-  void addSnapshot(Relation.View view, ViewSnapshot snapshot) {
+  void addSnapshot(ViewSnapshot snapshot) {
     for (ViewSnapshot.EpochOfView epoch : snapshot.listEpochs()) {
       epoch
           .epoch()
@@ -23,22 +21,10 @@ final class SavedOffsets {
               range ->
                   getEpochOffsets(range.relationId(), range.partition()).add(range.endOffset()));
     }
-    if (snapshot.committed() != null) {
-      snapshot.committed().offsets().stream()
-          .filter(range -> view.hasSource(range.relationId()))
-          .forEach(
-              range ->
-                  getReaderOffsets(range.relationId(), range.partition()).add(range.endOffset()));
-    }
   }
 
   /** Includes the epochs that only a dependent view or the reader of a suspended view uses. */
   NavigableSet<Long> getEpochOffsets(long tableId, int partition) {
     return epochOffsets.computeIfAbsent(new Partition(tableId, partition), _ -> new TreeSet<>());
-  }
-
-  /** Returns the offsets from which views continue to read the partition itself. */
-  NavigableSet<Long> getReaderOffsets(long tableId, int partition) {
-    return readerOffsets.computeIfAbsent(new Partition(tableId, partition), _ -> new TreeSet<>());
   }
 }

@@ -4,6 +4,8 @@ import io.termflow.protocol.message.Message.Done;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.ViewSnapshot;
 import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Requests of a backup or a restore to the coordinator leader. */
 public sealed interface BackupMessage extends Message {
@@ -21,7 +23,25 @@ public sealed interface BackupMessage extends Message {
    */
   record BackupLease(
       long backupId, List<ViewSnapshot.EpochOfView> epochs, List<PartitionRange> offsets)
-      implements BackupMessage, Request<Done> {}
+      implements BackupMessage, Request<Done> {
+    /** {@code readerOffsets} also has the partitions that were added after a view's epoch. */
+    public static BackupLease fromViews(
+        long backupId,
+        List<ViewSnapshot> views,
+        Function<ViewSnapshot, List<PartitionRange>> readerOffsets) {
+      List<ViewSnapshot.EpochOfView> epochs =
+          views.stream().flatMap(view -> view.listEpochs().stream()).distinct().toList();
+      return new BackupLease(
+          backupId,
+          epochs,
+          Stream.concat(
+                  epochs.stream().map(epoch -> epoch.epoch().offsets()),
+                  views.stream().map(readerOffsets))
+              .flatMap(List::stream)
+              .distinct()
+              .toList());
+    }
+  }
 
   /** Chooses the workers that store the restored chunks of one task. */
   record SelectHolders(long viewId, int taskIndex)

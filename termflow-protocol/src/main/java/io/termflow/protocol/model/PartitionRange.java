@@ -1,5 +1,6 @@
 package io.termflow.protocol.model;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,23 @@ public record PartitionRange(long relationId, int partition, long startOffset, l
       }
     }
     return hasRelation ? new PartitionRange(relationId, partition, 0, 0) : null;
+  }
+
+  /**
+   * Returns a range of each partition of {@code tables}, at whose end a view continues after {@code
+   * committed}, which is null before its first commit.
+   */
+  public static List<PartitionRange> listReaderOffsets(
+      List<Relation.Table> tables, @Nullable CommittedEpoch committed) {
+    List<PartitionRange> offsets = committed == null ? List.of() : committed.offsets();
+    List<PartitionRange> ranges = new ArrayList<>();
+    for (Relation.Table table : tables) {
+      for (int partition = 0; partition < table.partitionCount(); partition++) {
+        PartitionRange range = findRange(offsets, table.id(), partition);
+        ranges.add(range == null ? new PartitionRange(table.id(), partition, 0, 0) : range);
+      }
+    }
+    return ranges;
   }
 
   /** Returns false if {@code ranges} lacks the whole relation. */
