@@ -100,3 +100,14 @@ def test_views_with_swapped_columns_need_an_option(start_cluster, second_release
     assert run_command(cluster, "restore", tmp_path, "--omit-invalid-views")[0] == 0
     views = [name for (name,) in cluster.run_sql("SELECT view_name FROM termflow.views")]
     assert {view: sorted(cluster.run_sql(f"TABLE {view}")) for view in views} == expected
+
+
+@pytest.mark.parametrize("change", ["DROP SCHEMA public", "ALTER SCHEMA public RENAME TO shared"])
+def test_restore_omits_a_removed_public_schema(cluster, connection, tmp_path, change):
+    connection.execute(f"CREATE SCHEMA freight; CREATE TABLE freight.events (id int); {change}")
+    query = "SELECT nspname, nspacl::text FROM pg_namespace ORDER BY 1"
+    expected = connection.execute(query).fetchall()
+    assert run_command(cluster, "backup", tmp_path)[0] == 0
+    cluster.drop_all_objects()
+    assert run_command(cluster, "restore", tmp_path)[0] == 0
+    assert connection.execute(query).fetchall() == expected

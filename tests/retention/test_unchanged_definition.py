@@ -78,3 +78,56 @@ def test_star_gains_an_added_column(connection):
     connection.execute("ALTER TABLE t ADD b int DEFAULT 2")
     connection.execute(statement)
     assert connection.execute("TABLE copies").fetchall() == [(1, 2)]
+
+
+@pytest.mark.parametrize(
+    ("old_item", "new_item"),
+    [
+        ("kg / 2", "kg::numeric / 2"),
+        ("kg / 2", "kg / 2::numeric"),
+        ("kg / '2'", "kg / numeric '2'"),
+        ("kg::numeric / 2 - kg / 2 * 0", "kg / 2 - kg::numeric / 2 * 0"),
+    ],
+)
+def test_syntax_without_effect_survives_a_change_of_type(connection, old_item, new_item):
+    connection.execute("CREATE TABLE shipments (kg int); INSERT INTO shipments VALUES (5)")
+    connection.execute("CREATE MATERIALIZED VIEW loads AS SELECT kg::numeric FROM shipments")
+    for item in (old_item, new_item):
+        connection.execute(f"CREATE OR REPLACE MATERIALIZED VIEW halves AS SELECT {item} AS half FROM loads")
+    connection.execute("CREATE OR REPLACE MATERIALIZED VIEW loads AS SELECT kg FROM shipments")
+    assert (
+        connection.execute("TABLE halves").fetchall() == connection.execute(f"SELECT {new_item} FROM loads").fetchall()
+    )
+
+
+@pytest.mark.parametrize(
+    ("old_query", "new_query", "drop"),
+    [
+        ("TABLE old_view", "TABLE new_view", "DROP VIEW old_view"),
+        ("SELECT a FROM old_view", "SELECT a FROM (SELECT a FROM t) s", "DROP VIEW old_view"),
+        (
+            "WITH u AS (SELECT b FROM t) SELECT a FROM t",
+            "WITH u AS (SELECT c FROM t) SELECT a FROM t",
+            "ALTER TABLE t DROP b",
+        ),
+    ],
+)
+def test_replacement_releases_its_former_input(connection, old_query, new_query, drop):
+    connection.execute("CREATE TABLE t (a int, b int, c int); INSERT INTO t VALUES (1, 2, 3)")
+    connection.execute("CREATE VIEW old_view AS SELECT a FROM t; CREATE VIEW new_view AS SELECT a FROM t")
+    for query in (old_query, new_query):
+        connection.execute(f"CREATE OR REPLACE MATERIALIZED VIEW v AS {query}")
+    connection.execute(f"{drop} CASCADE")
+    assert connection.execute("TABLE v").fetchall() == [(1,)]
+
+
+def test_other_names_for_the_same_columns_keep_the_state(deployed):
+    deployed.execute("ALTER TABLE pings RENAME meters TO distance; ALTER TABLE pings RENAME TO positions")
+    deployed.execute("""CREATE OR REPLACE MATERIALIZED VIEW odometer AS
+                        SELECT positions.truck, (sum(distance)) AS meters FROM public.positions GROUP BY 1""")
+    deployed.execute("CREATE MATERIALIZED VIEW copies AS SELECT * FROM odometer")
+    notices = []
+    deployed.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+    deployed.execute("CREATE OR REPLACE MATERIALIZED VIEW copies AS SELECT truck, meters FROM odometer")
+    assert notices == ['materialized view "copies" is unchanged, and keeps its state']
+    assert deployed.execute("TABLE total").fetchall() == [(100,)]

@@ -4,7 +4,6 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.privilege.Authority;
-import io.termflow.frontend.security.Privileges;
 import io.termflow.frontend.settings.Settings;
 import io.termflow.frontend.statement.SessionCatalog;
 import io.termflow.frontend.system.SystemTables;
@@ -13,6 +12,7 @@ import io.termflow.protocol.message.CatalogMessage.RelationAccessChange;
 import io.termflow.protocol.model.AccessCatalog;
 import io.termflow.protocol.model.AccessEntry;
 import io.termflow.protocol.model.ChangeLog;
+import io.termflow.protocol.model.Privilege;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.RelationAccess;
 import io.termflow.protocol.model.SqlRole;
@@ -43,10 +43,10 @@ public final class AccessEdit {
   private AccessCatalog access;
   private boolean dropsDependents;
 
-  public AccessEdit(CatalogVersion catalog, Settings settings) {
+  public AccessEdit(CatalogVersion catalog, Settings settings, Authority authority) {
     this.catalog = catalog;
     this.settings = settings;
-    authority = Privileges.getAuthority(settings, catalog);
+    this.authority = authority;
     names = new SessionCatalog(catalog, settings);
     access = catalog.getAccess();
   }
@@ -224,9 +224,11 @@ public final class AccessEdit {
           "for \"" + name + "\"",
           "cannot change the privileges of a system table or unfinished replacement");
     }
-    if (relation == null && isIfExists) {
+    if (relation != null) {
+      authority.checkSchemaPrivilege(relation.getSchemaName(), Privilege.USAGE);
+    } else if (isIfExists) {
       addNotice(null, "relation \"" + name + "\" does not exist, skipping");
-    } else if (relation == null) {
+    } else {
       if (name.getQualifier() instanceof String schema && !names.hasSchema(schema)) {
         access.getSchema(schema);
       }

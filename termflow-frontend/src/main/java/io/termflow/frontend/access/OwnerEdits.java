@@ -74,8 +74,12 @@ final class OwnerEdits {
   }
 
   void reassignOwned(AccessStatement.ReassignOwned reassign) {
-    List<String> oldOwners = listInheritedRoles(reassign.oldOwners());
-    String owner = listInheritedRoles(List.of(reassign.newOwner())).getFirst();
+    reassignObjects(
+        listInheritedRoles(reassign.oldOwners()),
+        listInheritedRoles(List.of(reassign.newOwner())).getFirst());
+  }
+
+  void reassignObjects(List<String> oldOwners, String owner) {
     AccessCatalog access = edit.getAccess();
     Predicate<Acl> isOwned = acl -> oldOwners.contains(access.getOwner(acl));
     access.listSchemas().stream()

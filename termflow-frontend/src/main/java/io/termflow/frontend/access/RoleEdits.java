@@ -1,5 +1,7 @@
 package io.termflow.frontend.access;
 
+import static java.util.Objects.requireNonNull;
+
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.frontend.privilege.Authority;
@@ -9,6 +11,7 @@ import io.termflow.frontend.settings.Settings;
 import io.termflow.protocol.catalog.AccessRules;
 import io.termflow.protocol.model.AccessCatalog;
 import io.termflow.protocol.model.AccessLevel;
+import io.termflow.protocol.model.Acl;
 import io.termflow.protocol.model.Password;
 import io.termflow.protocol.model.SqlRole;
 import io.termflow.sql.ast.AccessStatement;
@@ -57,7 +60,22 @@ final class RoleEdits {
           "to alter " + role.getKey(),
           role.isAdministrator() || alter.options().level() == AccessLevel.ADMINISTRATOR);
     }
-    edit.putEntry(applyOptions(role, alter.options()));
+    SqlRole altered = applyOptions(role, alter.options());
+    AccessLevel level = alter.options().level();
+    if (role.isAdministrator() && (level == AccessLevel.READ_ONLY || level == AccessLevel.WRITER)) {
+      reassignObjects(altered);
+    }
+    edit.putEntry(altered);
+  }
+
+  /** As an owner, a former administrator could still write, alter and drop what it has created. */
+  private void reassignObjects(SqlRole demoted) {
+    AccessCatalog changed = edit.getAccess().replaceEntries(List.of(), List.of(demoted));
+    AccessRules.checkAdministratorRemains(edit.getAccess(), changed);
+    String owner = changed.getOwner(Acl.INITIAL);
+    new OwnerEdits(edit).reassignObjects(List.of(demoted.name()), owner);
+    edit.addNotice(
+        null, "the objects of " + demoted.getKey() + " now belong to role \"" + owner + "\"");
   }
 
   void alterSetting(AccessStatement.AlterRoleSetting alter) {
@@ -100,7 +118,9 @@ final class RoleEdits {
     for (SqlRole role : access.listRoles()) {
       SqlRole member = role;
       for (String groupName : role.memberships().keySet()) {
-        member = dropped.containsKey(groupName) ? member.withMembership(groupName, null) : member;
+        if (dropped.containsKey(groupName) && SqlRole.findPredefined(groupName) == null) {
+          member = member.withMembership(groupName, null);
+        }
       }
       if (!dropped.containsKey(role.name()) && !member.equals(role)) {
         members.add(member);
@@ -150,7 +170,7 @@ final class RoleEdits {
     List<String> memberNames =
         change.members().stream().map(name -> getStoredRole(name).name()).distinct().toList();
     for (AccessStatement.RoleName groupName : change.groups()) {
-      SqlRole group = edit.getRole(groupName);
+      SqlRole group = requireNonNull(edit.getAccess().findGroup(edit.getRole(groupName).name()));
       if (group.isAdministrator() || !authority.hasAdminOption(group.name())) {
         checkManager(
             "to grant or revoke " + group.getKey() + " without its admin option",
@@ -159,11 +179,11 @@ final class RoleEdits {
       if (change.grantor() != null && !isCurrent(edit.getRole(change.grantor()))) {
         authority.checkAdministrator("to set the grantor");
       }
-      Set<String> enclosingNames =
-          edit.getAccess().listGroupNames(group, /* isInheritedOnly= */ false);
+      List<SqlRole> enclosingRoles =
+          edit.getAccess().listGroups(group, /* isInheritedOnly= */ false);
       List<SqlRole> members = new ArrayList<>();
       for (String name : memberNames) {
-        if (change.isGrant() && enclosingNames.contains(name)) {
+        if (change.isGrant() && enclosingRoles.contains(edit.getAccess().getRole(name))) {
           throw new TermflowException(
               SqlState.INVALID_GRANT_OPERATION,
               group.getKey() + " is a member of role \"" + name + "\"");
@@ -198,7 +218,7 @@ final class RoleEdits {
   private void checkManager(String action, boolean needsAdministrator) {
     if (needsAdministrator) {
       authority.checkAdministrator(action);
-    } else if (!authority.isAdministrator() && !authority.getRole().canCreateRoles()) {
+    } else if (!authority.canCreateRoles()) {
       throw authority.createDenial(action, "lacks CREATEROLE");
     }
   }

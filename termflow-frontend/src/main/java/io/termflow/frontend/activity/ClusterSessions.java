@@ -119,7 +119,7 @@ public final class ClusterSessions {
   private static void checkPrivileges(Authority authority, @Nullable SqlRole owner, String action) {
     if (owner != null && owner.isAdministrator()) {
       authority.checkAdministrator(action);
-    } else if (!authority.hasPrivilegesOf(SqlRole.SIGNAL_BACKEND)
+    } else if (!authority.hasPredefinedRole(SqlRole.SIGNAL_BACKEND)
         && (owner == null || !authority.hasPrivilegesOf(owner.name()))) {
       throw authority.createDenial(
           action, "is a member neither of the session's role nor of " + SqlRole.SIGNAL_BACKEND);

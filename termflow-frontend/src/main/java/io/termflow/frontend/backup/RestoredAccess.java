@@ -3,6 +3,7 @@ package io.termflow.frontend.backup;
 import io.termflow.frontend.privilege.ObjectIds;
 import io.termflow.protocol.model.AccessCatalog;
 import io.termflow.protocol.model.AccessEntry;
+import io.termflow.protocol.model.DefaultPrivileges;
 import io.termflow.protocol.model.Schema;
 import io.termflow.protocol.model.SqlRole;
 import java.util.ArrayList;
@@ -43,8 +44,15 @@ final class RestoredAccess {
                 : otherEntries);
     Set<Long> usedIds =
         target.listRoles().stream().map(SqlRole::id).collect(Collectors.toCollection(HashSet::new));
-    for (SqlRole role : roles) {
-      SqlRole existing = target.findRole(role.name());
+    for (SqlRole saved : roles) {
+      SqlRole role = saved.withMembership(saved.name(), null);
+      if (!role.equals(saved)) {
+        warningSink.accept(
+            "role "
+                + role.name()
+                + " is no member of the predefined role with its name; grant it the privileges that it needs");
+      }
+      SqlRole existing = target.findStoredRole(role.name());
       if (existing == null) {
         long id = role.id();
         while (!usedIds.add(id)) {
@@ -65,6 +73,22 @@ final class RestoredAccess {
       }
       entries.add(merged);
     }
-    return target.replaceEntries(List.of(), entries);
+    return target.replaceEntries(listDroppedEntries(target), entries);
+  }
+
+  /**
+   * Returns the initial schema of {@code target} if the saved cluster has dropped or renamed it.
+   */
+  private List<AccessEntry> listDroppedEntries(AccessCatalog target) {
+    if (createSourceCatalog().findSchema(Schema.PUBLIC) != null) {
+      return List.of();
+    }
+    return target.listOtherEntries().stream()
+        .filter(
+            entry ->
+                (entry instanceof Schema schema && schema.name().equals(Schema.PUBLIC))
+                    || (entry instanceof DefaultPrivileges defaults
+                        && Schema.PUBLIC.equals(defaults.schema())))
+        .toList();
   }
 }

@@ -38,7 +38,11 @@ final class AccessExecutor {
     StagedDefinitions.Position start = transaction.getDefinitions().getPosition();
     while (true) {
       CatalogVersion catalog = session.getVisibleCatalog();
-      AccessEdit edit = new AccessEdit(catalog, session.getSettings());
+      AccessEdit edit =
+          new AccessEdit(
+              catalog,
+              session.getSettings(),
+              transaction.getCommitPrivileges().beginDefinition(session.getSettings(), catalog));
       edit.applyStatement(statement.change());
       try {
         applyEdit(edit);

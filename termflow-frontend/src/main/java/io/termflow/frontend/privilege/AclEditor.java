@@ -93,6 +93,7 @@ public final class AclEditor {
         best = new Grantor(name, options);
       }
     }
+    authority.recordRequirement(Requirement.Kind.ROLE_PRIVILEGES, best.name());
     return best;
   }
 

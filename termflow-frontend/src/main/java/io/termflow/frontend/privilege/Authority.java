@@ -11,11 +11,15 @@ import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.Schema;
 import io.termflow.protocol.model.SqlRole;
 import io.termflow.sql.ast.RelationKind;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** What one role may do under one version of the catalog. Thread-safe. */
 public final class Authority {
@@ -27,16 +31,60 @@ public final class Authority {
 
   private final Set<String> groupNames;
 
-  /** By relation id. A list can have thousands of grantees, and each read needs the result. */
-  private final Map<Long, Integer> relationPrivileges = new ConcurrentHashMap<>();
+  /** The predefined roles whose privileges it inherits. */
+  private final Set<String> predefinedNames;
 
-  private final Map<String, Boolean> schemaUsage = new ConcurrentHashMap<>();
+  /** By relation id. A list can have thousands of grantees, and each read needs the result. */
+  private final Map<Long, Integer> relationPrivileges;
+
+  private final Map<String, Boolean> schemaUsage;
+  private final @Nullable Consumer<Requirement> recorder;
 
   public Authority(AccessCatalog access, SqlRole role) {
     this.access = access;
     this.role = role;
-    inheritedNames = access.listGroupNames(role, /* isInheritedOnly= */ true);
-    groupNames = access.listGroupNames(role, /* isInheritedOnly= */ false);
+    List<SqlRole> inherited = access.listGroups(role, /* isInheritedOnly= */ true);
+    inheritedNames = listNames(inherited);
+    groupNames = listNames(access.listGroups(role, /* isInheritedOnly= */ false));
+    predefinedNames =
+        inherited.stream()
+            .filter(SqlRole.PREDEFINED::contains)
+            .map(SqlRole::name)
+            .collect(Collectors.toSet());
+    relationPrivileges = new ConcurrentHashMap<>();
+    schemaUsage = new ConcurrentHashMap<>();
+    recorder = null;
+  }
+
+  private Authority(Authority original, Consumer<Requirement> recorder) {
+    access = original.access;
+    role = original.role;
+    inheritedNames = original.inheritedNames;
+    groupNames = original.groupNames;
+    predefinedNames = original.predefinedNames;
+    relationPrivileges = original.relationPrivileges;
+    schemaUsage = original.schemaUsage;
+    this.recorder = recorder;
+  }
+
+  /** Omits a predefined role whose name means a stored role in grants, owners and SET ROLE. */
+  private Set<String> listNames(List<SqlRole> groups) {
+    return groups.stream()
+        .filter(group -> group.equals(role) || group.equals(access.findRole(group.name())))
+        .map(SqlRole::name)
+        .collect(Collectors.toCollection(LinkedHashSet::new));
+  }
+
+  /** Returns an authority that passes each property that it confirms to {@code newRecorder}. */
+  public Authority withRecorder(@Nullable Consumer<Requirement> newRecorder) {
+    return newRecorder == null ? this : new Authority(this, newRecorder);
+  }
+
+  /** The recorder ignores a requirement that the role does not meet. */
+  public void recordRequirement(Requirement.Kind kind, String objectName) {
+    if (recorder != null) {
+      recorder.accept(new Requirement(role.name(), kind, objectName));
+    }
   }
 
   public SqlRole getRole() {
@@ -51,28 +99,40 @@ public final class Authority {
     return role.isAdministrator();
   }
 
+  public boolean canCreateRoles() {
+    recordRequirement(Requirement.Kind.CREATE_ROLES, "");
+    return isAdministrator() || role.canCreateRoles();
+  }
+
+  public boolean hasPredefinedRole(String roleName) {
+    return isAdministrator() || predefinedNames.contains(roleName);
+  }
+
   public boolean hasPrivilegesOf(String roleName) {
+    recordRequirement(Requirement.Kind.ROLE_PRIVILEGES, roleName);
     return isAdministrator() || inheritedNames.contains(roleName);
   }
 
   /** Returns whether it may SET ROLE to {@code roleName}. */
   public boolean isMemberOf(String roleName) {
+    recordRequirement(Requirement.Kind.MEMBERSHIP, roleName);
     return isAdministrator() || groupNames.contains(roleName);
   }
 
   public boolean hasAdminOption(String roleName) {
+    recordRequirement(Requirement.Kind.ADMIN_OPTION, roleName);
     return isAdministrator()
         || groupNames.stream()
             .anyMatch(name -> access.getRole(name).memberships().getOrDefault(roleName, false));
   }
 
   public boolean readsAllData() {
-    return hasPrivilegesOf(SqlRole.READ_ALL_DATA);
+    return hasPredefinedRole(SqlRole.READ_ALL_DATA);
   }
 
   /** Returns whether it may see the state of all nodes and views. */
   public boolean canMonitor() {
-    return readsAllData() || hasPrivilegesOf(SqlRole.MONITOR);
+    return readsAllData() || hasPredefinedRole(SqlRole.MONITOR);
   }
 
   public boolean isOwner(Acl acl) {
@@ -86,7 +146,7 @@ public final class Authority {
     if (readsAllData()) {
       mask |= Privilege.createMask(Privilege.SELECT, Privilege.USAGE);
     }
-    if (hasPrivilegesOf(SqlRole.WRITE_ALL_DATA)) {
+    if (hasPredefinedRole(SqlRole.WRITE_ALL_DATA)) {
       mask |=
           Privilege.createMask(
               Privilege.INSERT, Privilege.UPDATE, Privilege.DELETE, Privilege.USAGE);
@@ -142,14 +202,32 @@ public final class Authority {
                 name, _ -> Privilege.USAGE.isIn(getPrivileges(schema.acl(), ObjectKind.SCHEMA))));
   }
 
+  /** Returns false if {@code name} does not exist. */
+  boolean lacksSchemaPrivilege(String name, Privilege privilege) {
+    return access.findSchema(name) instanceof Schema schema
+        && !privilege.isIn(getPrivileges(schema.acl(), ObjectKind.SCHEMA));
+  }
+
   public void checkSchemaPrivilege(String name, Privilege privilege) {
-    if (!privilege.isIn(getPrivileges(access.getSchema(name).acl(), ObjectKind.SCHEMA))) {
+    recordRequirement(
+        privilege == Privilege.CREATE
+            ? Requirement.Kind.SCHEMA_CREATE
+            : Requirement.Kind.SCHEMA_USAGE,
+        name);
+    if (lacksSchemaPrivilege(access.getSchema(name).name(), privilege)) {
       throw createDenial("for schema \"" + name + "\"", "lacks " + privilege);
     }
   }
 
+  boolean hasDatabasePrivilege(Privilege privilege) {
+    return privilege.isIn(getPrivileges(access.getDatabase().acl(), ObjectKind.DATABASE));
+  }
+
   public void checkDatabasePrivilege(Privilege privilege) {
-    if (!privilege.isIn(getPrivileges(access.getDatabase().acl(), ObjectKind.DATABASE))) {
+    if (privilege == Privilege.CREATE) {
+      recordRequirement(Requirement.Kind.DATABASE_CREATE, "");
+    }
+    if (!hasDatabasePrivilege(privilege)) {
       throw createDenial("for " + access.getDatabase().getKey(), "lacks " + privilege);
     }
   }
@@ -176,6 +254,7 @@ public final class Authority {
 
   /** {@code action} is such as "to create a sink". */
   public void checkAdministrator(String action) {
+    recordRequirement(Requirement.Kind.ADMINISTRATOR, "");
     if (!isAdministrator()) {
       throw createDenial(action, "is not an administrator");
     }

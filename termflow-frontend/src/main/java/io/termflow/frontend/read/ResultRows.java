@@ -4,6 +4,7 @@ import io.termflow.core.batch.Batch;
 import io.termflow.frontend.query.BatchSource;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of a statement. Connections share cached ones, with their encoding for the client. */
@@ -38,6 +39,10 @@ public final class ResultRows {
 
   public boolean hasRemainder() {
     return remainder != null;
+  }
+
+  public ResultRows mapRemainder(UnaryOperator<BatchSource> mapper) {
+    return remainder == null ? this : new ResultRows(batches, mapper.apply(remainder));
   }
 
   public BatchSource openSource() {

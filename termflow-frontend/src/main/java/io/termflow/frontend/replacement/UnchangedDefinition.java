@@ -39,7 +39,7 @@ public final class UnchangedDefinition {
     return !create.isRebuild()
         && view.plan().timeZone().equals(definition.plan().timeZone())
         && ViewDefinition.hasQuery(
-            view, create.query(), SessionCatalog.createForStoredViews(catalog))
+            view, definition, create.query(), SessionCatalog.createForStoredViews(catalog))
         && (ProvisionalIds.isProvisional(view)
             || !(needsRepair(services, catalog, view, cancellation)
                 || wouldSuspend(services, create, view, cancellation)));

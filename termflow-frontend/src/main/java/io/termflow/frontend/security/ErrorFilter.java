@@ -1,11 +1,18 @@
 package io.termflow.frontend.security;
 
+import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.privilege.Authority;
+import io.termflow.frontend.statement.SessionCatalog;
+import io.termflow.frontend.write.TransactionLimitException;
 import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.ViewState;
+import io.termflow.sql.binder.ViewDefinition;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +25,12 @@ public record ErrorFilter(Authority authority, CatalogVersion catalog) {
   private static final String DUPLICATE_KEY_PREFIX = "_pkey\": key ";
   private static final Pattern SUSPENSION =
       Pattern.compile("(?s)(.*? is suspended at epoch \\d+: )(.*)");
+
+  /** Apart from data errors, those with which a function can reject its argument. */
+  private static final Set<SqlState> VALUE_ERROR_STATES =
+      Set.of(
+          SqlState.FEATURE_NOT_SUPPORTED, SqlState.PROGRAM_LIMIT_EXCEEDED, SqlState.INTERNAL_ERROR);
+
   private static final String HIDDEN_ERROR =
       "the error is hidden, because it can quote rows that this role may not read";
 
@@ -82,7 +95,35 @@ public record ErrorFilter(Authority authority, CatalogVersion catalog) {
     return canReadRows(view)
         || (view.getAccess().hasBarriers()
             && authority.isOwner(view.getAccess().acl())
-            && isAuthorized(view));
+            && isAuthorized(view)
+            && !hasFallibleBarrier(view));
+  }
+
+  private boolean hasFallibleBarrier(Relation view) {
+    try {
+      return hidesRows(
+          ViewDefinition.listFallibleViews(view, SessionCatalog.createForStoredViews(catalog)));
+    } catch (TermflowException unbound) {
+      return true;
+    }
+  }
+
+  /** Returns whether one of {@code views} has an input that the role may not read. */
+  public boolean hidesRows(List<Relation.PlainView> views) {
+    return !views.stream().allMatch(view -> Privileges.canSelectInputs(authority, catalog, view));
+  }
+
+  /** Runs {@code query}, and removes the message of an error that a row's values can cause. */
+  public static <T extends @Nullable Object> T hideValues(Supplier<T> query) {
+    try {
+      return query.get();
+    } catch (TermflowException failure) {
+      SqlState state = failure.getSqlState();
+      throw !(failure instanceof TransactionLimitException)
+              && (state.isDataError() || VALUE_ERROR_STATES.contains(state))
+          ? new TermflowException(state, HIDDEN_ERROR)
+          : failure;
+    }
   }
 
   private boolean isAuthorized(Relation relation) {

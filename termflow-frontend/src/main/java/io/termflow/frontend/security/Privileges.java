@@ -6,6 +6,7 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.privilege.Authority;
+import io.termflow.frontend.privilege.Requirement;
 import io.termflow.frontend.settings.Settings;
 import io.termflow.protocol.model.Privilege;
 import io.termflow.protocol.model.Relation;
@@ -13,6 +14,7 @@ import io.termflow.protocol.model.Schema;
 import io.termflow.protocol.model.SqlRole;
 import io.termflow.sql.binder.Binding;
 import io.termflow.sql.binder.BoundStatement;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The one list of the privileges that each bound statement needs. */
@@ -37,20 +39,43 @@ public final class Privileges {
 
   /** Returns the authority of current_user. Fails unless the session may still act as that role. */
   public static Authority getAuthority(Settings settings, CatalogVersion catalog) {
+    return getAuthority(settings, catalog, /* recorder= */ null);
+  }
+
+  /** {@code recorder} receives what allows these checks, and the later ones of the result. */
+  static Authority getAuthority(
+      Settings settings, CatalogVersion catalog, @Nullable Consumer<Requirement> recorder) {
     checkLogin(settings.getLoginRole(), catalog.getCommitted());
     String loginName = settings.getLoginRole().name();
     String sessionName = settings.getSessionRoleName();
     String currentName = settings.getCurrentRoleName();
     if (!sessionName.equals(loginName)) {
-      catalog.getAuthority(loginName).checkAdministrator("to set session authorization");
+      catalog
+          .getAuthority(loginName)
+          .withRecorder(recorder)
+          .checkAdministrator("to set session authorization");
     }
     if (!currentName.equals(sessionName)) {
-      catalog.getAuthority(sessionName).checkMemberOf(currentName);
+      catalog.getAuthority(sessionName).withRecorder(recorder).checkMemberOf(currentName);
     }
     if (!currentName.equals(loginName)) {
       catalog.getAccess().getRole(currentName);
     }
-    return catalog.getAuthority(currentName);
+    return catalog.getAuthority(currentName).withRecorder(recorder);
+  }
+
+  /** Returns whether {@code statement} changes nothing. */
+  static boolean isRead(BoundStatement statement) {
+    return switch (statement) {
+      case BoundStatement.Query _,
+          BoundStatement.CopyTo _,
+          BoundStatement.Explain _,
+          BoundStatement.ExplainView _,
+          BoundStatement.Subscribe _,
+          BoundStatement.Skipped _ ->
+          true;
+      default -> false;
+    };
   }
 
   /** Fails with 42501 unless {@code authority} may run the statement, bound to {@code catalog}. */

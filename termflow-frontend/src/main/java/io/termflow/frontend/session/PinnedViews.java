@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The epochs that a transaction block has pinned, with the definitions that produced them. */
@@ -119,12 +120,9 @@ public final class PinnedViews {
   }
 
   private static InputBinding bindByName(InputBinding binding, Relation.View pinned) {
-    List<String> columnNames =
-        binding.columnNames().stream().filter(name -> pinned.findPosition(name) >= 0).toList();
+    List<String> names = binding.columnNames();
     return new InputBinding(
-        binding.name(),
-        pinned.id(),
-        columnNames,
-        columnNames.stream().map(pinned::findPosition).toList());
+            binding.name(), pinned.id(), names, IntStream.range(0, names.size()).boxed().toList())
+        .mapColumns(pinned.id(), index -> pinned.findPosition(names.get(index)));
   }
 }

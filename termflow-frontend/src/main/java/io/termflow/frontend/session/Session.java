@@ -511,12 +511,11 @@ public final class Session implements AutoCloseable {
           .forEach(
               name -> Privileges.checkViewRead(authority, catalog, execution.getNamedView(name)));
     }
+    transaction.getCommitPrivileges().addStatement(settings, catalog, execution.plan.binding());
     if (Privileges.findWrite(execution.plan.binding().statement())
-        instanceof Privileges.TableWrite write) {
-      transaction.getCommitPrivileges().addWrite(authority, write, catalog.getCommitted());
-      if (!authority.canRead(write.table())) {
-        transaction.hideKeys();
-      }
+            instanceof Privileges.TableWrite write
+        && !authority.canRead(write.table())) {
+      transaction.hideKeys();
     }
   }
 

@@ -85,7 +85,7 @@ final class StatementBinder {
               && plan.binding().statement() instanceof BoundStatement.Insert insert
               && !(insert.source() instanceof BoundStatement.QueryRows)
               && execution.views.viewIds().isEmpty();
-      if (isChecked || (execution.readsOnlyPinnedViews() && hasCurrentPlainViews(plan))) {
+      if (isChecked || (execution.readsOnlyPinnedViews() && hasCurrentCatalog(plan))) {
         return execution;
       } else if (execution.loadEpochs() <= plan.catalog().getVersion()) {
         checkedReceiveCount = statement.isWrite() ? receiveCount : -1;
@@ -119,12 +119,18 @@ final class StatementBinder {
     return execution;
   }
 
-  /** A pin does not cover the plain views on its view. */
-  private boolean hasCurrentPlainViews(StatementPlan plan) {
-    if (plan.binding().expandedLength() == 0) {
-      return true;
+  /**
+   * A pin covers neither the privileges nor the plain views on its view. Only an administrator
+   * keeps reading while no coordinator answers.
+   */
+  private boolean hasCurrentCatalog(StatementPlan plan) {
+    if (plan.catalog()
+        .getAuthority(session.getSettings().getLoginRole().name())
+        .isAdministrator()) {
+      catalogCache.refreshIfReachable();
+    } else {
+      catalogCache.getCurrent(session.getCancellation());
     }
-    catalogCache.refreshIfReachable();
     return catalogCache.getCached().getVersion() == plan.catalog().getVersion();
   }
 

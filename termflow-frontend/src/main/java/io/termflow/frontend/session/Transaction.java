@@ -90,7 +90,7 @@ public final class Transaction {
     return definitions;
   }
 
-  CommitPrivileges getCommitPrivileges() {
+  public CommitPrivileges getCommitPrivileges() {
     return commitPrivileges;
   }
 

@@ -154,11 +154,15 @@ public final class SessionCatalog implements Catalog {
     if (isMaterialized) {
       return !Privileges.ownsInputs(role, catalog, view);
     }
-    boolean isPresent = !Privileges.canSelectInputs(role, catalog, view);
-    if (reader == null) {
+    // The dependencies of a staged materialized view, which was expanded, omit those of its inputs.
+    if (reader == null || (expandsStagedViews && ProvisionalIds.isProvisional(view))) {
+      boolean isPresent = !Privileges.canSelectInputs(authority, catalog, view);
       barriers.put(view.id(), new PlanScope.Barrier(view, isPresent));
+      if (isPresent) {
+        return true;
+      }
     }
-    return isPresent;
+    return !Privileges.canSelectInputs(role, catalog, view);
   }
 
   @Override

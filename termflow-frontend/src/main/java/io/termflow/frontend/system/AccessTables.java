@@ -156,7 +156,10 @@ public final class AccessTables {
   }
 
   static List<SqlRole> listRoles(AccessCatalog access) {
-    return Stream.concat(access.listRoles().stream(), SqlRole.PREDEFINED.stream()).toList();
+    return Stream.concat(
+            access.listRoles().stream(),
+            SqlRole.PREDEFINED.stream().filter(role -> access.findStoredRole(role.name()) == null))
+        .toList();
   }
 
   /** Includes the system schemas, which have the privileges of the initial one. */

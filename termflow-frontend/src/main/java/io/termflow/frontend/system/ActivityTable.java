@@ -25,8 +25,8 @@ final class ActivityTable {
   private static Stream<List<?>> streamRows(SystemSnapshot snapshot) {
     Authority authority = snapshot.getAuthority();
     boolean readsAllSessions =
-        authority.hasPrivilegesOf(SqlRole.READ_ALL_STATS)
-            || authority.hasPrivilegesOf(SqlRole.MONITOR);
+        authority.hasPredefinedRole(SqlRole.READ_ALL_STATS)
+            || authority.hasPredefinedRole(SqlRole.MONITOR);
     Map<Long, SqlRole> rolesById =
         snapshot.getAccess().listRoles().stream()
             .collect(Collectors.toMap(SqlRole::id, role -> role));

@@ -132,7 +132,7 @@ final class ClusterTables {
     if (role.isAdministrator() || !role.readsAllData()) {
       return role.getRole().level();
     }
-    return role.hasPrivilegesOf(SqlRole.WRITE_ALL_DATA)
+    return role.hasPredefinedRole(SqlRole.WRITE_ALL_DATA)
         ? AccessLevel.WRITER
         : AccessLevel.READ_ONLY;
   }

@@ -36,6 +36,8 @@ class StatementCacheTest {
                 false,
                 0,
                 Set.of(),
+                List.of(),
+                new Binding.References(List.of(), Set.of()),
                 List.of()),
             null,
             Map.of(),

@@ -34,7 +34,7 @@ public final class AccessRules {
     AccessCatalog changed = access.replaceEntries(change.oldEntries(), change.newEntries());
     for (AccessEntry entry : change.newEntries()) {
       if ((!oldKeys.contains(entry.getKey()) && access.findEntry(entry.getKey()) != null)
-          || (entry instanceof SqlRole role && isInCycle(changed, role))) {
+          || (entry instanceof SqlRole role && changed.isInCycle(role))) {
         throw createConflict(entry.getKey());
       }
     }
@@ -81,14 +81,6 @@ public final class AccessRules {
         .withLogin(
             Objects.requireNonNullElse(attributes.canLogin(), role.canLogin()),
             Objects.requireNonNullElse(attributes.password(), role.password()));
-  }
-
-  private static boolean isInCycle(AccessCatalog access, SqlRole role) {
-    return access.listGroupNames(role, /* isInheritedOnly= */ false).stream()
-        .anyMatch(
-            name ->
-                access.findRole(name) instanceof SqlRole group
-                    && group.memberships().containsKey(role.name()));
   }
 
   private static void checkCount(String kind, int count, int maxCount) {

@@ -2,16 +2,16 @@ package io.termflow.protocol.model;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.Deque;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The roles, the schemas, and the privileges that belong to no relation. It is immutable. */
@@ -113,13 +113,13 @@ public final class AccessCatalog {
 
   /** Also finds the predefined roles. */
   public @Nullable SqlRole findRole(String name) {
-    SqlRole role = roles.get(name);
-    return role != null
-        ? role
-        : SqlRole.PREDEFINED.stream()
-            .filter(predefined -> predefined.name().equals(name))
-            .findFirst()
-            .orElse(null);
+    SqlRole role = findStoredRole(name);
+    return role != null ? role : SqlRole.findPredefined(name);
+  }
+
+  /** Release 9ed61b1f allowed the names of the predefined roles. */
+  public @Nullable SqlRole findStoredRole(String name) {
+    return roles.get(name);
   }
 
   public SqlRole getRole(String name) {
@@ -135,19 +135,37 @@ public final class AccessCatalog {
    * Returns {@code role} and then the roles of which it is a member, nearest first. With {@code
    * isInheritedOnly}, it omits those whose privileges need SET ROLE.
    */
-  public Set<String> listGroupNames(SqlRole role, boolean isInheritedOnly) {
-    Set<String> names = new LinkedHashSet<>(List.of(role.name()));
-    for (Deque<SqlRole> pending = new ArrayDeque<>(List.of(role)); !pending.isEmpty(); ) {
-      SqlRole member = pending.removeFirst();
+  public List<SqlRole> listGroups(SqlRole role, boolean isInheritedOnly) {
+    return listGroups(role, isInheritedOnly, this::findGroup);
+  }
+
+  /** Follows the names of the memberships, of which that of a stored role means that role. */
+  public boolean isInCycle(SqlRole role) {
+    return listGroups(role, /* isInheritedOnly= */ false, this::findRole).stream()
+        .anyMatch(group -> group.memberships().containsKey(role.name()));
+  }
+
+  private static List<SqlRole> listGroups(
+      SqlRole role, boolean isInheritedOnly, Function<String, @Nullable SqlRole> findGroup) {
+    List<SqlRole> groups = new ArrayList<>(List.of(role));
+    Set<String> names = new HashSet<>();
+    for (int index = 0; index < groups.size(); index++) {
+      SqlRole member = groups.get(index);
       if (!(isInheritedOnly && member.isNoInherit())) {
         member.memberships().keySet().stream()
             .filter(names::add)
-            .map(this::findRole)
+            .map(findGroup)
             .filter(Objects::nonNull)
-            .forEach(pending::addLast);
+            .forEach(groups::add);
       }
     }
-    return names;
+    return groups;
+  }
+
+  /** A membership is in the predefined role, also if a stored role has its name. */
+  public @Nullable SqlRole findGroup(String name) {
+    SqlRole predefined = SqlRole.findPredefined(name);
+    return predefined != null ? predefined : findStoredRole(name);
   }
 
   /** In the order of their names, without the system schemas. */

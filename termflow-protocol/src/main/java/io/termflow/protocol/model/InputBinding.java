@@ -4,6 +4,7 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record InputBinding(
     String name, long relationId, List<String> columnNames, List<Integer> positions) {
+  /** No identifier contains it. */
+  private static final String REMOVED_PREFIX = "\0";
+
   /** Returns the current names of {@code relation}. */
   public static InputBinding fromRelation(Relation relation) {
     List<Integer> positions = relation.listVisiblePositions();
@@ -36,17 +40,30 @@ public record InputBinding(
     }
   }
 
-  /** Omits the columns for which {@code newPosition} is negative. */
+  /**
+   * Marks the columns for which {@code newPosition} is negative as removed. They keep their index,
+   * by which a column alias list counts, and get position 0, which no name of the query then reads.
+   */
   public InputBinding mapColumns(long newRelationId, IntUnaryOperator newPosition) {
-    List<String> keptNames = new ArrayList<>();
-    List<Integer> keptPositions = new ArrayList<>();
-    for (int index = 0; index < positions.size(); index++) {
-      int position = newPosition.applyAsInt(positions.get(index));
-      if (position >= 0) {
-        keptNames.add(columnNames.get(index));
-        keptPositions.add(position);
+    return new InputBinding(
+        name,
+        newRelationId,
+        removeColumns(position -> newPosition.applyAsInt(position) < 0).columnNames,
+        positions.stream().map(position -> Math.max(0, newPosition.applyAsInt(position))).toList());
+  }
+
+  /** Hides the columns whose position satisfies {@code isRemoved} from all names of the query. */
+  public InputBinding removeColumns(IntPredicate isRemoved) {
+    List<String> names = new ArrayList<>(columnNames);
+    for (int index = 0; index < names.size(); index++) {
+      if (isRemoved.test(positions.get(index)) && !isRemoved(names.get(index))) {
+        names.set(index, REMOVED_PREFIX + names.get(index));
       }
     }
-    return new InputBinding(name, newRelationId, keptNames, keptPositions);
+    return new InputBinding(name, relationId, List.copyOf(names), positions);
+  }
+
+  public static boolean isRemoved(String columnName) {
+    return columnName.startsWith(REMOVED_PREFIX);
   }
 }

@@ -60,6 +60,10 @@ public record SqlRole(
     return new SqlRole(id, name, AccessLevel.REGULAR, false, new Password.NoPassword());
   }
 
+  public static @Nullable SqlRole findPredefined(String name) {
+    return PREDEFINED.stream().filter(role -> role.name.equals(name)).findFirst().orElse(null);
+  }
+
   public boolean hasPassword() {
     return !(password instanceof Password.NoPassword);
   }

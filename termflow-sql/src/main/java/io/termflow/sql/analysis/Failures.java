@@ -83,6 +83,41 @@ public final class Failures {
   }
 
   /**
+   * Like {@link #isSafeInside}, but no call may fail depending on a row. The parts that read only
+   * now() are computed apart from the rows, so they may.
+   */
+  public static boolean revealsNoRowInside(Expression conjunct, LogicalPlan plan) {
+    return !containsInside(
+        replaceConstants(conjunct, Expressions::containsNow), plan, Expressions::canFail);
+  }
+
+  /** Returns whether an error of {@code plan} can quote a value of a row. */
+  public static boolean canQuoteRow(LogicalPlan plan) {
+    return isPartialTableFunction(plan)
+        || plan instanceof LogicalPlan.Window
+        || Plans.getExpressions(plan).stream()
+            .map(expression -> replaceConstants(expression, Expressions::canFail))
+            .anyMatch(Expressions::canFail)
+        || Plans.getInputs(plan).stream().anyMatch(Failures::canQuoteRow);
+  }
+
+  /** Puts a parameter in place of each largest part that reads no column and is selected. */
+  private static Expression replaceConstants(
+      Expression expression, Predicate<Expression> isSelected) {
+    if (Columns.readsNone(expression)) {
+      return isSelected.test(expression)
+          ? new Expression.Parameter(0, expression.type())
+          : expression;
+    }
+    return expression instanceof Call call
+        ? new Call(
+            call.name(),
+            Lists.mapList(call.arguments(), argument -> replaceConstants(argument, isSelected)),
+            call.type())
+        : expression;
+  }
+
+  /**
    * Like {@link #hasPartialFunction}, with the definitions of the columns of {@code plan} inlined.
    */
   public static boolean hasPartialFunctionInside(Expression expression, LogicalPlan plan) {

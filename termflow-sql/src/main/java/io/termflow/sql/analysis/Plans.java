@@ -85,7 +85,8 @@ public final class Plans {
               node.order(),
               node.offset(),
               node.limit(),
-              node.isWithTies());
+              node.isWithTies(),
+              node.isBarrier());
       case TopN node ->
           new TopN(
               mapper.apply(node.input()),
@@ -94,7 +95,8 @@ public final class Plans {
               node.offset(),
               node.limit(),
               node.rowNumber(),
-              node.ranking());
+              node.ranking(),
+              node.isBarrier());
       case SetOperation node ->
           new SetOperation(
               node.kind(),
@@ -170,7 +172,8 @@ public final class Plans {
               mapOrder(node.order(), mapper),
               mapOptional(node.offset(), mapper),
               mapOptional(node.limit(), mapper),
-              node.isWithTies());
+              node.isWithTies(),
+              node.isBarrier());
       case TopN node ->
           new TopN(
               node.input(),
@@ -179,7 +182,8 @@ public final class Plans {
               node.offset(),
               node.limit(),
               node.rowNumber(),
-              node.ranking());
+              node.ranking(),
+              node.isBarrier());
       case TableFunction node ->
           new TableFunction(
               node.input(),

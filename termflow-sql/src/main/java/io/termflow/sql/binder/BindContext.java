@@ -18,6 +18,7 @@ import io.termflow.protocol.model.InputBinding;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.RelationAccess;
 import io.termflow.protocol.model.Schema;
+import io.termflow.sql.analysis.Failures;
 import io.termflow.sql.analysis.PlanDefect;
 import io.termflow.sql.ast.QualifiedName;
 import io.termflow.sql.ast.QueryNode;
@@ -77,6 +78,10 @@ final class BindContext {
 
   /** The relations that the statement reads other than through a plain view. */
   private final Map<Long, Relation> readRelations = new LinkedHashMap<>();
+
+  private final Binding.References references =
+      new Binding.References(new ArrayList<>(), new HashSet<>());
+  private final Map<Long, Relation.PlainView> fallibleViews = new LinkedHashMap<>();
 
   private int viewDepth;
   private boolean isMaterialized;
@@ -214,7 +219,10 @@ final class BindContext {
         catalog.needsBarrier(
             outerNames == null ? null : outerNames.access().acl(), view, isMaterialized);
     omitsBarrier |= viewDepth == 0 && !needsBarrier;
-    return needsBarrier ? createFence(plan) : plan;
+    if (Failures.canQuoteRow(plan)) {
+      fallibleViews.put(view.id(), view);
+    }
+    return needsBarrier ? createFence(plan, /* isBarrier= */ true) : plan;
   }
 
   /** Precedes the query of a materialized view. */
@@ -223,14 +231,31 @@ final class BindContext {
   }
 
   /** Returns {@code plan} under OFFSET 0, into which no expression that can fail is moved. */
-  private static LogicalPlan createFence(LogicalPlan plan) {
-    return new LogicalPlan.Sort(plan, List.of(), Expressions.createBigint(0), null, false);
+  private static LogicalPlan createFence(LogicalPlan plan, boolean isBarrier) {
+    return new LogicalPlan.Sort(
+        plan, List.of(), Expressions.createBigint(0), null, false, isBarrier);
   }
 
   void recordRead(Relation relation) {
     if (viewDepth == 0) {
       readRelations.putIfAbsent(relation.id(), relation);
+      references.relationIds().add(relation.id());
     }
+  }
+
+  /** Only the text of a stored view is compared with another one. */
+  void recordColumn(Expression value) {
+    if (viewDepth == 0 && storedNames != null) {
+      references.columns().add(value);
+    }
+  }
+
+  Binding.References getReferences() {
+    return references;
+  }
+
+  List<Relation.PlainView> listFallibleViews() {
+    return List.copyOf(fallibleViews.values());
   }
 
   List<Relation> listReadRelations() {
@@ -454,7 +479,9 @@ final class BindContext {
       return plan;
     }
     // PostgreSQL materializes this query, which makes it an optimization fence like OFFSET 0.
-    return createFence(isShared ? Planner.breakTies(plan, allocator, avoidedDefects) : plan);
+    return createFence(
+        isShared ? Planner.breakTies(plan, allocator, avoidedDefects) : plan,
+        /* isBarrier= */ false);
   }
 
   /** Binds an expression that later statements evaluate, each in its own time zone. */

@@ -87,7 +87,9 @@ public final class Binder {
         context.getSessionFunction() != null,
         context.getExpandedLength(),
         context.getAvoidedDefects(),
-        context.listReadRelations());
+        context.listReadRelations(),
+        context.getReferences(),
+        context.listFallibleViews());
   }
 
   private BoundStatement bindNode(StatementNode statement) {

@@ -1,6 +1,7 @@
 package io.termflow.sql.binder;
 
 import io.termflow.core.type.DataType;
+import io.termflow.dataflow.plan.Expression;
 import io.termflow.protocol.model.Relation;
 import io.termflow.sql.analysis.PlanDefect;
 import java.util.List;
@@ -19,6 +20,9 @@ import java.util.Set;
  *     does not bound
  * @param avoidedDefects the defects of older binders whose correction this statement needs
  * @param readRelations the relations that its own text reads, on which its role needs SELECT
+ * @param references the relation ids and the columns that the names of its own text mean, also
+ *     those that do not reach the plan
+ * @param fallibleViews the plain views that it expands, and whose own query can fail on a row
  */
 public record Binding(
     BoundStatement statement,
@@ -27,4 +31,9 @@ public record Binding(
     boolean usesSessionFunctions,
     long expandedLength,
     Set<PlanDefect> avoidedDefects,
-    List<Relation> readRelations) {}
+    List<Relation> readRelations,
+    References references,
+    List<Relation.PlainView> fallibleViews) {
+  /** {@code relationIds} are in the order of the text. */
+  public record References(List<Long> relationIds, Set<Expression> columns) {}
+}

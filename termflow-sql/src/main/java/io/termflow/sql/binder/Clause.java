@@ -9,6 +9,7 @@ import io.termflow.core.TermflowException;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Column;
+import io.termflow.protocol.model.InputBinding;
 import io.termflow.sql.ast.ExpressionNode;
 import io.termflow.sql.ast.QualifiedName;
 import io.termflow.sql.logical.LogicalPlan;
@@ -150,6 +151,7 @@ final class Clause {
       Expression value =
           clause.scope.findColumn(environment.context().removeIgnoredSchema(column, 2));
       if (value != null) {
+        environment.context().recordColumn(value);
         return useValue(clause, value);
       }
     }
@@ -165,19 +167,26 @@ final class Clause {
   /** Returns the fields of {@code relation.*}, or of {@code *} if {@code relation} is null. */
   List<Scope.Field> expandStar(@Nullable QualifiedName relation) {
     if (relation == null) {
-      return scope.fields();
+      return selectStarFields(scope.fields());
     }
     for (Clause clause = this; clause != null; clause = clause.environment.outer()) {
       Scope.NamedRelation found =
           clause.scope.findRelation(environment.context().removeIgnoredSchema(relation, 1));
       if (found != null) {
         Clause owner = clause;
-        return found.fields().stream()
+        return selectStarFields(found.fields()).stream()
             .map(field -> new Scope.Field(field.name(), useValue(owner, field.value())))
             .toList();
       }
     }
     throw createMissingRelation(relation.getName());
+  }
+
+  private List<Scope.Field> selectStarFields(List<Scope.Field> fields) {
+    List<Scope.Field> selected =
+        fields.stream().filter(field -> !InputBinding.isRemoved(field.name())).toList();
+    selected.forEach(field -> environment.context().recordColumn(field.value()));
+    return selected;
   }
 
   /** Returns the environment of a subquery of this clause. */

@@ -6,6 +6,7 @@ import static io.termflow.sql.binder.Errors.quoteName;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.type.DataType;
+import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Column;
 import io.termflow.protocol.model.InputBinding;
@@ -19,7 +20,7 @@ import io.termflow.sql.logical.LogicalPlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the FROM clause of one SELECT. */
@@ -62,9 +63,13 @@ final class FromBinder {
               + aliases.size()
               + " columns specified");
     }
-    return aliases.isEmpty()
-        ? names
-        : Stream.concat(aliases.stream(), names.stream().skip(aliases.size())).toList();
+    return IntStream.range(0, names.size())
+        .mapToObj(
+            index ->
+                index < aliases.size() && !InputBinding.isRemoved(names.get(index))
+                    ? aliases.get(index)
+                    : names.get(index))
+        .toList();
   }
 
   /** {@code lateral} also has the names of the items to the left of {@code item}. */
@@ -144,7 +149,14 @@ final class FromBinder {
     List<Scope.Field> fields =
         Scope.createFields(
             renameColumns(alias.name(), binding.columnNames(), alias.columnNames()),
-            binding.positions().stream().map(plan.getColumns()::get).toList());
+            binding.positions().stream()
+                .map(
+                    position ->
+                        // A relation without columns has only removed ones.
+                        plan.getColumns().isEmpty()
+                            ? Expressions.createNull(DataType.TEXT)
+                            : plan.getColumns().get(position))
+                .toList());
     List<Integer> primaryKey =
         relation instanceof Relation.Table table
                 && binding.positions().containsAll(table.primaryKey())

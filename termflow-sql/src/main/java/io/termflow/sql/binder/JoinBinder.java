@@ -10,6 +10,7 @@ import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.function.CastContext;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.JoinKind;
+import io.termflow.protocol.model.InputBinding;
 import io.termflow.sql.ast.FromNode;
 import io.termflow.sql.binder.FromBinder.Source;
 import io.termflow.sql.logical.LogicalPlan;
@@ -69,7 +70,7 @@ final class JoinBinder {
         right.scope().fields().stream().map(Scope.Field::name).collect(Collectors.toSet());
     return left.scope().fields().stream()
         .map(Scope.Field::name)
-        .filter(rightNames::contains)
+        .filter(name -> rightNames.contains(name) && !InputBinding.isRemoved(name))
         .distinct()
         .toList();
   }

@@ -142,26 +142,37 @@ public record ViewDefinition(
   }
 
   /**
-   * Returns whether the stored text of {@code view} is bound to {@code query}, column names
-   * included.
+   * Returns whether the stored text of {@code view} can stand for that of {@code replacement},
+   * which is bound to {@code query}. Later changes of the inputs, drops and privilege checks all
+   * use the text, so it must have the same plan, column names, references and syntax.
    */
-  public static boolean hasQuery(Relation.View view, BoundStatement.Query query, Catalog catalog) {
-    BoundStatement.Query stored;
+  public static boolean hasQuery(
+      Relation.View view, Relation.View replacement, BoundStatement.Query query, Catalog catalog) {
+    Binding storedBinding;
+    Binding newBinding;
     try {
-      stored =
-          ((BoundStatement.CreateView)
-                  fromView(view)
-                      .bindMaterializedView(catalog, /* hasTextShifts= */ false)
-                      .statement())
-              .query();
+      storedBinding = fromView(view).bindMaterializedView(catalog, /* hasTextShifts= */ false);
+      newBinding = fromView(replacement).bindMaterializedView(catalog, /* hasTextShifts= */ false);
     } catch (TermflowException _) {
       return false;
     }
+    BoundStatement.Query stored = ((BoundStatement.CreateView) storedBinding.statement()).query();
     return stored.plan().equals(query.plan())
         && stored.getColumns().equals(query.getColumns())
+        && storedBinding.references().equals(newBinding.references())
+        && QuerySyntax.differOnlyInNames(
+            fromView(view).parseQuery().query(), fromView(replacement).parseQuery().query())
         && view.hasColumnKinds(
             query.getColumns().stream().map(Relation.ColumnDefinition::type).toList())
         && findBindingError(view, catalog) == null;
+  }
+
+  /** Returns the plain views in the query of {@code view} whose own query can fail on a row. */
+  public static List<Relation.PlainView> listFallibleViews(Relation view, Catalog catalog) {
+    ViewDefinition definition = fromView(view);
+    return definition
+        .createBinding(definition.parseQuery(), catalog, /* hasTextShifts= */ false)
+        .fallibleViews();
   }
 
   /** Returns the defects of an older planner that can affect the rows of {@code view}. */
@@ -235,8 +246,7 @@ public record ViewDefinition(
                 .map(
                     binding ->
                         binding.relationId() == input.id()
-                            ? binding.mapColumns(
-                                input.id(), index -> index == position ? -1 : index)
+                            ? binding.removeColumns(index -> index == position)
                             : binding)
                 .toList());
     StatementNode node = definition.parseQuery();

@@ -243,14 +243,25 @@ public sealed interface LogicalPlan {
    * this node.
    *
    * @param offset a bigint expression without columns; null or NULL for none, as for {@code limit}
+   * @param isBarrier whether it is the OFFSET 0 of a security barrier
    */
   record Sort(
       LogicalPlan input,
       List<OrderKey> order,
       @Nullable Expression offset,
       @Nullable Expression limit,
-      boolean isWithTies)
+      boolean isWithTies,
+      boolean isBarrier)
       implements LogicalPlan {
+    public Sort(
+        LogicalPlan input,
+        List<OrderKey> order,
+        @Nullable Expression offset,
+        @Nullable Expression limit,
+        boolean isWithTies) {
+      this(input, order, offset, limit, isWithTies, /* isBarrier= */ false);
+    }
+
     @Override
     public List<Column> getColumns() {
       return input.getColumns();
@@ -263,6 +274,7 @@ public sealed interface LogicalPlan {
    *
    * @param limit -1 for no limit
    * @param rowNumber appended to the input's columns, if present
+   * @param isBarrier whether it is a fence whose input has rows that the outer query may not see
    */
   record TopN(
       LogicalPlan input,
@@ -271,8 +283,20 @@ public sealed interface LogicalPlan {
       long offset,
       long limit,
       @Nullable Column rowNumber,
-      Ranking ranking)
+      Ranking ranking,
+      boolean isBarrier)
       implements LogicalPlan {
+    public TopN(
+        LogicalPlan input,
+        List<Expression> keys,
+        List<OrderKey> order,
+        long offset,
+        long limit,
+        @Nullable Column rowNumber,
+        Ranking ranking) {
+      this(input, keys, order, offset, limit, rowNumber, ranking, /* isBarrier= */ false);
+    }
+
     public TopN(
         LogicalPlan input,
         List<Expression> keys,
@@ -288,7 +312,11 @@ public sealed interface LogicalPlan {
      * discards.
      */
     public static TopN createFence(LogicalPlan input) {
-      return new TopN(input, List.of(), List.of(), 0, -1, null);
+      return createFence(input, /* isBarrier= */ false);
+    }
+
+    public static TopN createFence(LogicalPlan input, boolean isBarrier) {
+      return new TopN(input, List.of(), List.of(), 0, -1, null, Ranking.ROW_NUMBER, isBarrier);
     }
 
     public boolean isFence() {

@@ -141,7 +141,9 @@ final class DomainPushdown {
                   topN.order(),
                   topN.offset(),
                   topN.limit(),
-                  topN.rowNumber());
+                  topN.rowNumber(),
+                  topN.ranking(),
+                  topN.isBarrier());
           case Window window ->
               new Window(
                   window.input(),

@@ -116,7 +116,7 @@ public final class Normalizer {
     if (rows.limit() < 0 && rows.offset() == 0) {
       return sort.limit() == null && sort.offset() == null
           ? sort.input()
-          : TopN.createFence(sort.input());
+          : TopN.createFence(sort.input(), sort.isBarrier());
     }
     if (!sort.isWithTies() || rows.limit() <= 0) {
       return new TopN(sort.input(), List.of(), sort.order(), rows.offset(), rows.limit(), null);

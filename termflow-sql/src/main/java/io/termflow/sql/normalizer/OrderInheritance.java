@@ -175,7 +175,8 @@ public final class OrderInheritance {
                   Lists.concatenate(sort.order(), input.order()),
                   sort.offset(),
                   sort.limit(),
-                  false);
+                  false,
+                  sort.isBarrier());
           case DistinctOn distinct -> new DistinctOn(input.plan(), distinct.keys(), input.order());
           case Window window ->
               new Window(

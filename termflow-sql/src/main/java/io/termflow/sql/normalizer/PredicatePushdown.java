@@ -73,7 +73,11 @@ public final class PredicatePushdown {
       case TopN fence when fence.isFence() -> {
         List<Expression> pushed =
             Lists.extractItems(
-                conjuncts, conjunct -> Failures.isSafeInside(conjunct, fence.input()));
+                conjuncts,
+                conjunct ->
+                    fence.isBarrier()
+                        ? Failures.revealsNoRowInside(conjunct, fence.input())
+                        : Failures.isSafeInside(conjunct, fence.input()));
         yield Plans.addFilter(pushConjuncts(fence.input(), pushed), conjuncts);
       }
       case TopN topN -> pushOnColumns(topN, conjuncts, collectKeyIds(topN.keys()));

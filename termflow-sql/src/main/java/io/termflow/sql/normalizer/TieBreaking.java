@@ -37,14 +37,17 @@ public final class TieBreaking {
                       appendColumns(topN.order(), topN.input(), isUsed),
                       topN.offset(),
                       topN.limit(),
-                      topN.rowNumber());
+                      topN.rowNumber(),
+                      topN.ranking(),
+                      topN.isBarrier());
               case Sort sort when !sort.isWithTies() ->
                   new Sort(
                       sort.input(),
                       appendColumns(sort.order(), sort.input(), isUsed),
                       sort.offset(),
                       sort.limit(),
-                      false);
+                      false,
+                      sort.isBarrier());
               case DistinctOn distinct ->
                   new DistinctOn(
                       distinct.input(),
