@@ -319,13 +319,15 @@ final class TermController {
     if (!isOwnTask(acknowledgement.task()) || epoch == null) {
       return;
     }
-    if (acknowledgement.timeMicros() != epoch.plan().timeMicros()) {
+    String deviation = findDeviation(acknowledgement, epoch.plan());
+    if (deviation != null) {
       endWithFault(
           "task "
               + acknowledgement.task().taskIndex()
               + " acknowledged epoch "
               + clientEpochs.applyAsLong(acknowledgement.epoch())
-              + " with another time",
+              + " with "
+              + deviation,
           actions);
       return;
     }
@@ -340,6 +342,24 @@ final class TermController {
             && next.acknowledgements().size() == taskCount; ) {
       actions.add(createCommit(++proposedEpoch, next));
     }
+  }
+
+  /** Describes how {@code acknowledgement} differs from what {@code plan} requires, if it does. */
+  private static @Nullable String findDeviation(Acknowledge acknowledgement, EpochPlan plan) {
+    if (acknowledgement.timeMicros() != plan.timeMicros()) {
+      return "another time";
+    }
+    for (PartitionRange range : acknowledgement.offsets()) {
+      PartitionRange required =
+          PartitionRange.findRange(
+              plan.input().requiredOffsets(), range.relationId(), range.partition());
+      if (required != null && required.endOffset() != range.endOffset()) {
+        return "offset %d instead of %d in partition %d of relation %d"
+            .formatted(
+                range.endOffset(), required.endOffset(), range.partition(), range.relationId());
+      }
+    }
+    return null;
   }
 
   private TermAction createCommit(long epoch, OpenEpoch open) {

@@ -17,11 +17,14 @@ import io.termflow.protocol.message.TaskMessage.TaskId;
 import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.EpochInput;
 import io.termflow.protocol.model.Freshness;
+import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.ViewState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TermControllerTest {
   private static final long VIEW_ID = 7;
@@ -30,13 +33,18 @@ class TermControllerTest {
   private static final Checkpoint CHECKPOINT = new Checkpoint(List.of(), 0);
 
   private static TermController createController(TermController.Phase phase) {
+    return createController(phase, EpochInput.UNBOUNDED);
+  }
+
+  /** {@code input} is that of the epochs after the adopted one. */
+  private static TermController createController(TermController.Phase phase, EpochInput input) {
     List<Member> members = List.of(new Member("a", 1), new Member("b", 1));
     TermController controller =
         new TermController(
             new ViewRecord(
                 VIEW_ID, ViewState.RESETTING, TERM, members, 2, false, null, null, null, 0),
             10_000,
-            _ -> new EpochPlan(9_000_000, 9_000_000, EpochInput.UNBOUNDED),
+            _ -> new EpochPlan(9_000_000, 9_000_000, input),
             epoch -> epoch);
     sendEvent(controller, new TermEvent.MemberReported(0, createRunningTask(0, TIME_MICROS)));
     switch (phase) {
@@ -59,13 +67,13 @@ class TermControllerTest {
   }
 
   private static TermEvent createAcknowledgement(
-      long term, int taskIndex, long epoch, long timeMicros) {
+      long term, int taskIndex, long epoch, long timeMicros, PartitionRange... offsets) {
     return new TermEvent.TaskAcknowledged(
         new Acknowledge(
             new TaskId(VIEW_ID, term, taskIndex),
             epoch,
             timeMicros,
-            List.of(),
+            List.of(offsets),
             CHECKPOINT,
             0,
             0,
@@ -101,6 +109,28 @@ class TermControllerTest {
         assertEquals(phase, controller.getPhase());
       }
     }
+  }
+
+  /** Partition 1 of table 1 is newer than the cut, and the barrier does not limit table 2. */
+  @ParameterizedTest
+  @CsvSource({
+    "1, 0, 10, RUNNING",
+    "1, 0, 9, ENDED",
+    "1, 0, 11, ENDED",
+    "1, 1, 0, RUNNING",
+    "1, 1, 1, ENDED",
+    "2, 0, 11, RUNNING"
+  })
+  void offsetOtherThanTheRequiredOneEndsTheTerm(
+      long tableId, int partition, long endOffset, TermController.Phase expectedPhase) {
+    List<PartitionRange> required = List.of(new PartitionRange(1, 0, 0, 10));
+    TermController controller =
+        createController(
+            TermController.Phase.RUNNING,
+            new EpochInput(List.of(), required, List.of(), List.of(), Map.of()));
+    PartitionRange range = new PartitionRange(tableId, partition, 0, endOffset);
+    sendEvent(controller, createAcknowledgement(TERM, 0, 2, 9_000_000, range));
+    assertEquals(expectedPhase, controller.getPhase());
   }
 
   @Test

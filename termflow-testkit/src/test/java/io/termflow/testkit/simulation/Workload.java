@@ -235,6 +235,10 @@ final class Workload {
           false,
           input -> subtractValues(input.getPairs(LABELLED), input.getPairs(EXPIRED)));
 
+  /** Reads events both directly and through a view. */
+  static final Shape VIEW_AND_TABLE_SHAPE =
+      createShape("SELECT k FROM events EXCEPT SELECT k FROM totals", false, _ -> Stream.of());
+
   static final List<Shape> DEPENDENT_SHAPES =
       List.of(
           createShape(
@@ -274,7 +278,7 @@ final class Workload {
               input ->
                   joinPairs(
                       input.getPairs(RECENT), input.getPairs(HISTOGRAM).toList(), Event::value)),
-          createShape("SELECT k FROM events EXCEPT SELECT k FROM totals", false, _ -> Stream.of()),
+          VIEW_AND_TABLE_SHAPE,
           createShape(
               "SELECT k, count(*) FROM events WHERE t > now() - INTERVAL '3 seconds' GROUP BY k EXCEPT SELECT k, count FROM recent",
               false,

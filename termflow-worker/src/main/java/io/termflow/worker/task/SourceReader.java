@@ -137,7 +137,7 @@ final class SourceReader {
   private long maxRowCount;
   private long fetchedRowCount;
   private int epochCount;
-  private boolean isPrefetched;
+  private @Nullable EpochInput prefetchedInput;
   private int fetchCount;
   private int finishedSourceCount;
   private boolean isFetching;
@@ -209,17 +209,18 @@ final class SourceReader {
 
   /** Starts the fetch of the first epoch, whose barrier has arrived, while the task restores. */
   void prefetchEpoch(EpochInput input, long rowLimit) {
-    if (!isPrefetched && memory.canFetchAhead()) {
+    if (prefetchedInput == null && memory.canFetchAhead()) {
       beginEpoch(input, rowLimit);
-      isPrefetched = true;
+      prefetchedInput = input;
     }
   }
 
   /** Over a backlog, the epoch ends after about {@code rowLimit} rows. */
   void beginEpoch(EpochInput input, long rowLimit) {
     epochStartMillis = loop.getMonotonicMillis();
-    if (isPrefetched) {
-      isPrefetched = false;
+    if (prefetchedInput != null) {
+      Checks.checkState(prefetchedInput.equals(input), "the task has prefetched another epoch");
+      prefetchedInput = null;
       return;
     }
     epochMillis = Math.min(WorkerTiming.MAX_EPOCH.getMillis(), 2 * epochMillis);

@@ -281,7 +281,8 @@ final class Task implements Scheduler.Job {
       openBarriers.add(barrier);
       waitingBarriers.add(barrier);
       if (!isStopped && !restorer.isFinished()) {
-        sources.prefetchEpoch(barrier.input(), rowLimit.raiseLimit(barrier.minRowLimit()));
+        Barrier first = waitingBarriers.element();
+        sources.prefetchEpoch(first.input(), rowLimit.raiseLimit(first.minRowLimit()));
       }
       services.scheduler().wakeJob(this);
     }
