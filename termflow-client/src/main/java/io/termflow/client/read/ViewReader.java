@@ -79,7 +79,7 @@ public final class ViewReader {
   }
 
   private static Function<WorkerEndpoint, Connection> createConnector(ConnectionPool connections) {
-    return worker -> connections.getConnection(worker.address());
+    return worker -> connections.getConnection(worker);
   }
 
   static ReadResult createRequest(ViewRead read, int taskIndex) {

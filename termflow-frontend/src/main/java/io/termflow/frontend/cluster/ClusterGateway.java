@@ -336,7 +336,7 @@ public final class ClusterGateway {
       WorkerEndpoint worker, Request<R> request) {
     return startCall(
         logLoops.getLast().loop(),
-        () -> chunkConnections.getConnection(worker.address()).call(request, CHUNK_TIMEOUT_MILLIS));
+        () -> chunkConnections.getConnection(worker).call(request, CHUNK_TIMEOUT_MILLIS));
   }
 
   /** Does not block. The result completes on an event loop. */

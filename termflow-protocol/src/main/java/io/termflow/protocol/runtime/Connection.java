@@ -83,6 +83,12 @@ public interface Connection {
     return null;
   }
 
+  /**
+   * Closes the connection before it handles a frame of any node but {@code nodeId}. An outdated DNS
+   * record or a reused IP address can lead to another node, which may have executed the requests.
+   */
+  default void expectPeer(String nodeId) {}
+
   /** Makes this node a member of the peer's cluster, now or once the peer states a cluster id. */
   default void joinPeerCluster() {}
 

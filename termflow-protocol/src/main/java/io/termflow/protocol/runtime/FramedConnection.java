@@ -154,6 +154,11 @@ public abstract class FramedConnection implements Connection {
   }
 
   @Override
+  public final void expectPeer(String nodeId) {
+    identities.expectPeer(nodeId);
+  }
+
+  @Override
   public final void joinPeerCluster() {
     identities.followPeer();
     checkPeer();

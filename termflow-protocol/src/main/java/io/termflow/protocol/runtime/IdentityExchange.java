@@ -15,6 +15,7 @@ public final class IdentityExchange {
   private @Nullable PeerIdentity sentIdentity;
   private @Nullable PeerIdentity checkedIdentity;
   private @Nullable PeerIdentity peer;
+  private @Nullable String expectedNodeId;
   private boolean isFollowingPeer;
 
   public IdentityExchange(ClusterIdentity local) {
@@ -41,6 +42,12 @@ public final class IdentityExchange {
     return peer;
   }
 
+  /** Makes {@link #checkPeer} refuse any node but {@code nodeId}. */
+  public void expectPeer(String nodeId) {
+    expectedNodeId = nodeId;
+    checkedIdentity = null;
+  }
+
   /** Makes {@link #checkPeer} join the peer's cluster, as soon as the peer has one. */
   public void followPeer() {
     isFollowingPeer = true;
@@ -49,8 +56,8 @@ public final class IdentityExchange {
 
   /**
    * Must precede the handling of each frame. Adopts a later feature version of the node's own
-   * cluster. Throws {@code CONFIG_FILE_ERROR} if the two nodes conflict, and the disk's error if
-   * the version cannot be saved.
+   * cluster. Throws {@code CONFIG_FILE_ERROR} if the two nodes conflict, {@code CONNECTION_FAILURE}
+   * if the peer is not the expected one, and the disk's error if the version cannot be saved.
    */
   @SuppressWarnings("ReferenceEquality")
   public void checkPeer() {
@@ -61,6 +68,12 @@ public final class IdentityExchange {
     String conflict = current.findConflict(peer);
     if (conflict != null) {
       throw new TermflowException(SqlState.CONFIG_FILE_ERROR, conflict);
+    }
+    if (expectedNodeId != null && !expectedNodeId.equals(peer.nodeId())) {
+      throw new TermflowException(
+          SqlState.CONNECTION_FAILURE,
+          "node %s has reached node %s at the address of node %s; check the DNS record and --advertise-host of the latter"
+              .formatted(current.nodeId(), peer.nodeId(), expectedNodeId));
     }
     if (isFollowingPeer || current.cluster().isKnown()) {
       local.joinCluster(peer.cluster());

@@ -52,7 +52,7 @@ public final class Peers {
   }
 
   private Connection selectConnection(ConnectionPool pool, WorkerEndpoint worker) {
-    return worker.nodeId().equals(ownNodeId) ? loopback : pool.getConnection(worker.address());
+    return worker.nodeId().equals(ownNodeId) ? loopback : pool.getConnection(worker);
   }
 
   /** Never closes, so its calls need no timeout. One-way messages are handled within the send. */
