@@ -81,7 +81,8 @@ public final class ResultWriter implements Operator {
             resultTypes,
             resultColumns,
             keys,
-            (_, _, count) -> count);
+            (_, _, count) -> count,
+            () -> false);
   }
 
   public ResultTable getResultTable() {

@@ -89,7 +89,8 @@ public abstract class TableOperator implements Operator {
               expressions.stream().map(Expression::type).toList(),
               resultColumns,
               keyColumns,
-              this::retainValidRows);
+              this::retainValidRows,
+              failureTable::hasResultFailed);
     } else {
       table = context.state().createTable(spec.setHistory(TableSpec.History.EPOCH));
       resultTable = null;

@@ -27,6 +27,8 @@ final class ResultIndexes {
   /** -1 until the result has a readable version. */
   private long latestVersion = -1;
 
+  private boolean couldHideRows;
+
   ResultIndexes(ResultTable result, List<SortKey> keyOrder) {
     this.result = result;
     this.keyOrder = keyOrder;
@@ -34,6 +36,7 @@ final class ResultIndexes {
 
   void setLatestVersion(long version) {
     latestVersion = version;
+    discardIfRowsReappeared();
     removeUnusedIndexes();
   }
 
@@ -91,7 +94,18 @@ final class ResultIndexes {
     return runUpdateStep() || runFirstStep(OrderedIndex::runBuildStep);
   }
 
-  /** Called after a step has left an index in an unknown state. */
+  /**
+   * A rollback can remove the record of a failing row. The aborted version then appears to have
+   * that row, so its entry would never be added again.
+   */
+  private void discardIfRowsReappeared() {
+    boolean canHideRows = result.canHideRows().getAsBoolean();
+    if (couldHideRows && !canHideRows) {
+      discardIndexes();
+    }
+    couldHideRows = canHideRows;
+  }
+
   private void discardIndexes() {
     indexes.values().forEach(OrderedIndex::close);
     indexes.clear();
@@ -102,6 +116,7 @@ final class ResultIndexes {
   }
 
   private boolean runFirstStep(Predicate<OrderedIndex> step) {
+    discardIfRowsReappeared();
     try {
       for (OrderedIndex index : indexes.values()) {
         if (step.test(index)) {

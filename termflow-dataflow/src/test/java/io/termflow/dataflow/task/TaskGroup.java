@@ -58,6 +58,11 @@ final class TaskGroup {
     restoreTasks(taskCount);
   }
 
+  /** Makes the first programs, and their successors, record a failing row instead of throwing. */
+  void recordFailingRows() {
+    programs.forEach(TaskProgram::recordFailingRows);
+  }
+
   long getEpoch() {
     return epoch;
   }
