@@ -10,13 +10,30 @@ import java.util.function.LongSupplier;
 final class LeaderDiskMonitor {
   static final long MAX_LAG_MILLIS = 300;
 
+  /** It exceeds the lag, because the followers have not shown that their disks are faster. */
+  static final long MAX_COMMIT_WRITE_MILLIS = 1000;
+
   private final LongSupplier clock;
+  private volatile long commitWriteStartMillis = Long.MAX_VALUE;
   private long awaitedIndex = -1;
   private long awaitedSinceMillis;
   private long awaitedTerm;
 
   LeaderDiskMonitor(LongSupplier clock) {
     this.clock = clock;
+  }
+
+  /**
+   * Runs the writes that precede the application of a committed entry. While they block, the leader
+   * appends no further entry, so its samples show no lag. Call it from one thread.
+   */
+  void runCommitWrite(Runnable write) {
+    commitWriteStartMillis = clock.getAsLong();
+    try {
+      write.run();
+    } finally {
+      commitWriteStartMillis = Long.MAX_VALUE;
+    }
   }
 
   /**
@@ -32,6 +49,7 @@ final class LeaderDiskMonitor {
       awaitedIndex = followerIndex;
       awaitedSinceMillis = nowMillis;
     }
-    return nowMillis - awaitedSinceMillis >= MAX_LAG_MILLIS;
+    return nowMillis - awaitedSinceMillis >= MAX_LAG_MILLIS
+        || (followerIndex >= 0 && commitWriteStartMillis <= nowMillis - MAX_COMMIT_WRITE_MILLIS);
   }
 }

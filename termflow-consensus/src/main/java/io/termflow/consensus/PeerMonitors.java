@@ -126,6 +126,10 @@ final class PeerMonitors {
     return !monitoredIndexes.isEmpty();
   }
 
+  LeaderDiskMonitor getDiskMonitor() {
+    return diskMonitor;
+  }
+
   ConfirmationRounds getRounds() {
     return rounds;
   }

@@ -646,6 +646,10 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener, Pe
 
   @Override
   public void handleEntryCommitted(LogPosition position) {
+    monitors.getDiskMonitor().runCommitWrite(() -> recordCommit(position));
+  }
+
+  private void recordCommit(LogPosition position) {
     RaftServer.Division member = division;
     if (member != null && member.getInfo().getCurrentTerm() == position.term()) {
       store.recordCommit(position);
