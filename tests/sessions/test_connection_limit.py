@@ -14,6 +14,8 @@ from support.servers import LocalCluster
 
 ADMINISTRATOR_CONNECTION_COUNT = 3
 BUSY_CONNECTION_COUNT = 24
+JOIN_COUNT = 48
+MIN_REFUSED_JOIN_COUNT = 16
 
 
 def test_full_frontend_serves_all_and_admits_an_operator(
@@ -53,3 +55,22 @@ def test_full_frontend_serves_all_and_admits_an_operator(
             operator.execute(f"SELECT pg_cancel_backend(pid) {busy_rows}")
         failures = [query.exception() for query in queries]
         assert [repr(failure) for failure in failures if not isinstance(failure, psycopg.errors.QueryCanceled)] == []
+
+    # The state of these joins exceeds what the connections leave of the budget, which must refuse some of them.
+    join = "SELECT count(*) FROM generate_series(1, 10000) a, generate_series(1, 10000) b WHERE md5(a || '' || b) = ''"
+    with concurrent.futures.ThreadPoolExecutor(JOIN_COUNT) as pool:
+        queries = [pool.submit(client.execute, join) for client in clients[-JOIN_COUNT:]]
+
+        def cancel_joins() -> bool:
+            operator.execute(f"SELECT pg_cancel_backend(pid) {busy_rows}")
+            return all(query.done() for query in queries)
+
+        try:
+            assert wait_until(lambda: sum(query.done() for query in queries) >= MIN_REFUSED_JOIN_COUNT, 120)
+        finally:
+            assert wait_until(cancel_joins, 120)
+    failures = [query.exception() for query in queries]
+    refusals = [failure for failure in failures if not isinstance(failure, psycopg.errors.QueryCanceled)]
+    assert all(isinstance(refusal, psycopg.errors.OutOfMemory) for refusal in refusals), refusals
+    assert [refusal for refusal in refusals if "Java heap space" in str(refusal)] == []
+    assert all(client.execute("TABLE v").fetchall() == [(7,)] for client in clients[-JOIN_COUNT:])

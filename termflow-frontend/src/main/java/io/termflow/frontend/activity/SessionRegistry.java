@@ -37,8 +37,11 @@ public final class SessionRegistry {
 
   private static final long TLS_SESSION_BYTES = SESSION_BYTES + (56 << 10);
 
-  /** This many sessions fit in the part of the heap that is outside the budget. */
-  private static final int UNRESERVED_SESSION_COUNT = 1000;
+  /** Up to this many sessions are in the part of the heap that is outside the budget. */
+  private static final int MAX_UNRESERVED_SESSION_COUNT = 1000;
+
+  /** The unreserved sessions take at most the budget divided by this, a quarter of that part. */
+  private static final int UNRESERVED_MEMORY_DIVISOR = 8;
 
   /** For other nodes, the dashboard, and clients that have not logged in. */
   private static final int RESERVED_DESCRIPTOR_COUNT = 2048;
@@ -49,6 +52,7 @@ public final class SessionRegistry {
   private final ClusterGateway cluster;
   private final Reservation memory;
   private final long sessionBytes;
+  private final long unreservedSessionCount;
   private final int connectionLimit;
   private final SecureRandom random = new SecureRandom();
   private final QueryMetrics metrics = new QueryMetrics();
@@ -65,6 +69,10 @@ public final class SessionRegistry {
     this.cluster = cluster;
     memory = budget.createReservation("connections");
     sessionBytes = hasTls ? TLS_SESSION_BYTES : SESSION_BYTES;
+    unreservedSessionCount =
+        Math.min(
+            MAX_UNRESERVED_SESSION_COUNT,
+            budget.getCapacityBytes() / UNRESERVED_MEMORY_DIVISOR / sessionBytes);
     long descriptorCount =
         ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
             .getMaxFileDescriptorCount();
@@ -72,9 +80,10 @@ public final class SessionRegistry {
         (int)
             Math.min(
                 Math.min(
-                    UNRESERVED_SESSION_COUNT + budget.getCapacityBytes() / 2 / sessionBytes,
+                    unreservedSessionCount + budget.getCapacityBytes() / 2 / sessionBytes,
                     1 << (LOCAL_PID_BITS - 1)),
-                Math.max(UNRESERVED_SESSION_COUNT, descriptorCount - RESERVED_DESCRIPTOR_COUNT));
+                Math.max(
+                    MAX_UNRESERVED_SESSION_COUNT, descriptorCount - RESERVED_DESCRIPTOR_COUNT));
   }
 
   /** Returns whether the frontend {@code nodeId} can have a session with {@code pid}. */
@@ -131,7 +140,7 @@ public final class SessionRegistry {
 
   private void setSessionCount(int count) {
     sessionCount = count;
-    memory.setReservedBytes(Math.max(0, count - UNRESERVED_SESSION_COUNT) * sessionBytes);
+    memory.setReservedBytes(Math.max(0, count - unreservedSessionCount) * sessionBytes);
   }
 
   /** Answers a request of this or another frontend. Does not block. */

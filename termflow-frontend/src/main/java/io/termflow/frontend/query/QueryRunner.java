@@ -49,6 +49,9 @@ public final class QueryRunner {
   /** The share of a statement's memory from which retracted rows are freed. */
   private static final int RETRACTED_MEMORY_DIVISOR = 16;
 
+  /** The work arrays of a join or an aggregation grow with its input, up to about this size. */
+  private static final long MAX_WORK_ARRAY_BYTES = 1536 << 10;
+
   private final TaskProgram.Factory programs;
   private final MemoryPool.Reservation memory;
   private final Cancellation cancellation;
@@ -280,9 +283,13 @@ public final class QueryRunner {
       }
       Checks.checkState(hasProgress || program.isEpochComplete(), "the query's program stalled");
       long previousBytes = stateBytes;
-      stateBytes = program.getStateBytes();
+      stateBytes = addWorkArrayBytes(program.getStateBytes());
       memory.reserveBytes(stateBytes - previousBytes);
     }
     return stateBytes;
+  }
+
+  private static long addWorkArrayBytes(long stateBytes) {
+    return stateBytes + Math.min(2 * stateBytes, MAX_WORK_ARRAY_BYTES);
   }
 }
