@@ -60,13 +60,33 @@ class CapacityTest {
     for (int holderCount = 1; holderCount <= 2; holderCount++) {
       cluster.script.stateBytes = (holderCount * 120L) << 20;
       cluster.simulation.runFor(5000);
-      assertEquals(
-          holderCount,
-          cluster.getView(viewId).taskNodeIds().stream()
-              .map(nodeId -> cluster.workers.get(nodeId).getHolders(viewId).candidates().get(1))
-              .distinct()
-              .count());
+      assertEquals(holderCount, countThirdHolders(cluster, viewId));
     }
+  }
+
+  /** A worker of 192 MiB spills above 86 MiB. */
+  @Test
+  void tasksShareTheirThirdHolderOnlyWhileItsMemoryHoldsBothStandbys() {
+    TestCluster cluster = new TestCluster(1, 1, 4, 4, 0);
+    for (String nodeId : List.copyOf(cluster.workers.keySet())) {
+      cluster.getMachine(nodeId).killProcess();
+      cluster.getMachine(nodeId).setMemoryBytes(192 << 20);
+      cluster.startNode(nodeId);
+    }
+    cluster.simulation.runFor(11_000);
+    long viewId = cluster.createView(2);
+    for (int holderCount = 1; holderCount <= 2; holderCount++) {
+      cluster.script.stateBytes = (holderCount * 60L) << 20;
+      cluster.simulation.runFor(5000);
+      assertEquals(holderCount, countThirdHolders(cluster, viewId));
+    }
+  }
+
+  private static long countThirdHolders(TestCluster cluster, long viewId) {
+    return cluster.getView(viewId).taskNodeIds().stream()
+        .map(nodeId -> cluster.workers.get(nodeId).getHolders(viewId).candidates().get(1))
+        .distinct()
+        .count();
   }
 
   @Test

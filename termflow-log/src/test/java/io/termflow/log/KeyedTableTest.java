@@ -34,6 +34,7 @@ import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.SourceChange.Operation;
 import io.termflow.protocol.model.SourceChange.SnapshotPart;
 import io.termflow.protocol.model.SourcePosition;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -182,6 +183,11 @@ class KeyedTableTest {
     assertEquals(endOffset, log.getRange(TABLE, 0).endOffset());
     log.restartAfterPowerLoss();
     WriteResult result = log.await(truncation);
+    Map<?, Long> truncatedRows =
+        SimulatedLog.sumWeights(
+            new HashMap<>(),
+            log.fetchAll(SimulatedLog.createRead(TABLE, 0, endOffset, result.endOffset())));
+    assertEquals(Collections.nCopies(40_000, -1L), List.copyOf(truncatedRows.values()));
     assertEquals(Map.of("reader", 1L), log.await(log.client.getSequences(TABLE)));
     assertEquals(
         Map.of(),

@@ -22,6 +22,7 @@ class SourceOrderTest {
     "GTIDs order a repeat from a replica, 20 100 499 1 15, 7 200 500 2 3, BEFORE",
     "a waiting truncate is from a replica, 7 900 499 2 3, 2 200 500 1 20, BEFORE",
     "the same without GTIDs, 7 900 0 2 3, 2 200 0 1 20, UNKNOWN",
+    "offsets of one file override unordered GTIDs, 7 200 20 1 3, 7 100 500 1 2, AFTER",
     "the binlog was reset, 1 100 1 30 31, 7 200 500 1 2, AFTER",
     "the change's first emission was lost, 7 100 0 1 9, 7 200 0 2 3, BEFORE_IF_REPEATED",
     "the truncate's first emission was lost, 7 300 0 3 4, 7 200 0 2 9, AFTER",
@@ -32,6 +33,23 @@ class SourceOrderTest {
   void ordersAChangeAndATruncate(String name, String change, String truncate, SourceOrder order) {
     assertEquals(
         order, SourceOrder.compareEvents(parseEvent(change, 0), parseEvent(truncate, 1)), name);
+  }
+
+  /** A standby that was promoted without the truncate continues at a lower LSN. */
+  @ParameterizedTest
+  @CsvSource({"4000, 130000", "4000, 100500", "6000, 130000"})
+  void laterEventFollowsATruncateWhateverItsLsn(long lsn, long timeMillis) {
+    assertEquals(
+        SourceOrder.AFTER,
+        SourceOrder.compareEvents(
+            createWalEvent(lsn, timeMillis, 0), createWalEvent(5000, 100_000, 1)));
+  }
+
+  private static Origin createWalEvent(long lsn, long timeMillis, int partition) {
+    return new Origin(
+        new SourcePosition(Log.WAL, lsn, 0, 0, timeMillis * 1000, timeMillis * 1_000_000, 0, 0),
+        partition,
+        0);
   }
 
   private static Origin parseEvent(String text, int partition) {

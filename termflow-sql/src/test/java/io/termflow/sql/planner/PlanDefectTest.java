@@ -52,6 +52,7 @@ UNREADABLE | SELECT to_timestamp(s, 'HH24:MI TZH') FROM e
 KEPT | SELECT to_timestamp(s, 'HH24:MI:SS.MS') FROM e
 UNREADABLE | SELECT s::varchar = ANY (ARRAY['a'::char(3), 'b'::char(3)]) FROM e
 UNREADABLE | SELECT s::name FROM e
+          KEPT | SELECT s::json #>> '{a}' FROM e
 KEPT | SELECT to_char(l, 'DD.MM'), to_char(n, '0.99'), to_json(s) #>> '{a}', s = 'a'::name FROM e
 UNREADABLE | SELECT 'all' AS x, 'all' AS y, k FROM e GROUP BY ROLLUP (x, k)
 UNREADABLE | SELECT 10 ^ k FROM e

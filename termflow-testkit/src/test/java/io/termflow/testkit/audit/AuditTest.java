@@ -1,5 +1,6 @@
 package io.termflow.testkit.audit;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.cli.cluster.Ports;
@@ -102,10 +103,20 @@ final class AuditTest {
     assertFound(
         Rule.P3_STALE_AFTER_FLUSH,
         createRead(ReadKind.FRESH, 0, firstRead.epoch(), firstRead.offsets(), firstRead.rows()));
+    // The reads around it must follow every recorded epoch, and a subscriber can be ahead of
+    // lastRead.
+    long epoch = lastRead.epoch() + 1000;
+    Read before = createRead(ReadKind.PINNED, 0, epoch, lastRead.offsets(), lastRead.rows());
+    Read after = createRead(ReadKind.PINNED, 2, epoch, lastRead.offsets(), lastRead.rows());
     assertFound(
         Rule.P1_WRONG_RESULT,
-        createRead(ReadKind.PLAIN, 0, -1, "", firstRead.rows()),
-        repeatLastEpoch());
+        before,
+        createRead(ReadKind.PLAIN, 1, -1, "", firstRead.rows()),
+        after);
+    assertEquals(
+        history.checkPromises().countViolations(Rule.P1_WRONG_RESULT),
+        checkWithEvents(before, createRead(ReadKind.PLAIN, 1, -1, "", lastRead.rows()), after)
+            .countViolations(Rule.P1_WRONG_RESULT));
   }
 
   @Test
@@ -258,10 +269,13 @@ final class AuditTest {
         new Event.StoredPipeline(sequence, 2, 1, 2, 2));
   }
 
+  private static Report checkWithEvents(Event... addedEvents) {
+    return new History(Stream.concat(history.events().stream(), Stream.of(addedEvents)).toList())
+        .checkPromises();
+  }
+
   private static void assertFound(Rule rule, Event... addedEvents) {
-    Report report =
-        new History(Stream.concat(history.events().stream(), Stream.of(addedEvents)).toList())
-            .checkPromises();
+    Report report = checkWithEvents(addedEvents);
     assertTrue(
         report.countViolations(rule) > history.checkPromises().countViolations(rule),
         rule + " was not found in\n" + report);
