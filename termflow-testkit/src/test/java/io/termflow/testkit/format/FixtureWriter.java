@@ -46,7 +46,7 @@ public final class FixtureWriter {
           "replicated/nodes/coordinator-2/raft/.*/snapshot\\.\\d+_\\d+",
           "replicated/nodes/log-2/raft/.*/snapshot\\.\\d+_\\d+",
           "replicated/nodes/log-2/partitions/.*\\.segment",
-          "backup/data");
+          "backup/manifest");
 
   private FixtureWriter() {}
 
