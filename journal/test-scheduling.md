@@ -45,3 +45,17 @@ The measurement of `mvn verify` found that five JUnit tests had lost their resou
 ## Not done
 
 An ahead-of-time cache for the nodes would need the launcher to stop copying the jars into each cluster.
+
+## Isolating the tests with limits
+
+Four tests failed in a run that took 47 minutes instead of 34. Timing tests had started beside the Maven build and other long jobs, and tests that saturate their cores
+under a timeout beside up to four disk-heavy ones. One of them spilled gigabytes without being declared disk-heavy.
+
+| Option | Verdict |
+|---|---|
+| Timing and saturating tests alone, on half of the cores | Rejected: they need 10,600 s of four cores, so that phase alone would take 44 minutes |
+| Timing tests first, beside only each other and sleeping tests; saturating tests never beside disk-heavy ones | Chosen |
+| Count each job's written bytes to find undeclared heavy tests | Not built: nodes detach from their job, and a killed node's counters are lost |
+
+Each verdict now has the steal time and the I/O stalls of its own duration, where the averages of the last seconds had been read only after a failure.
+The twelve tests of open bugs that depend on a race run again, and may pass.

@@ -7,6 +7,7 @@ from support.resources import MAX_DISK_HEAVY_JOB_COUNT, Demand, ResourcePool
 pytestmark = pytest.mark.cpu_load(0.3)
 
 TIMING = Demand(is_timing=True)
+IDLE = Demand(cpu_load=0.3)
 DISK_HEAVY = Demand(is_disk_heavy=True)
 
 
@@ -19,8 +20,18 @@ def create_pool(core_count, memory_gigabytes=100, disk_gigabytes=100):
 
 
 def test_timing_job_shares_no_core():
-    cores = allocate_cores(create_pool(8), [Demand(), TIMING, Demand(), Demand(), TIMING])
-    assert cores == {0: [0, 1, 2, 3], 1: [4, 5, 6, 7], 2: [0, 1, 2, 3]}
+    cores = allocate_cores(create_pool(8), [IDLE, TIMING, IDLE, IDLE, TIMING])
+    assert cores == {0: [0, 1, 2, 3], 1: [4, 5, 6, 7], 2: [0, 1, 2, 3], 3: [0, 1, 2, 3]}
+
+
+def test_timing_job_has_no_busy_neighbor():
+    assert list(allocate_cores(create_pool(32), [TIMING, Demand(), Demand(core_count=8), IDLE, TIMING])) == [0, 3, 4]
+    assert list(allocate_cores(create_pool(32), [Demand(), TIMING])) == [0]
+
+
+def test_saturating_job_has_no_disk_heavy_neighbor():
+    assert list(allocate_cores(create_pool(32), [Demand(cpu_load=4), DISK_HEAVY, Demand()])) == [0, 2]
+    assert list(allocate_cores(create_pool(32), [DISK_HEAVY, Demand(cpu_load=4), Demand()])) == [0, 2]
 
 
 def test_timing_and_disk_heavy_jobs_exclude_each_other():
@@ -35,7 +46,7 @@ def test_memory_and_disk_limit_admission():
 
 
 def test_small_jobs_do_not_take_groups_that_large_job_waits_for():
-    assert list(allocate_cores(create_pool(12), [TIMING, Demand(core_count=12), Demand()])) == [0]
+    assert list(allocate_cores(create_pool(12), [Demand(cpu_load=4), Demand(core_count=12), Demand()])) == [0]
 
 
 def test_two_cores_run_every_job_in_sequence():

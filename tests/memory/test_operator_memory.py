@@ -5,8 +5,7 @@ import pytest
 from harness import wait_until
 
 
-@pytest.mark.open_bug("CRASH-50")
-@pytest.mark.on_request("the exit depends on how the tasks' steps interleave")
+@pytest.mark.open_bug("CRASH-50", is_intermittent=True)
 def test_views_that_split_large_text_keep_worker_alive(start_cluster):
     cluster = start_cluster(workers=1, heap_options={"WORKER": ""}, arguments=["--memory", "worker=256MB"])
     cluster.run_sql("CREATE TABLE reports (body text) WITH (partitions = 1)")

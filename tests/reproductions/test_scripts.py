@@ -11,6 +11,8 @@ from pathlib import Path
 
 import pytest
 
+from support.verdicts import MEASUREMENT_PROPERTY
+
 SCRIPT_DIRECTORY = Path(__file__).parents[2] / "reproductions"
 RESOURCES = tomllib.loads(Path(__file__).with_name("resources.toml").read_text())
 CLASS_BY_SCRIPT = {name: script_class for script_class, names in RESOURCES["classes"].items() for name in names}
@@ -19,6 +21,8 @@ CPU_LOAD_BY_CLASS = {"timing": 4, "exclusive": 4, "busy": 2, "replicated": 2, "s
 CLASSES_WITHOUT_OPTIMIZER = {"replicated", "small", "shared", "idle"}
 TIMEOUT_SECONDS = 900
 PRINTED_LINE_COUNT = 30
+# A script ends with its expected and its actual values.
+MEASUREMENT_LINE_COUNT = 2
 
 EXPECTED_FAILURE = re.compile(
     r"(?:#|--) Expected failure: (?P<bug_ids>[A-Z0-9, -]+)(?P<intermittent>\(intermittent\))?"
@@ -58,9 +62,7 @@ def list_marks(script):
     if match := CORE_COUNT.search(source):
         marks.append(pytest.mark.cores(int(match[1])))
     if match := EXPECTED_FAILURE.match(source):
-        bug_ids = match["bug_ids"].strip()
-        intermittent_mark = pytest.mark.on_request(f"{bug_ids} shows only in some runs")
-        marks.append(intermittent_mark if match["intermittent"] else pytest.mark.open_bug(bug_ids))
+        marks.append(pytest.mark.open_bug(match["bug_ids"].strip(), is_intermittent=bool(match["intermittent"])))
     return marks
 
 
@@ -114,9 +116,12 @@ def list_arguments(script, config):
 
 
 @pytest.mark.parametrize("script", list_parameters(is_shared=False))
-def test_on_own_servers(script, output_directory, pytestconfig):
+def test_on_own_servers(script, output_directory, pytestconfig, record_property):
     node_options = "-XX:TieredStopAtLevel=1" if get_class(script) in CLASSES_WITHOUT_OPTIMIZER else ""
     run_script(list_arguments(script, pytestconfig), {"TERMFLOW_TEST_NODE_OPTIONS": node_options}, output_directory)
+    if get_class(script) in ("timing", "exclusive"):
+        lines = (output_directory / "output.log").read_text(errors="replace").splitlines()[-MEASUREMENT_LINE_COUNT:]
+        record_property(MEASUREMENT_PROPERTY, " | ".join(" ".join(line.split())[:200] for line in lines))
 
 
 @pytest.mark.parametrize(("script", "worker_count"), list_parameters(is_shared=True))

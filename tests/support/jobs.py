@@ -4,7 +4,7 @@ from dataclasses import astuple, dataclass
 
 import pytest
 
-from support.resources import Demand
+from support.resources import CORES_PER_GROUP, MIN_BUSY_CPU_LOAD, Demand
 
 SHARED_SERVER_FIXTURES = {"shared_clusters", "kafka", "postgres_server"}
 PRIVATE_SERVER_FIXTURE = "private_ports"
@@ -16,9 +16,9 @@ DEFAULT_SECONDS = 30
 DEFAULT_SHARED_SECONDS = 2
 # Starting the shared servers takes about 10 s for each job.
 SHARED_JOB_SECONDS = 45
-# A job of this duration would prolong the run if it waited for the timing tests.
+# A job of this duration would prolong the run if it waited for the disk-heavy tests.
 LONG_JOB_SECONDS = 280
-# The static checks take less, and their failures should show at once.
+# The static checks take less, and their failures should show early.
 SHORT_JOB_SECONDS = 2
 
 
@@ -83,7 +83,9 @@ def create_jobs(items: list[pytest.Item], recorded_seconds: dict[str, float]) ->
 
 
 def get_start_order(job: Job) -> tuple[int, float]:
-    """Timing and disk-heavy jobs exclude each other, so each kind starts together, the longest job first."""
+    """Kinds that exclude each other start together, the longest job first. The pool skips what cannot start yet."""
     seconds, demand = job.expected_seconds, job.demand
-    kinds = [seconds >= LONG_JOB_SECONDS, seconds < SHORT_JOB_SECONDS, demand.is_timing, demand.is_disk_heavy, True]
-    return kinds.index(True), -seconds
+    is_idle = demand.cpu_load < MIN_BUSY_CPU_LOAD
+    is_urgent = seconds >= LONG_JOB_SECONDS or seconds < SHORT_JOB_SECONDS
+    kinds = [is_idle, demand.is_timing, is_urgent and not demand.is_exclusive, demand.core_count > CORES_PER_GROUP]
+    return [*kinds, demand.is_disk_heavy, True].index(True), -seconds

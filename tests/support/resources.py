@@ -11,6 +11,8 @@ from pathlib import Path
 # The JVMs size their thread pools by the cores that they see, and the tests' limits assume this many.
 CORES_PER_GROUP = 4
 MAX_DISK_HEAVY_JOB_COUNT = 4
+# A job below this load mostly sleeps, so it may run beside timing jobs.
+MIN_BUSY_CPU_LOAD = 1
 USABLE_FRACTION = 0.8
 GIGABYTE = 1 << 30
 
@@ -29,6 +31,12 @@ class Demand:
     @property
     def is_exclusive(self) -> bool:
         return self.is_timing or self.cpu_load >= self.core_count or self.core_count > CORES_PER_GROUP
+
+    def is_disturbed_by(self, other: "Demand") -> bool:
+        """Cores of its own do not isolate a job from the disk, the memory bus or the other threads of those cores."""
+        if self.is_timing:
+            return other.is_disk_heavy or (not other.is_timing and other.cpu_load >= MIN_BUSY_CPU_LOAD)
+        return self.cpu_load >= self.core_count and not self.is_disk_heavy and other.is_disk_heavy
 
 
 @dataclass(frozen=True, eq=False)
@@ -97,8 +105,7 @@ class ResourcePool:
             sum(other.memory_gigabytes for other in demands) <= self.memory_gigabytes
             and sum(other.disk_gigabytes for other in demands) <= self.disk_gigabytes
             and sum(other.is_disk_heavy for other in demands) <= MAX_DISK_HEAVY_JOB_COUNT
-            and not (demand.is_timing and any(other.is_disk_heavy for other in running))
-            and not (demand.is_disk_heavy and any(other.is_timing for other in running))
+            and not any(demand.is_disturbed_by(other) or other.is_disturbed_by(demand) for other in running)
         )
 
     def select_groups(self, demand: Demand, are_idle_groups_reserved: bool) -> list[int]:

@@ -17,10 +17,9 @@ from clients_support import compile_kafka_tool, resolve_classpath, resolve_kafka
 from debezium.servers import resolve_connect_classpath
 from support import isolation
 from support.jobs import Job, create_jobs
+from support.machine_load import LoadSample
 from support.resources import Allocation, ResourcePool
-from support.verdicts import read_durations
-
-PRESSURE_PATHS = [Path("/proc/pressure", name) for name in ("cpu", "io", "memory")]
+from support.verdicts import LOAD_PROPERTY, read_durations
 
 
 class ReportSender:
@@ -32,11 +31,13 @@ class ReportSender:
     @pytest.hookimpl(tryfirst=True)
     def pytest_runtest_protocol(self, item: pytest.Item, nextitem: pytest.Item | None) -> bool:
         serialize_report = item.config.hook.pytest_report_to_serializable
+        start_sample = LoadSample.read_counters()
         reports = runtestprotocol(item, log=False, nextitem=nextitem)
+        load = LoadSample.read_counters().describe_load_since(start_sample)
+        reports[-1].user_properties.append((LOAD_PROPERTY, load))
         for report in reports:
-            if report.failed:  # Shows whether the machine was overloaded.
-                lines = [f"{path.name}: {path.read_text().splitlines()[0]}" for path in PRESSURE_PATHS if path.exists()]
-                report.sections.append(("Pressure stall percentages", "\n".join(lines)))
+            if report.failed:
+                report.sections.append(("Machine load during the test", load))
         self.connection.send([serialize_report(config=item.config, report=report) for report in reports])
         return True
 

@@ -8,6 +8,9 @@ DURATIONS_PATH = "tests/durations.tsv"
 VERDICTS_PATH = "target/tests/verdicts.tsv"
 # A test that runs another runner attaches the (verdict, seconds, name) of that runner's tests under this name.
 NESTED_VERDICTS_PROPERTY = "nested_verdicts"
+LOAD_PROPERTY = "machine_load"
+# A test attaches its measured values and their limits under this name, as text.
+MEASUREMENT_PROPERTY = "measurement"
 
 
 def read_durations(root_directory: Path) -> dict[str, float]:
@@ -43,7 +46,9 @@ class VerdictWriter:
     def pytest_runtest_logfinish(self, nodeid: str) -> None:
         reports, self.reports = self.reports, []
         verdict = get_verdict(reports)
-        rows = [(verdict, sum(report.duration for report in reports), nodeid)]
+        properties = dict(reports[-1].user_properties)
+        details = [str(properties[name]) for name in (LOAD_PROPERTY, MEASUREMENT_PROPERTY) if name in properties]
+        rows = [(verdict, sum(report.duration for report in reports), "\t".join([nodeid, *details]))]
         for name, value in reports[-1].user_properties:
             if name == NESTED_VERDICTS_PROPERTY and isinstance(value, list):
                 rows += value
