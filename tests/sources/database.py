@@ -2,7 +2,10 @@
 
 import contextlib
 import os
+import shutil
 import signal
+import subprocess
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, Self
 
@@ -28,15 +31,44 @@ class LogicalServer(PostgresServer):
     def get_data_directory(self) -> Path:
         return Path(self.directory) / "data"
 
-    def start_server(self) -> None:
+    def start_server(self, accepts_sources: bool = True) -> None:
+        addresses = f"127.0.0.1,{SOURCE_ADDRESS}" if accepts_sources else "127.0.0.1"
         options = (
-            f"-p {self.port} -c unix_socket_directories= -c listen_addresses=127.0.0.1,{SOURCE_ADDRESS}"
+            f"-p {self.port} -c unix_socket_directories= -c listen_addresses={addresses}"
             " -c fsync=off -c timezone=UTC -c wal_level=logical"
         )
         self.run_program("pg_ctl", "-D", "data", "-l", "server.log", "-w", "-t", "120", "-o", options, "start")
 
     def stop_server(self, mode: str) -> None:
         self.run_program("pg_ctl", "-D", "data", "-m", mode, "stop")
+
+    def restart_server(self, accepts_sources: bool = True) -> None:
+        self.stop_server("fast")
+        self.start_server(accepts_sources)
+
+    @contextlib.contextmanager
+    def exclude_sources(self) -> Iterator[None]:
+        self.restart_server(accepts_sources=False)
+        yield
+        self.restart_server()
+
+    def copy_files(self) -> None:
+        """The server must be stopped."""
+        subprocess.run(["cp", "-a", "data", "copy"], cwd=self.directory, check=True)
+
+    def restore_files(self) -> None:
+        """Replaces the files of the stopped server by those of copy_files."""
+        shutil.rmtree(self.get_data_directory())
+        (Path(self.directory) / "copy").rename(self.get_data_directory())
+
+    def promote_standby(self, keeps_slots: bool) -> None:
+        """Starts the stopped server as a standby, and promotes it."""
+        (self.get_data_directory() / "standby.signal").touch()
+        if not keeps_slots:
+            for slot_directory in (self.get_data_directory() / "pg_replslot").iterdir():
+                shutil.rmtree(slot_directory)
+        self.start_server()
+        self.run_sql("SELECT pg_promote()")
 
     def signal_processes(self, signal_number: signal.Signals) -> None:
         """Signals the postmaster, and then its children."""
@@ -70,8 +102,8 @@ class Replication:
     def run_sql(self, statement: str) -> Any:
         return self.cluster.run_sql(statement, TIMEOUT_SECONDS, self.frontend_index)
 
-    def create_source(self, *tables: str) -> None:
-        self.server.run_sql(f"CREATE PUBLICATION p FOR TABLE {', '.join(tables)}")
+    def create_source(self, *tables: str, published: str | None = None) -> None:
+        self.server.run_sql(f"CREATE PUBLICATION p FOR {published or 'TABLE ' + ', '.join(tables)}")
         self.run_sql(f"CREATE SOURCE pg WITH ({self.server.format_options()})")
         for table in tables:
             self.run_sql(f"CREATE TABLE {table} FROM pg TABLE 'public.{table}'")

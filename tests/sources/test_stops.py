@@ -42,12 +42,10 @@ def check_views_follow(replication: Replication) -> None:
 @pytest.mark.parametrize(
     ("change", "cause", "repair"),
     [
-        ("ALTER TABLE a ALTER n TYPE int USING n * 10", "rewritten", ""),
         ("ALTER TABLE a ALTER n TYPE bigint", "type", ""),
         ("ALTER TABLE a DROP n; ALTER TABLE a ADD n int DEFAULT 5", "dropped", ""),
         ("ALTER TABLE a RENAME n TO k; UPDATE a SET k = 7", "renamed", "ALTER TABLE a RENAME k TO n"),
         (f"{SWAP_NAMES}; UPDATE a SET n = 7; {SWAP_NAMES}", "renamed", ""),
-        ("ALTER TYPE mood RENAME VALUE 'calm' TO 'glad'", "enum", ""),
         ("ALTER TABLE a DROP CONSTRAINT a_pkey", "primary key", "ALTER TABLE a ADD PRIMARY KEY (id)"),
         ("ALTER PUBLICATION p DROP TABLE a; UPDATE a SET n = 9; ALTER PUBLICATION p ADD TABLE a", "publication", ""),
         ("UPDATE a SET n = 3, x = 'NaN'", "cannot store", "UPDATE a SET x = 1"),
@@ -56,8 +54,13 @@ def check_views_follow(replication: Replication) -> None:
             "dropped",
             "ALTER TABLE c RENAME TO a; ALTER PUBLICATION p ADD TABLE a",
         ),
+        (
+            "ALTER TABLE a RENAME TO z; CREATE TABLE a (LIKE z INCLUDING ALL); INSERT INTO a VALUES (1, 4)",
+            "now has its name",
+            "ALTER PUBLICATION p ADD TABLE a",
+        ),
     ],
-    ids=["rewrite", "type", "column", "name", "swap", "enum", "key", "publication", "value", "table"],
+    ids=["type", "column", "name", "swap", "key", "publication", "value", "table", "table_name"],
 )
 def test_table_stops_alone(replication: Replication, change: str, cause: str, repair: str) -> None:
     create_views(replication)
@@ -118,15 +121,21 @@ def change_slot(replication: Replication, function: str) -> None:
     server.run_sql("SELECT pg_reload_conf()")
 
 
-def promote_server(replication: Replication) -> None:
+def promote_lagging_standby(replication: Replication) -> None:
     server = replication.server
     server.stop_server("fast")
-    (server.get_data_directory() / "standby.signal").touch()
+    server.copy_files()
     server.start_server()
-    server.run_sql("SELECT pg_promote()")
+    server.run_sql("UPDATE a SET o = 1")
+    replication.wait_until_equal("SELECT o FROM a")
+    server.stop_server("fast")
+    server.restore_files()
+    server.promote_standby(keeps_slots=True)
 
 
-@pytest.mark.parametrize("cause", ["does not exist", "was advanced", "invalidated", "timeline", "publication"])
+@pytest.mark.parametrize(
+    "cause", ["does not exist", "was advanced", "invalidated", "timeline", "publication", "decoded"]
+)
 def test_source_stops(replication: Replication, cause: str) -> None:
     server = replication.server
     server.run_sql("CREATE ROLE replicator LOGIN REPLICATION IN ROLE pg_read_all_data")
@@ -142,7 +151,11 @@ def test_source_stops(replication: Replication, cause: str) -> None:
         server.run_sql("ALTER SYSTEM SET max_slot_wal_keep_size = '1MB'")
         change_slot(replication, "SELECT pg_switch_wal(); CHECKPOINT;" * 4)
     elif cause == "timeline":
-        promote_server(replication)
+        promote_lagging_standby(replication)
+    elif cause == "decoded":
+        with server.exclude_sources():
+            server.run_sql("DROP PUBLICATION p; UPDATE a SET n = 50")
+            server.run_sql("CREATE PUBLICATION p FOR TABLE a, b")
     else:
         server.run_sql("DROP PUBLICATION p; UPDATE a SET n = 50")
     replication.wait_for_source(f"state = 'STOPPED' AND last_error LIKE '%{cause}%ALTER SOURCE pg RESUME'")

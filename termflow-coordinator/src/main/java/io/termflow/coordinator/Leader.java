@@ -146,7 +146,7 @@ final class Leader {
     changes = new ChangeRequests(loop, state, proposer, timeCheck);
     changeTasks = new ChangeTaskSupervisor(loop, state, proposer, membership);
     sourceEpochs = new SourceEpochRequests(loop, state, changes);
-    sources = new SourceSupervisor(state, proposer, membership);
+    sources = new SourceSupervisor(loop, state, proposer, membership);
     drains = new DrainRequests(loop, state, proposer, membership);
     storageCheck = new StorageCheck(environment, state, proposer, membership, term);
     witnesses = new CatalogWitnesses(loop, config, state, group, membership, term);
@@ -165,7 +165,7 @@ final class Leader {
             this::handleViewChange);
     backups = new BackupLeases(state, clock);
     chunks = new ChunkRequests(state, views, backups);
-    queries = new StateQueries(state, membership, views, group, timeCheck);
+    queries = new StateQueries(state, membership, views, group, timeCheck, sources.getStaleness());
     retention = new RetentionOffsets(state, membership, views, clock);
     commands = new MembershipCommands(loop, state, proposer, membership, log);
     versions = new VersionChanges(environment, state, proposer, membership);
@@ -271,7 +271,9 @@ final class Leader {
     RelationCatalog catalog = state.getCatalog();
     return switch (request) {
       case GetEpochs(List<Long> viewIds) ->
-          readState(() -> timeCheck.addErrors(state.getEpochs(viewIds)));
+          readState(
+              () ->
+                  sources.getStaleness().addErrors(timeCheck.addErrors(state.getEpochs(viewIds))));
       case CatalogMessage.GetViewsAhead _ -> readState(timeCheck::listViewsAhead);
       case Heartbeat heartbeat -> {
         clocks.recordReading(heartbeat.nodeId(), heartbeat.clock());

@@ -11,7 +11,9 @@ import io.termflow.protocol.message.SourceMessage.SourceStatus;
 import io.termflow.protocol.message.SourceMessage.SourceStatuses;
 import io.termflow.protocol.message.SourceMessage.SyncSourceTasks;
 import io.termflow.protocol.model.SourceTask;
+import io.termflow.protocol.runtime.EventLoop;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,20 +24,27 @@ final class SourceSupervisor {
   private final SourceTaskTable sources;
   private final Proposer proposer;
   private final Membership membership;
+  private final SourceStaleness staleness;
   private final Map<Long, SourceReport> reports = new HashMap<>();
 
   /** By source id, the owners whose assignment is not applied yet. */
   private final Map<Long, Member> proposedOwners = new HashMap<>();
 
-  SourceSupervisor(ClusterState state, Proposer proposer, Membership membership) {
+  SourceSupervisor(EventLoop loop, ClusterState state, Proposer proposer, Membership membership) {
     this.state = state;
     this.proposer = proposer;
     this.membership = membership;
     sources = state.getSources();
+    staleness = new SourceStaleness(loop, state, this::findReport);
+  }
+
+  SourceStaleness getStaleness() {
+    return staleness;
   }
 
   void superviseTasks() {
     reports.keySet().removeIf(sourceId -> sources.findOwner(sourceId) == null);
+    staleness.removeDroppedObjects();
     for (SourceTask task : sources.getTasks()) {
       long sourceId = task.source().id();
       Member owner = sources.findOwner(sourceId);
@@ -65,11 +74,13 @@ final class SourceSupervisor {
       reports.merge(
           report.sourceId(), report, (old, latest) -> old.term() > latest.term() ? old : latest);
     }
-    return new SourceStatuses(
+    List<SourceStatus> assigned =
         sources.getTasks().stream()
             .filter(task -> request.nodeId().equals(findNodeId(task)))
             .map(this::describeSource)
-            .toList());
+            .toList();
+    assigned.forEach(staleness::recordStatus);
+    return new SourceStatuses(assigned);
   }
 
   SourceStatuses listSources() {
@@ -83,13 +94,15 @@ final class SourceSupervisor {
         : owner.nodeId();
   }
 
-  private SourceStatus describeSource(SourceTask task) {
-    String nodeId = findNodeId(task);
+  private @Nullable SourceReport findReport(SourceTask task) {
     SourceReport report = reports.get(task.source().id());
+    return findNodeId(task) != null && report != null && report.term() == task.term()
+        ? report
+        : null;
+  }
+
+  private SourceStatus describeSource(SourceTask task) {
     return new SourceStatus(
-        task,
-        sources.listTables(task.source().id()),
-        nodeId,
-        nodeId != null && report != null && report.term() == task.term() ? report : null);
+        task, sources.listTables(task.source().id()), findNodeId(task), findReport(task));
   }
 }

@@ -29,13 +29,16 @@ final class StateQueries {
   private final ViewRegistry views;
   private final ConsensusGroup coordinators;
   private final ViewTimeCheck timeCheck;
+  private final SourceStaleness sourceStaleness;
 
   StateQueries(
       ClusterState state,
       Membership membership,
       ViewRegistry views,
       ConsensusGroup coordinators,
-      ViewTimeCheck timeCheck) {
+      ViewTimeCheck timeCheck,
+      SourceStaleness sourceStaleness) {
+    this.sourceStaleness = sourceStaleness;
     this.timeCheck = timeCheck;
     this.coordinators = coordinators;
     this.state = state;
@@ -75,15 +78,26 @@ final class StateQueries {
                         ViewInputs.getReportedState(state, view),
                         view.term(),
                         getReportedEpoch(view),
-                        Math.max(0, wallMicros - views.getFreshMicros(view.viewId())) / 1000,
+                        Math.max(0, wallMicros - getFreshMicros(view)) / 1000,
                         view.getStateBytes(),
-                        timeCheck.findError(view.viewId()) instanceof String error
-                            ? error
-                            : ViewInputs.findError(state, view),
+                        findError(view),
                         view.getMemberIds(),
                         state.getCatalog().getView(view.viewId()).freshnessMillis()))
             .toList();
     return new ClusterStatus(nodes, viewStatuses, state.listResets(), state.getVersion());
+  }
+
+  private long getFreshMicros(ViewRecord view) {
+    return Math.min(views.getFreshMicros(view.viewId()), sourceStaleness.getFreshMicros(view));
+  }
+
+  private @Nullable String findError(ViewRecord view) {
+    if (timeCheck.findError(view.viewId()) instanceof String error) {
+      return error;
+    }
+    return ViewInputs.findError(state, view) instanceof String error
+        ? error
+        : sourceStaleness.findError(view.viewId());
   }
 
   /** Returns 0 before the first epoch of the view's range. */

@@ -24,6 +24,7 @@ import io.termflow.protocol.model.ConnectorPosition;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -44,13 +45,19 @@ public final class ReplicaWriter {
   private final ConnectorContext cluster;
   private final long term;
   private final Relation.Table table;
+  private final WriteLimit limit;
   private long sequence;
   private byte[] position = new byte[0];
+
+  /** Whether {@code lastWrite} has more than a position. */
+  private boolean hasChanges;
+
   private CompletableFuture<?> lastWrite = CompletableFuture.completedFuture(true);
 
   private ReplicaWriter(SourceContext context, Relation.Table table) {
     cluster = context.getCluster();
     term = context.getTask().term();
+    limit = context.getWriteLimit();
     this.table = table;
   }
 
@@ -83,6 +90,7 @@ public final class ReplicaWriter {
   public void startWrite(Mutation mutation, byte[] newPosition) {
     awaitWrite();
     position = newPosition;
+    hasChanges = !(mutation instanceof RecordWriteId);
     var stored =
         new ConnectorPosition(
             FORMAT_VERSION,
@@ -95,11 +103,21 @@ public final class ReplicaWriter {
     sequence++;
   }
 
+  /** Throws {@link WriteTooLargeException} if a write of fewer changes can succeed. */
   public void awaitWrite() {
     try {
       lastWrite.join();
     } catch (CompletionException failure) {
-      throw TermflowException.from(failure);
+      TermflowException refusal = TermflowException.from(failure);
+      if (!hasChanges || !WriteLimit.isTooLarge(refusal)) {
+        throw refusal;
+      }
+      throw limit.tryLower()
+          ? new WriteTooLargeException(refusal)
+          : new TermflowException(
+              SqlState.PROGRAM_LIMIT_EXCEEDED,
+              "the log cannot store a change of one row: " + refusal.getMessage(),
+              refusal);
     }
   }
 
@@ -129,11 +147,14 @@ public final class ReplicaWriter {
       for (Batch keys : data.batches().getFirst()) {
         int[] inserted =
             IntStream.range(0, keys.rowCount()).filter(row -> keys.getWeight(row) > 0).toArray();
-        if (inserted.length > 0) {
+        for (int start = 0; start < inserted.length; ) {
+          int count = Math.min(inserted.length - start, limit.getMaxChangeCount());
+          int[] rows = Arrays.copyOfRange(inserted, start, start + count);
+          start += count;
           startWrite(
               new MutationSequence(
-                  List.of(expandKeys(keys.gather(inserted, inserted.length))),
-                  List.of(new MutationStep(MergeRows.DELETE, inserted.length, -1))),
+                  List.of(expandKeys(keys.gather(rows, count))),
+                  List.of(new MutationStep(MergeRows.DELETE, count, -1))),
               newPosition);
         }
       }

@@ -15,12 +15,16 @@ import org.jspecify.annotations.Nullable;
 
 /** One term of a source's task. Any thread may call its methods. */
 public final class SourceContext {
+  private record Failure(String cause, boolean isOfSnapshot) {}
+
   private final ConnectorContext cluster;
   private final SourceTask task;
   private final CompletableFuture<Boolean> end = new CompletableFuture<>();
+  private final WriteLimit writeLimit = new WriteLimit();
   private volatile List<Relation.Table> tables;
   private volatile boolean isConnected;
-  private volatile @Nullable String failure;
+  private volatile @Nullable Failure failure;
+  private volatile long freshMicros;
   private volatile long lagBytes;
   private long sequence;
 
@@ -49,6 +53,10 @@ public final class SourceContext {
     tables = current;
   }
 
+  public WriteLimit getWriteLimit() {
+    return writeLimit;
+  }
+
   public boolean hasEnded() {
     return end.isDone();
   }
@@ -67,13 +75,33 @@ public final class SourceContext {
     isConnected = true;
   }
 
-  /** {@code cause} is null once the task works again. */
-  public void reportFailure(@Nullable String cause) {
-    failure = cause;
+  /** The latest stored commit has every transaction up to the wall time {@code micros}. */
+  public void reportFreshness(long micros) {
+    freshMicros = Math.max(freshMicros, micros);
+  }
+
+  public void reportFailure(String cause) {
+    failure = new Failure(cause, /* isOfSnapshot= */ false);
+  }
+
+  /**
+   * Reports that the task works, except for the snapshots if {@code snapshotFailure} is not null.
+   */
+  public void reportSuccess(@Nullable String snapshotFailure) {
+    failure =
+        snapshotFailure == null ? null : new Failure(snapshotFailure, /* isOfSnapshot= */ true);
   }
 
   public SourceReport createReport() {
-    return new SourceReport(task.source().id(), task.term(), isConnected, failure, lagBytes);
+    Failure current = failure;
+    return new SourceReport(
+        task.source().id(),
+        task.term(),
+        isConnected,
+        current == null ? null : current.cause(),
+        lagBytes,
+        freshMicros == 0 ? -1 : Math.max(0, cluster.getWallMicros() - freshMicros) / 1000,
+        current != null && current.isOfSnapshot());
   }
 
   /** Returns once the {@link SourceUpdate} is durable. Fails if the term has ended. */
@@ -102,6 +130,7 @@ public final class SourceContext {
                 position,
                 ranges,
                 tableStops,
-                stopCause)));
+                stopCause,
+                freshMicros)));
   }
 }

@@ -125,7 +125,8 @@ public final class SourceTaskTable {
                             null,
                             ranges,
                             Map.of(),
-                            null)));
+                            null,
+                            0)));
       }
       case CatalogMessage.ResumeSource(long sourceId, long tableId) ->
           resumeSource(getTask(sourceId), tableId);
@@ -149,7 +150,7 @@ public final class SourceTaskTable {
                 null,
                 RESTORE_CAUSE,
                 Map.of(),
-                List.of(new SourceCommit(source.id(), restoredNumber, List.of())))
+                List.of(new SourceCommit(source.id(), restoredNumber, List.of(), 0)))
             : SourceProgress.INITIAL;
     putTask(new SourceTask(source, 0, 0, Map.of(), false, progress));
   }
@@ -162,7 +163,7 @@ public final class SourceTaskTable {
         throw new TermflowException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, error);
       }
       // No table is current until it has its new snapshot.
-      List<SourceCommit> commits = addCommit(task, List.of());
+      List<SourceCommit> commits = addCommit(task, progress.commits(), List.of());
       putTask(
           new SourceTask(
               task.source(),
@@ -242,6 +243,10 @@ public final class SourceTaskTable {
 
   private void storeUpdate(SourceTask task, SourceUpdate update) {
     SourceProgress progress = task.progress();
+    List<SourceCommit> commits = new ArrayList<>(progress.commits());
+    if (!commits.isEmpty() && update.freshMicros() > commits.getFirst().freshMicros()) {
+      commits.set(0, commits.getFirst().withFreshMicros(update.freshMicros()));
+    }
     Map<Long, String> stops = new TreeMap<>(update.tableStops());
     stops.putAll(progress.tableStops());
     stops.keySet().removeIf(tableId -> catalog.findRelationById(tableId) == null);
@@ -252,15 +257,20 @@ public final class SourceTaskTable {
                 update.position() == null ? progress.position() : update.position(),
                 progress.stopCause() == null ? update.stopCause() : progress.stopCause(),
                 stops,
-                update.ranges() == null ? progress.commits() : addCommit(task, update.ranges()))));
+                update.ranges() == null ? commits : addCommit(task, commits, update.ranges()))));
   }
 
   /** Keeps the earlier commits that are the latest of an existing table. */
-  private List<SourceCommit> addCommit(SourceTask task, List<PartitionRange> ranges) {
-    List<SourceCommit> earlier = task.progress().commits();
+  private List<SourceCommit> addCommit(
+      SourceTask task, List<SourceCommit> earlier, List<PartitionRange> ranges) {
     long number = task.progress().getLastNumber() + 1;
     List<SourceCommit> commits = new ArrayList<>();
-    commits.add(new SourceCommit(task.source().id(), number, ranges));
+    commits.add(
+        new SourceCommit(
+            task.source().id(),
+            number,
+            ranges,
+            earlier.isEmpty() ? 0 : earlier.getFirst().freshMicros()));
     Set<Long> coveredIds = new HashSet<>();
     ranges.forEach(range -> coveredIds.add(range.relationId()));
     for (SourceCommit commit : earlier) {

@@ -6,6 +6,8 @@ import io.termflow.client.read.EpochClient;
 import io.termflow.protocol.message.CatalogMessage.AwaitOffsets;
 import io.termflow.protocol.message.CatalogMessage.Epochs;
 import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
+import io.termflow.protocol.message.SourceMessage.SourceState;
+import io.termflow.protocol.message.SourceMessage.SourceStatus;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
@@ -55,7 +57,7 @@ public final class ViewWaiter {
   /**
    * Waits for all views. A view that is replaced meanwhile counts as dropped, so the wait is
    * repeated for its successor. Returns the views that can lack a write, because they or their
-   * inputs were suspended.
+   * inputs were suspended, stopped or waiting for a snapshot.
    */
   public static List<Relation.View> flushViews(
       ClusterGateway cluster, CatalogCache catalogCache, Cancellation cancellation) {
@@ -63,8 +65,14 @@ public final class ViewWaiter {
     List<Relation.View> views = listFlushedViews(catalog);
     List<Relation.View> skipped = new ArrayList<>();
     while (!views.isEmpty()) {
+      Set<Long> waitingIds = selectViewsAwaitingSnapshot(cluster, catalog, views, cancellation);
+      views.stream().filter(view -> waitingIds.contains(view.id())).forEach(skipped::add);
       skipped.addAll(
-          awaitViews(cluster, catalog, views.stream().map(Relation::id).toList(), cancellation));
+          awaitViews(
+              cluster,
+              catalog,
+              views.stream().map(Relation::id).filter(id -> !waitingIds.contains(id)).toList(),
+              cancellation));
       catalog = catalogCache.getCurrent(cancellation);
       views = listSuccessors(views, catalog);
     }
@@ -99,6 +107,41 @@ public final class ViewWaiter {
       }
     }
     return views;
+  }
+
+  /** Returns the ids of those of {@code views} that get their first epoch only after a snapshot. */
+  private static Set<Long> selectViewsAwaitingSnapshot(
+      ClusterGateway cluster,
+      CatalogVersion catalog,
+      List<Relation.View> views,
+      Cancellation cancellation) {
+    if (catalog.getRelations().stream()
+        .noneMatch(
+            relation -> relation instanceof Relation.Table table && table.source() != null)) {
+      return Set.of();
+    }
+    Set<Long> tableIds = new HashSet<>();
+    for (SourceStatus status : cluster.getSources(cancellation).sources()) {
+      status.tables().stream()
+          .filter(table -> status.getTableState(table) == SourceState.SNAPSHOTTING)
+          .forEach(table -> tableIds.add(table.id()));
+    }
+    if (tableIds.isEmpty()) {
+      return Set.of();
+    }
+    List<Long> viewIds =
+        views.stream()
+            .filter(
+                view ->
+                    catalog.listUpstream(view).stream()
+                        .map(Relation::id)
+                        .anyMatch(tableIds::contains))
+            .map(Relation::id)
+            .toList();
+    return cluster.getEpochs(viewIds, cancellation).views().stream()
+        .filter(view -> view.committed() == null)
+        .map(ViewEpoch::viewId)
+        .collect(Collectors.toSet());
   }
 
   private static List<Relation.View> listSuccessors(

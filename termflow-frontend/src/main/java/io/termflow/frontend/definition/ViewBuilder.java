@@ -266,7 +266,9 @@ public final class ViewBuilder {
             id ->
                 EpochClient.findView(epochs, id) instanceof ViewEpoch epoch
                     && (epoch.errorState() == SqlState.INPUT_SUSPENDED
-                        || (epoch.errorState() == null && epoch.state() != ViewState.SUSPENDED)));
+                        || (epoch.errorState() == null
+                            && epoch.state() != ViewState.SUSPENDED
+                            && !epoch.hasStoppedInput())));
   }
 
   boolean hasPendingInput() {

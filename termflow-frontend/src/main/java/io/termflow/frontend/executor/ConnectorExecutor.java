@@ -5,7 +5,6 @@ import io.termflow.frontend.cluster.GatewayContext;
 import io.termflow.frontend.session.Execution;
 import io.termflow.frontend.session.Session;
 import io.termflow.frontend.statement.Result;
-import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.model.ExternalTable;
 import io.termflow.sql.binder.BoundStatement;
 
@@ -20,8 +19,7 @@ final class ConnectorExecutor {
     session.checkWritable(command);
     session.checkOutsideTransaction(command);
     if (resume.table().source() instanceof ExternalTable external) {
-      execution.cluster.changeCatalog(
-          new CatalogMessage.ResumeSource(external.sourceId(), resume.table().id()));
+      new SourceExecutor(execution).resumeTables(external.sourceId(), resume.table().id());
       return Result.fromTag("ALTER TABLE");
     }
     TableResumption.resumeTable(

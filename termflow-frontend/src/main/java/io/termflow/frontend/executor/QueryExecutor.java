@@ -371,10 +371,11 @@ final class QueryExecutor {
                 + (view.getEpochOffset() + requireNonNull(epoch.committed()).epoch())
                 + ": "
                 + epoch.lastError());
-      } else if (epoch.errorState() != null) {
+      } else if (epoch.errorState() != null
+          || (epoch.hasStoppedInput() && execution.isUnflushed(view))) {
         reportStaleView("materialized view \"" + view.name() + "\" is stale: " + epoch.lastError());
       } else if (epoch.hasStoppedInput()) {
-        // The view still has every row of the log, and so all that a FLUSH covers.
+        // No FLUSH of this session has skipped the view.
         session.client.sendWarning(
             SqlState.WARNING,
             "materialized view \"" + view.name() + "\" is stale: " + epoch.lastError());

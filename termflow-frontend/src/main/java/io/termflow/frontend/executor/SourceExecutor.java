@@ -10,6 +10,7 @@ import io.termflow.frontend.session.Session;
 import io.termflow.frontend.source.SourceConnectors;
 import io.termflow.frontend.statement.Result;
 import io.termflow.protocol.message.CatalogMessage;
+import io.termflow.protocol.message.SourceMessage.SourceState;
 import io.termflow.protocol.message.SourceMessage.SourceStatus;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.Source;
@@ -81,9 +82,22 @@ final class SourceExecutor {
   Result resumeSource(BoundStatement.ResumeSource resume) {
     String command = checkImmediateChange("ALTER SOURCE");
     if (resolveSource(resume.name(), resume.isIfExists()) instanceof Source source) {
-      cluster.changeCatalog(new CatalogMessage.ResumeSource(source.id(), 0));
+      resumeTables(source.id(), 0);
     }
     return Result.fromTag(command);
+  }
+
+  /** Resumes the table with {@code tableId}, or with 0 the whole source. */
+  void resumeTables(long sourceId, long tableId) {
+    SourceStatus status =
+        cluster.getSources(execution.cancellation).findSource(source -> source.id() == sourceId);
+    cluster.changeCatalog(new CatalogMessage.ResumeSource(sourceId, tableId));
+    if (status != null && status.getState() == SourceState.FAILING) {
+      session.client.sendWarning(
+          SqlState.WARNING,
+          "source \"%s\" continues by itself once this failure ends: %s"
+              .formatted(status.task().source().name(), status.findError()));
+    }
   }
 
   /** No drop may take effect before the rest of its query has succeeded. */

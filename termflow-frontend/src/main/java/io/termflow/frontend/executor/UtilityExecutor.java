@@ -190,7 +190,7 @@ final class UtilityExecutor {
           SqlState.WARNING,
           "FLUSH skipped materialized view \""
               + view.name()
-              + "\", because it or one of its inputs is suspended; see termflow.views");
+              + "\", because it or one of its inputs is suspended, stopped or waiting for a snapshot; see termflow.views");
     }
     return Result.fromTag("FLUSH");
   }

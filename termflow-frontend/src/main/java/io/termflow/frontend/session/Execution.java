@@ -197,17 +197,26 @@ public final class Execution {
       return;
     }
     for (Relation.View view : views.views()) {
-      while (session.getUnflushedViewIds().contains(view.getFirstViewId())
-          && findPin(view) == null
-          && isHealthy(view)) {
+      while (isUnflushed(view) && findPin(view) == null && isHealthy(view)) {
         if (ViewWaiter.awaitViews(
                 cluster, plan.catalog().getCommitted(), List.of(view.id()), cancellation)
             .isEmpty()) {
           session.getUnflushedViewIds().remove(view.getFirstViewId());
         }
         loadEpochs();
+        // A stopped table keeps the view from the later commits of its source's other tables.
+        if (epochs != null
+            && EpochClient.findView(epochs, view.id()) instanceof ViewEpoch epoch
+            && epoch.hasStoppedInput()) {
+          break;
+        }
       }
     }
+  }
+
+  /** Returns whether {@code view} can lack a write that a FLUSH of this session has covered. */
+  public boolean isUnflushed(Relation.View view) {
+    return session.getUnflushedViewIds().contains(view.getFirstViewId());
   }
 
   private boolean isHealthy(Relation.View view) {

@@ -12,7 +12,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the commit at which a query reads the tables of a source. */
 public final class SourceReads {
@@ -22,7 +24,7 @@ public final class SourceReads {
 
   /**
    * Returns the latest commit that has all of {@code tables}, and waits for a snapshot in progress.
-   * {@code warningSink} receives the error of a stopped table.
+   * {@code warningSink} receives why the commit is stale.
    */
   public static SourceCommit awaitCommit(
       ClusterGateway cluster,
@@ -42,15 +44,11 @@ public final class SourceReads {
         throw new TermflowException(
             SqlState.UNDEFINED_TABLE, "a table of the query's source was dropped");
       }
-      String error =
-          tables.stream()
-              .map(status.task()::findTableError)
-              .filter(Objects::nonNull)
-              .findFirst()
-              .orElse(null);
+      String error = findFirst(tables, status.task()::findTableError);
       if (status.task().progress().findCommit(tableIds) instanceof SourceCommit commit) {
-        if (error != null) {
-          warningSink.accept(error);
+        if ((error != null ? error : findFirst(tables, status::findStaleCause))
+            instanceof String cause) {
+          warningSink.accept(cause);
         }
         return commit;
       }
@@ -63,5 +61,10 @@ public final class SourceReads {
       }
       LockSupport.parkNanos(POLL_NANOS);
     }
+  }
+
+  private static @Nullable String findFirst(
+      List<Relation.Table> tables, Function<Relation.Table, @Nullable String> errors) {
+    return tables.stream().map(errors).filter(Objects::nonNull).findFirst().orElse(null);
   }
 }

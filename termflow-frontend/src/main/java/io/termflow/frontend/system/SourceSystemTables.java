@@ -42,7 +42,7 @@ final class SourceSystemTables {
                                               status.task().source().name(),
                                               requireNonNull(table.source()).name(),
                                               status.getTableState(table),
-                                              status.task().findTableError(table))))));
+                                              status.findStaleCause(table))))));
 
   private SourceSystemTables() {}
 }

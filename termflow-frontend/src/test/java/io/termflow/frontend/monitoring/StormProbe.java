@@ -71,7 +71,7 @@ final class StormProbe implements ClusterProbe {
             new SourceTask(source, 1, 0, Map.of(), false, SourceProgress.INITIAL),
             List.of(),
             "frontend-0",
-            new SourceMessage.SourceReport(1, 1, true, "no server answers", 4096)));
+            new SourceMessage.SourceReport(1, 1, true, "no server answers", 4096, -1, false)));
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.termflow.protocol.message;
 
+import io.termflow.core.schema.Added;
+import io.termflow.core.schema.Since;
 import io.termflow.protocol.model.ConnectorPosition;
 import io.termflow.protocol.model.ExternalTable;
 import io.termflow.protocol.model.PartitionRange;
@@ -23,9 +25,44 @@ public sealed interface SourceMessage extends Message {
    * @param isConnected whether the task receives the changes of its database
    * @param failure why the task is retrying
    * @param lagBytes the part of the database's log that the source has not confirmed
+   * @param stalenessMillis the time since which the latest commit can lack transactions; -1 if
+   *     unknown
+   * @param isSnapshotFailure whether {@code failure} affects only the tables that need a snapshot
    */
   record SourceReport(
-      long sourceId, long term, boolean isConnected, @Nullable String failure, long lagBytes) {}
+      long sourceId,
+      long term,
+      boolean isConnected,
+      @Nullable String failure,
+      long lagBytes,
+      @Added @Since(value = 2, isOptional = true) long stalenessMillis,
+      @Added @Since(value = 2, isOptional = true) boolean isSnapshotFailure) {
+    /** See {@link SourceStatus#findStaleCause}. */
+    public static @Nullable String findStaleCause(
+        SourceTask task, Relation.Table table, @Nullable SourceReport report) {
+      List<Long> tableIds = List.of(table.id());
+      boolean isCurrent = task.progress().isCurrent(tableIds);
+      if (task.findTableError(table) instanceof String error) {
+        return error;
+      } else if (report != null
+          && report.failure() != null
+          && !(isCurrent && report.isSnapshotFailure())) {
+        return "source \"" + task.source().name() + "\" is failing: " + report.failure();
+      }
+      return isCurrent || task.progress().findCommit(tableIds) == null
+          ? null
+          : "table \""
+              + table.name()
+              + "\" is waiting for a new snapshot from source \""
+              + task.source().name()
+              + "\"";
+    }
+
+    /** Returns whether the tables that have a snapshot receive their changes. */
+    public boolean isReplicating() {
+      return isConnected && (failure == null || isSnapshotFailure);
+    }
+  }
 
   /** Fails with 55000 unless the term of {@code update} is current. */
   record UpdateSource(SourceUpdate update) implements SourceMessage, Request<Done> {}
@@ -35,6 +72,7 @@ public sealed interface SourceMessage extends Message {
    *
    * @param ranges those of a new {@link SourceCommit}
    * @param tableStops are added to the stored ones
+   * @param freshMicros raises that of the latest commit, before {@code ranges} add another
    */
   record SourceUpdate(
       long sourceId,
@@ -43,7 +81,8 @@ public sealed interface SourceMessage extends Message {
       @Nullable ConnectorPosition position,
       @Nullable List<PartitionRange> ranges,
       Map<Long, String> tableStops,
-      @Nullable String stopCause) {}
+      @Nullable String stopCause,
+      @Added @Since(value = 2, isOptional = true) long freshMicros) {}
 
   /** From the task of a dropped source, which has finished. */
   record ReleaseSource(long sourceId) implements SourceMessage, Request<Done> {}
@@ -117,6 +156,13 @@ public sealed interface SourceMessage extends Message {
       return task.progress().isCurrent(List.of(table.id()))
           ? SourceState.RUNNING
           : SourceState.SNAPSHOTTING;
+    }
+
+    /**
+     * Returns why {@code table} receives no changes, unless it awaits its first snapshot; or null.
+     */
+    public @Nullable String findStaleCause(Relation.Table table) {
+      return SourceReport.findStaleCause(task, table, report);
     }
 
     /** Returns the source's own error, or else that of its first stopped table. */

@@ -1,5 +1,7 @@
 package io.termflow.protocol.model;
 
+import io.termflow.core.schema.Added;
+import io.termflow.core.schema.Since;
 import java.util.Collection;
 import java.util.List;
 
@@ -9,8 +11,18 @@ import java.util.List;
  *
  * <p>An epoch has {@code number} among its offsets, as the end of partition 0 of the source's id.
  * Views on views thereby match epochs that read different tables of the source.
+ *
+ * @param freshMicros a wall time up to which it has every transaction of the database; 0 if unknown
  */
-public record SourceCommit(long sourceId, long number, List<PartitionRange> ranges) {
+public record SourceCommit(
+    long sourceId,
+    long number,
+    List<PartitionRange> ranges,
+    @Added @Since(value = 2, isOptional = true) long freshMicros) {
+  public SourceCommit withFreshMicros(long newFreshMicros) {
+    return new SourceCommit(sourceId, number, ranges, newFreshMicros);
+  }
+
   public boolean hasTables(Collection<Long> tableIds) {
     return tableIds.stream().allMatch(id -> PartitionRange.findRange(ranges, id, 0) != null);
   }

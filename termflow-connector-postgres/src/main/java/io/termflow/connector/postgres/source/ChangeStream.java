@@ -1,5 +1,6 @@
 package io.termflow.connector.postgres.source;
 
+import io.termflow.connector.source.WriteLimit;
 import io.termflow.core.TermflowException;
 import java.nio.ByteBuffer;
 import java.sql.Connection;
@@ -25,12 +26,21 @@ final class ChangeStream {
   private static final long IDLE_POLL_NANOS = 10_000_000;
   private static final int STATUS_INTERVAL_MILLIS = 1000;
 
-  /** With {@code isWhole}, the changes so far are exactly the transactions before {@code lsn}. */
-  record ChangeBatch(List<PgoutputDecoder.TableBatch> tables, long lsn, boolean isWhole) {}
+  /**
+   * With {@code isWhole}, the changes so far are exactly the transactions before {@code lsn}, of
+   * which {@code lastCommit} is the last.
+   */
+  record ChangeBatch(
+      List<PgoutputDecoder.TableBatch> tables,
+      List<Integer> xids,
+      long lsn,
+      CommitRecord lastCommit,
+      boolean isWhole) {}
 
   private final PGReplicationStream stream;
   private final PgoutputDecoder decoder;
   private final long maxBatchBytes;
+  private final WriteLimit writeLimit;
   private final SynchronousQueue<ChangeBatch> batches = new SynchronousQueue<>();
   private volatile long confirmedLsn;
   private volatile @Nullable TermflowException failure;
@@ -44,10 +54,12 @@ final class ChangeStream {
       String slotName,
       String publication,
       PgoutputDecoder decoder,
-      long maxBatchBytes)
+      long maxBatchBytes,
+      WriteLimit writeLimit)
       throws SQLException {
     this.decoder = decoder;
     this.maxBatchBytes = maxBatchBytes;
+    this.writeLimit = writeLimit;
     confirmedLsn = decoder.getStreamLsn();
     stream =
         replication
@@ -69,10 +81,14 @@ final class ChangeStream {
 
   /** Returns null if no batch is ready within the interval of the status messages. */
   @Nullable ChangeBatch takeBatch() throws InterruptedException {
+    checkFailure();
+    return batches.poll(STATUS_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  void checkFailure() {
     if (failure instanceof TermflowException cause) {
       throw cause;
     }
-    return batches.poll(STATUS_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   /** Lets PostgreSQL remove its log before {@code lsn}. */
@@ -86,7 +102,7 @@ final class ChangeStream {
         if (stream.getLastFlushedLSN().asLong() != confirmedLsn) {
           sendStatus();
         }
-        ByteBuffer message = stream.readPending();
+        ByteBuffer message = readMessage();
         if (message != null) {
           decoder.decodeMessage(message);
         } else {
@@ -99,9 +115,24 @@ final class ChangeStream {
         }
       }
     } catch (SQLException cause) {
-      failure = SourceDatabase.convertFailure(cause);
+      TermflowException converted = SourceDatabase.convertFailure(cause);
+      failure =
+          SourceDatabase.isTransient(cause)
+              ? converted
+              : new SourceStoppedException(
+                  "the changes after %s cannot be decoded: %s"
+                      .formatted(
+                          SlotPosition.formatLsn(decoder.getStreamLsn()), converted.getMessage()));
     } catch (InterruptedException | RuntimeException | OutOfMemoryError cause) {
       failure = TermflowException.from(cause);
+    }
+  }
+
+  private @Nullable ByteBuffer readMessage() throws SQLException {
+    try {
+      return stream.readPending();
+    } catch (OutOfMemoryError _) {
+      throw new MessageTooLargeException(decoder.getTransaction().lsn());
     }
   }
 
@@ -109,6 +140,7 @@ final class ChangeStream {
     boolean isWhole = !decoder.isInTransaction();
     // Without the first term, a series of large transactions might never end a batch at a commit.
     if ((isWhole && hasSplitTransaction)
+        || decoder.getBufferedChangeCount() >= writeLimit.getMaxChangeCount()
         || decoder.getBufferedBytes() >= (isWhole ? maxBatchBytes / 2 : maxBatchBytes)) {
       while (!tryPassBatch(STATUS_INTERVAL_MILLIS)) {
         sendStatus();
@@ -124,7 +156,12 @@ final class ChangeStream {
 
   private boolean tryPassBatch(long timeoutMillis) throws InterruptedException {
     var batch =
-        new ChangeBatch(decoder.listChanges(), decoder.getStreamLsn(), !decoder.isInTransaction());
+        new ChangeBatch(
+            decoder.listChanges(),
+            decoder.listXids(),
+            decoder.getStreamLsn(),
+            decoder.getTransaction(),
+            !decoder.isInTransaction());
     if (!batches.offer(batch, timeoutMillis, TimeUnit.MILLISECONDS)) {
       return false;
     }

@@ -1,17 +1,27 @@
 package io.termflow.connector.postgres.source;
 
+import io.termflow.core.schema.Added;
+import io.termflow.core.schema.Since;
 import io.termflow.protocol.model.Relation;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What PostgreSQL's catalog says about a table.
+ * What PostgreSQL's catalog says about a table. The stream omits most changes of definitions, so a
+ * table continues only while this proves that none has altered or hidden a row.
  *
  * @param name qualified and quoted
  * @param fileNode changes when the table is rewritten or truncated
  * @param membership the versions of the catalog rows through which the publication has the table
  * @param keyNames the unique key that every change contains; empty without one
+ * @param fingerprint of the key's constraint and the links between the table's ancestors; null if
+ *     it was stored under feature version 1
+ * @param toastOid 0 without a TOAST table. Every rewrite by ALTER TABLE replaces that table, and
+ *     TRUNCATE, VACUUM FULL and CLUSTER keep it.
+ * @param isListed whether the publication names the table, so that PostgreSQL refuses SET UNLOGGED
  */
 record ExternalSchema(
     long oid,
@@ -19,10 +29,15 @@ record ExternalSchema(
     long fileNode,
     String membership,
     List<Column> columns,
-    List<String> keyNames) {
+    List<String> keyNames,
+    @Added @Since(value = 2, isOptional = true) @Nullable String fingerprint,
+    @Added @Since(value = 2, isOptional = true) long toastOid,
+    @Added @Since(value = 2, isOptional = true) boolean isListed) {
   /**
    * @param version changes with the column's definition
    * @param enumLabels each with its id, for a column whose values contain an enum
+   * @param typeFingerprint see {@link TypeFingerprints}; null if no statement can alter the type
+   * @param tuplePosition in pgoutput's tuples, from 1; 0 if it was stored under feature version 1
    */
   record Column(
       String name,
@@ -31,7 +46,22 @@ record ExternalSchema(
       int typeModifier,
       String version,
       boolean isGenerated,
-      List<String> enumLabels) {}
+      List<String> enumLabels,
+      @Added @Since(value = 2, isOptional = true) @Nullable String typeFingerprint,
+      @Added @Since(value = 2, isOptional = true) int tuplePosition) {
+    Column withTypeFingerprint(@Nullable String newFingerprint) {
+      return new Column(
+          name,
+          number,
+          typeOid,
+          typeModifier,
+          version,
+          isGenerated,
+          enumLabels,
+          newFingerprint,
+          tuplePosition);
+    }
+  }
 
   @Nullable Column findColumn(String columnName) {
     return columns.stream()
@@ -42,18 +72,24 @@ record ExternalSchema(
 
   /** Keeps only the columns that {@code table} has. */
   ExternalSchema selectColumns(Relation.Table table) {
-    return new ExternalSchema(
-        oid,
-        name,
-        fileNode,
-        membership,
-        columns.stream().filter(column -> table.findPosition(column.name()) >= 0).toList(),
-        keyNames);
+    return filterColumns(column -> table.findPosition(column.name()) >= 0);
   }
 
-  /** Throws if the changes to {@code current} can have altered or hidden rows without a message. */
-  void checkContinuedBy(ExternalSchema current) {
-    if (!membership.equals(current.membership)) {
+  ExternalSchema filterColumns(Predicate<Column> condition) {
+    return withColumns(columns.stream().filter(condition).toList());
+  }
+
+  ExternalSchema withColumns(List<Column> newColumns) {
+    return new ExternalSchema(
+        oid, name, fileNode, membership, newColumns, keyNames, fingerprint, toastOid, isListed);
+  }
+
+  /**
+   * Throws if {@code current} no longer has the publication, columns and key with which the table
+   * was defined. An operator then decides whether a new snapshot is what the views need.
+   */
+  void checkDefinition(ExternalSchema current) {
+    if (!getMembershipIds().equals(current.getMembershipIds())) {
       throw new TableStoppedException(
           name + " was removed from the publication, or the publication has changed");
     }
@@ -65,14 +101,38 @@ record ExternalSchema(
       } else if (other.typeOid() != column.typeOid()
           || other.typeModifier() != column.typeModifier()) {
         throw new TableStoppedException(subject + " has changed its type");
-      } else if (fileNode != current.fileNode && !other.version().equals(column.version())) {
-        throw new TableStoppedException(subject + " was altered, and its values were rewritten");
-      } else if (!Set.copyOf(other.enumLabels()).containsAll(column.enumLabels())) {
-        throw new TableStoppedException(subject + " has an enum type whose label was renamed");
       }
     }
     if (!Set.copyOf(keyNames).equals(Set.copyOf(current.keyNames))) {
       throw new TableStoppedException(name + " has changed its primary key or replica identity");
     }
+  }
+
+  /**
+   * Returns {@code membership} without its third word, the version of the publication's options.
+   */
+  private String getMembershipIds() {
+    return membership.replaceFirst("^(\\S+ \\S+) \\S+", "$1");
+  }
+
+  /** Returns whether the stream has every change up to {@code current}, with the same meaning. */
+  boolean isContinuedBy(ExternalSchema current) {
+    return membership.equals(current.membership)
+        && hasEqualColumns(current, Column::enumLabels)
+        && (fileNode == current.fileNode
+            || (toastOid != 0 && toastOid == current.toastOid)
+            || (current.isListed && hasEqualColumns(current, Column::version)))
+        && (fingerprint == null
+            || (fingerprint.equals(current.fingerprint)
+                && hasEqualColumns(current, Column::typeFingerprint)
+                && hasEqualColumns(current, Column::tuplePosition)));
+  }
+
+  private boolean hasEqualColumns(
+      ExternalSchema other, Function<Column, ? extends @Nullable Object> property) {
+    return columns.stream()
+        .map(property)
+        .toList()
+        .equals(other.columns.stream().map(property).toList());
   }
 }

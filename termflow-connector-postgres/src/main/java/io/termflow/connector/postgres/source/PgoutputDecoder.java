@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the messages of pgoutput's protocol version 1 into the changes of the source's tables. */
@@ -31,7 +32,7 @@ final class PgoutputDecoder {
     @Nullable TableChanges changes;
 
     /** The transaction of the latest change, and the number of the table's changes in it. */
-    long transactionLsn;
+    CommitRecord transaction = new CommitRecord(0, 0);
 
     long changeCount;
 
@@ -44,28 +45,62 @@ final class PgoutputDecoder {
   private final Map<Long, List<Target>> targetsByOid = new HashMap<>();
   private final Map<Long, RelationMessage> relations = new HashMap<>();
   private final Map<Long, String> tableStops;
+  private final Set<Long> outdatedTableIds;
+  private final HistoryCheck history;
+  private final long storedLsn;
   private final List<Target> changedTargets = new ArrayList<>();
 
-  /** The start of the commit record of the open transaction, or 0. */
-  private long transactionLsn;
+  /** The transactions of the buffered changes. */
+  private final List<Integer> xids = new ArrayList<>();
 
+  /** The open transaction, or else the last one. */
+  private CommitRecord transaction;
+
+  private int xid;
+  private boolean isInTransaction;
+  private int bufferedChangeCount;
   private long streamLsn;
   private long bufferedBytes;
 
-  /** Adds the tables whose changes cannot be followed to {@code tableStops}. */
-  PgoutputDecoder(long startLsn, Map<Long, String> tableStops) {
-    streamLsn = startLsn;
+  /**
+   * Only verifies the transactions from {@code slotLsn} to {@code stored}. Adds the tables whose
+   * changes cannot be followed to {@code tableStops}, or to {@code outdatedTableIds} if a new
+   * snapshot is enough.
+   */
+  PgoutputDecoder(
+      long slotLsn, SlotPosition stored, Map<Long, String> tableStops, Set<Long> outdatedTableIds) {
+    streamLsn = slotLsn;
+    storedLsn = stored.lsn();
+    transaction = stored.getLastCommit();
+    history = new HistoryCheck(slotLsn, stored);
+    this.outdatedTableIds = outdatedTableIds;
     this.tableStops = tableStops;
   }
 
   void addTable(Relation.Table table, TablePosition start) {
+    if (start.nextChange() != TablePosition.SNAPSHOT) {
+      history.expectCommit(new CommitRecord(start.commitLsn(), start.timeMicros()));
+    }
     targetsByOid
         .computeIfAbsent(start.schema().oid(), _ -> new ArrayList<>())
         .add(new Target(table, start));
   }
 
   boolean isInTransaction() {
-    return transactionLsn != 0;
+    return isInTransaction;
+  }
+
+  /** Returns the open transaction, or else the last one. */
+  CommitRecord getTransaction() {
+    return transaction;
+  }
+
+  List<Integer> listXids() {
+    return List.copyOf(xids);
+  }
+
+  int getBufferedChangeCount() {
+    return bufferedChangeCount;
   }
 
   /** Returns the position before which every transaction is decoded. */
@@ -75,7 +110,10 @@ final class PgoutputDecoder {
 
   /** The server has sent all transactions before {@code lsn}, unless one is open. */
   void advanceStream(long lsn) {
-    streamLsn = isInTransaction() ? streamLsn : Math.max(streamLsn, lsn);
+    if (!isInTransaction && lsn > streamLsn) {
+      history.checkPosition(lsn);
+      streamLsn = lsn;
+    }
   }
 
   long getBufferedBytes() {
@@ -89,22 +127,29 @@ final class PgoutputDecoder {
                 new TableBatch(
                     target.table.id(),
                     requireNonNull(target.changes),
-                    target.start.withChange(target.transactionLsn, target.changeCount)))
+                    target.start.withChange(target.transaction, target.changeCount)))
         .toList();
   }
 
   void clearChanges() {
     changedTargets.forEach(target -> target.changes = null);
     changedTargets.clear();
+    xids.clear();
     bufferedBytes = 0;
+    bufferedChangeCount = 0;
   }
 
   void decodeMessage(ByteBuffer message) {
     byte type = message.get();
     switch (type) {
-      case 'B' -> transactionLsn = message.getLong();
+      case 'B' -> {
+        transaction = new CommitRecord(message.getLong(), message.getLong());
+        xid = message.getInt();
+        isInTransaction = true;
+        history.checkCommit(transaction);
+      }
       case 'C' -> {
-        transactionLsn = 0;
+        isInTransaction = false;
         // The end of the commit record follows the flags and its start.
         advanceStream(message.getLong(message.position() + 1 + Long.BYTES));
       }
@@ -134,12 +179,19 @@ final class PgoutputDecoder {
   }
 
   private void decodeChange(byte type, long oid, ByteBuffer body) {
+    if (transaction.lsn() < storedLsn) {
+      return;
+    }
     for (Target target : listTargets(oid)) {
-      long changeIndex = target.transactionLsn == transactionLsn ? target.changeCount : 0;
-      target.transactionLsn = transactionLsn;
+      if (xids.isEmpty() || xids.getLast() != xid) {
+        xids.add(xid);
+      }
+      long changeIndex = target.transaction.lsn() == transaction.lsn() ? target.changeCount : 0;
+      target.transaction = transaction;
       target.changeCount = changeIndex + 1;
-      if (target.start.containsChange(transactionLsn, changeIndex)
-          || tableStops.containsKey(target.table.id())) {
+      if (target.start.containsChange(transaction.lsn(), changeIndex)
+          || tableStops.containsKey(target.table.id())
+          || outdatedTableIds.contains(target.table.id())) {
         continue;
       }
       try {
@@ -151,6 +203,11 @@ final class PgoutputDecoder {
   }
 
   private void applyChange(byte type, Target target, ByteBuffer body) {
+    if (type != 'T' && target.columnPositions == null && !tryMapColumns(target)) {
+      outdatedTableIds.add(target.table.id());
+      return;
+    }
+    bufferedChangeCount++;
     if (target.changes == null) {
       target.changes = new TableChanges(target.table);
       changedTargets.add(target);
@@ -158,7 +215,7 @@ final class PgoutputDecoder {
     TableChanges changes = target.changes;
     if (type == 'T') {
       bufferedBytes += ROW_OVERHEAD_BYTES;
-      changes.truncateTable(target.start.withChange(transactionLsn, target.changeCount - 1));
+      changes.truncateTable(target.start.withChange(transaction, target.changeCount - 1));
       return;
     }
     byte tupleKind = body.get();
@@ -169,7 +226,7 @@ final class PgoutputDecoder {
             target.start.schema().name() + " has no key, and a row was updated or deleted");
       }
       row[row.length - 1] =
-          (transactionLsn + ":" + target.changeCount).getBytes(StandardCharsets.UTF_8);
+          (transaction.lsn() + ":" + target.changeCount).getBytes(StandardCharsets.UTF_8);
     }
     if (type == 'D') {
       changes.deleteRow(row);
@@ -189,17 +246,20 @@ final class PgoutputDecoder {
     }
   }
 
+  private boolean tryMapColumns(Target target) {
+    ExternalSchema schema = target.start.schema();
+    RelationMessage relation = requireNonNull(relations.get(schema.oid()));
+    target.columnPositions = relation.mapColumns(target.table, schema);
+    return relation.hasPositionsOf(schema);
+  }
+
   private byte[] @Nullable [] decodeTuple(Target target, ByteBuffer body) {
-    if (target.columnPositions == null) {
-      ExternalSchema schema = target.start.schema();
-      target.columnPositions =
-          requireNonNull(relations.get(schema.oid())).mapColumns(target.table, schema);
-    }
+    int[] columnPositions = requireNonNull(target.columnPositions);
     byte[] @Nullable [] row = new byte[target.table.columns().size()][];
     bufferedBytes += ROW_OVERHEAD_BYTES + (long) VALUE_OVERHEAD_BYTES * row.length;
     int columnCount = body.getShort();
     for (int column = 0; column < columnCount; column++) {
-      int position = target.columnPositions[column];
+      int position = columnPositions[column];
       byte kind = body.get();
       int length = kind == 't' ? body.getInt() : 0;
       if (position < 0) {

@@ -41,6 +41,22 @@ record RelationMessage(long oid, List<Column> columns) {
     return new String(bytes, StandardCharsets.UTF_8);
   }
 
+  /**
+   * Returns whether each column of {@code schema} is at its index. Tuples have no column numbers,
+   * so a name at another index can belong to another column.
+   */
+  boolean hasPositionsOf(ExternalSchema schema) {
+    return schema.columns().stream()
+        .allMatch(
+            expected ->
+                expected.tuplePosition() == 0
+                    || (expected.tuplePosition() <= columns.size()
+                        && columns
+                            .get(expected.tuplePosition() - 1)
+                            .name()
+                            .equals(expected.name())));
+  }
+
   /** Returns the position in {@code table} of each column, or -1. */
   int[] mapColumns(Relation.Table table, ExternalSchema schema) {
     int previousIndex = -1;

@@ -9,15 +9,22 @@ import io.termflow.protocol.message.LogMessage;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Writes the batches of one {@link ChangeStream} to a fixed set of tables, and stores commits. */
 final class ReplicationSession {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicationSession.class);
+
   private static final class Replica {
     final Relation.Table table;
     final ReplicaWriter writer;
@@ -33,23 +40,55 @@ final class ReplicationSession {
   private final SourceContext context;
   private final SourceCatalog catalog;
   private final Map<Long, String> tableStops;
+  private final Set<Long> outdatedTableIds = ConcurrentHashMap.newKeySet();
+  private final SlotPosition start;
+  private final long serverStartMicros;
   private final Map<Long, Replica> replicas = new TreeMap<>();
   private Map<Long, String> storedStops = Map.of();
   private @Nullable List<PartitionRange> storedRanges;
 
+  /** The written transactions that PostgreSQL's queries are not known to see. */
+  private List<Integer> invisibleXids;
+
+  private boolean needsSnapshot;
+
   /** Other threads add to {@code tableStops} too, and nothing is removed from it. */
-  ReplicationSession(SourceContext context, SourceCatalog catalog, Map<Long, String> tableStops) {
+  ReplicationSession(
+      SourceContext context,
+      SourceCatalog catalog,
+      Map<Long, String> tableStops,
+      SlotPosition start,
+      long serverStartMicros) {
+    this.start = start;
+    this.serverStartMicros = serverStartMicros;
+    invisibleXids = new ArrayList<>(start.invisibleXids());
     this.context = context;
     this.catalog = catalog;
     this.tableStops = tableStops;
   }
 
+  /** Other threads add the tables that need a new snapshot to the result. */
+  Set<Long> getOutdatedTableIds() {
+    return outdatedTableIds;
+  }
+
+  /** Returns whether a table has left the session for a new snapshot. */
+  boolean needsSnapshot() {
+    return needsSnapshot;
+  }
+
   /** Returns null, and does not add {@code table}, if it needs a snapshot. */
   @Nullable TablePosition tryAddTable(Relation.Table table) {
     ReplicaWriter writer = ReplicaWriter.open(context, table);
-    TablePosition stored =
-        TablePosition.decodePosition(writer.getPosition(), context.getTask(), table.id());
-    if (stored == null) {
+    TablePosition stored = TablePosition.decodePosition(writer.getPosition());
+    if (stored == null || !stored.isCurrent(context.getTask(), table.id())) {
+      return null;
+    } else if (stored.nextChange() == TablePosition.SNAPSHOT
+        && stored.commitLsn() > start.lsn()
+        && stored.timeMicros() != 0
+        && stored.timeMicros() != serverStartMicros) {
+      // No transaction proves that the restarted server has the history of this snapshot.
+      writer.storePosition(stored.markOutdated().encodePosition());
       return null;
     }
     TablePosition position = stored.withSchema(stored.schema().selectColumns(table));
@@ -58,7 +97,9 @@ final class ReplicationSession {
   }
 
   /** Returns once the log has the changes of the tables that are not stopped. */
-  void writeChanges(List<PgoutputDecoder.TableBatch> batches) {
+  void writeChanges(ChangeStream.ChangeBatch changes) {
+    invisibleXids.addAll(changes.xids());
+    List<PgoutputDecoder.TableBatch> batches = changes.tables();
     for (PgoutputDecoder.TableBatch batch : batches) {
       runUnlessStopped(batch.tableId(), replica -> startWrite(replica, batch));
     }
@@ -80,7 +121,7 @@ final class ReplicationSession {
   /** A failure that only concerns this table stops it. */
   private void runUnlessStopped(long tableId, Consumer<Replica> action) {
     try {
-      if (!tableStops.containsKey(tableId)) {
+      if (!tableStops.containsKey(tableId) && !outdatedTableIds.contains(tableId)) {
         action.accept(requireNonNull(replicas.get(tableId)));
       }
     } catch (TermflowException failure) {
@@ -92,15 +133,32 @@ final class ReplicationSession {
   }
 
   /**
-   * Makes the tables readable as of {@code lsn}, before which the log has all transactions, unless
-   * a table is still ahead of that. It stores {@code restartPosition} if that is not null.
+   * Returns the written transactions that PostgreSQL's queries do not see yet. Until there are
+   * none, its catalog proves nothing about them, and {@link #storeCommit} makes nothing readable.
    */
-  void storeCommit(long lsn, @Nullable SlotPosition restartPosition) throws SQLException {
-    checkSchemas();
+  List<Integer> refreshInvisibleXids() throws SQLException {
+    invisibleXids = new ArrayList<>(catalog.selectInvisibleXids(invisibleXids));
+    return List.copyOf(invisibleXids);
+  }
+
+  /**
+   * Makes the tables readable as of {@code lsn}, before which the log has all transactions, unless
+   * a table is still ahead of that, and returns whether it did. It stores {@code restartPosition}
+   * if that is not null.
+   */
+  boolean storeCommit(long lsn, @Nullable SlotPosition restartPosition) throws SQLException {
+    boolean isReadable =
+        invisibleXids.isEmpty()
+            && replicas.values().stream()
+                .allMatch(replica -> replica.position.getMinStreamLsn() <= lsn);
+    if (isReadable) {
+      checkSchemas();
+    }
     Map<Long, String> stops = Map.copyOf(tableStops);
     replicas.keySet().removeAll(stops.keySet());
+    removeOutdatedTables();
     List<PartitionRange> ranges = storedRanges;
-    if (replicas.values().stream().allMatch(replica -> replica.position.getMinStreamLsn() <= lsn)) {
+    if (isReadable) {
       ranges =
           replicas.isEmpty()
               ? List.of()
@@ -118,32 +176,62 @@ final class ReplicationSession {
       storedRanges = ranges;
       storedStops = stops;
     }
+    return isReadable;
   }
 
-  /**
-   * The stream omits most changes of definitions. This follows the decoding of a commit, so it sees
-   * every such change before that commit.
-   */
+  /** This precedes each position that passes the changes which these tables have skipped. */
+  private void removeOutdatedTables() {
+    for (long tableId : outdatedTableIds) {
+      if (replicas.remove(tableId) instanceof Replica replica) {
+        LOGGER.info(
+            "table {} takes a new snapshot, because a change of the definition or storage of {} can have altered its rows",
+            replica.table.name(),
+            replica.position.schema().name());
+        replica.writer.storePosition(replica.position.markOutdated().encodePosition());
+        needsSnapshot = true;
+      }
+    }
+  }
+
+  /** This follows the visibility of a commit, so it sees every change of a definition before it. */
   private void checkSchemas() throws SQLException {
     Map<Long, ExternalSchema> schemas =
         catalog.readSchemas(
             replicas.values().stream().map(replica -> replica.position.schema().oid()).toList());
     for (Replica replica : replicas.values()) {
-      ExternalSchema known = replica.position.schema();
       try {
-        if (!(schemas.get(known.oid()) instanceof ExternalSchema current)) {
-          throw new TableStoppedException(known.name() + " was dropped");
-        }
-        ExternalSchema selected = current.selectColumns(replica.table);
-        if (!selected.equals(known)) {
-          catalog.checkPublication();
-          known.checkContinuedBy(selected);
-          replica.position = replica.position.withSchema(selected);
-          replica.writer.storePosition(replica.position.encodePosition());
+        if (!tableStops.containsKey(replica.table.id())) {
+          checkSchema(replica, schemas.get(replica.position.schema().oid()));
         }
       } catch (TableStoppedException stop) {
         tableStops.putIfAbsent(replica.table.id(), stop.getMessage());
       }
+    }
+  }
+
+  private void checkSchema(Replica replica, @Nullable ExternalSchema current) throws SQLException {
+    ExternalSchema known = replica.position.schema();
+    String declaredName = requireNonNull(replica.table.source()).name();
+    if (current == null) {
+      throw new TableStoppedException(known.name() + " was dropped");
+    }
+    long namedOid = current.name().equals(declaredName) ? 0 : catalog.findTableOid(declaredName);
+    if (namedOid != 0 && namedOid != current.oid()) {
+      throw new TableStoppedException(
+          "%s was renamed to %s, and a new snapshot would copy the table that now has its name"
+              .formatted(declaredName, current.name()));
+    }
+    ExternalSchema selected = current.selectColumns(replica.table);
+    if (selected.equals(known)) {
+      return;
+    }
+    catalog.checkPublication();
+    known.checkDefinition(selected);
+    replica.position = replica.position.withSchema(selected);
+    if (known.isContinuedBy(selected)) {
+      replica.writer.storePosition(replica.position.encodePosition());
+    } else {
+      outdatedTableIds.add(replica.table.id());
     }
   }
 }

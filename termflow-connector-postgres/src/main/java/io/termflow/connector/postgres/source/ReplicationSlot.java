@@ -72,6 +72,29 @@ final class ReplicationSlot {
     return status;
   }
 
+  /** Returns whether {@link #checkSlot} would succeed. */
+  boolean hasChangesFrom(long storedLsn) throws SQLException {
+    return findStatus() instanceof Status status
+        && !status.isLost()
+        && status.confirmedLsn() != 0
+        && status.confirmedLsn() <= storedLsn;
+  }
+
+  void dropSlot() throws SQLException {
+    if (findStatus() instanceof Status status) {
+      dropSlot(getName(), status.activePid());
+    }
+  }
+
+  private void dropSlot(String name, int activePid) throws SQLException {
+    terminateReader(activePid);
+    queryRows(
+        queries,
+        "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = ?",
+        _ -> true,
+        name);
+  }
+
   private @Nullable Status findStatus() throws SQLException {
     List<Status> rows =
         queryRows(
@@ -119,12 +142,7 @@ final class ReplicationSlot {
             prefix)) {
       if (Long.parseLong(slot.name().substring(prefix.length()).replaceFirst("_.*", ""))
           < generation) {
-        terminateReader(slot.activePid());
-        queryRows(
-            queries,
-            "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = ?",
-            _ -> true,
-            slot.name());
+        dropSlot(slot.name(), slot.activePid());
       }
     }
   }

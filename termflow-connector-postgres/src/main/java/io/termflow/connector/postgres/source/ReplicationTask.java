@@ -2,7 +2,9 @@ package io.termflow.connector.postgres.source;
 
 import static java.util.Objects.requireNonNull;
 
+import io.termflow.connector.source.ReplicaWriter;
 import io.termflow.connector.source.SourceContext;
+import io.termflow.connector.source.WriteTooLargeException;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.budget.Reservation;
@@ -31,11 +33,19 @@ final class ReplicationTask {
 
   private static final long RETRY_NANOS = 500_000_000;
   private static final long SNAPSHOT_RETRY_NANOS = 5_000_000_000L;
+  private static final long VISIBILITY_POLL_NANOS = 5_000_000;
+
+  /** How long a stream that the server has ended may take to reach the server's error. */
+  private static final long STREAM_DRAIN_NANOS = 2_000_000_000;
+
+  /** After this many attempts to allocate one message, new snapshots replace its transaction. */
+  private static final int MAX_ALLOCATION_ATTEMPT_COUNT = 3;
 
   private final SourceContext context;
   private final SourceTask task;
   private final Map<Long, String> tableStops;
   private final long batchBytes;
+  private final LogEndSamples logEnds = new LogEndSamples();
 
   /** The latest position that the coordinator is known to have. */
   private @Nullable SlotPosition storedPosition;
@@ -45,6 +55,16 @@ final class ReplicationTask {
   private long nextSnapshotNanos = System.nanoTime();
   private volatile @Nullable SourceDatabase database;
   private @Nullable String lastFailure;
+
+  private @Nullable String lastAllocationFailure;
+
+  /** How many sessions have ended with {@code lastAllocationFailure}. */
+  private int failureCount;
+
+  private boolean needsNewSlot;
+
+  /** The session's last batch, while PostgreSQL's queries do not see one of its transactions. */
+  private ChangeStream.@Nullable ChangeBatch invisibleBatch;
 
   ReplicationTask(SourceContext context) {
     this.context = context;
@@ -69,6 +89,8 @@ final class ReplicationTask {
       try {
         try {
           runSession();
+        } catch (WriteTooLargeException _) {
+          LOGGER.info("source {} repeats a write with fewer changes", task.source().name());
         } catch (SourceStoppedException stop) {
           cancelSnapshot();
           context.stopSource(stop.getMessage());
@@ -92,6 +114,11 @@ final class ReplicationTask {
           task.source().name(),
           failure.getMessage(),
           failure.getSqlState() == SqlState.INTERNAL_ERROR ? failure : null);
+    }
+    if (failure instanceof MessageTooLargeException) {
+      failureCount = failure.getMessage().equals(lastAllocationFailure) ? failureCount + 1 : 1;
+      lastAllocationFailure = failure.getMessage();
+      needsNewSlot |= failureCount >= MAX_ALLOCATION_ATTEMPT_COUNT;
     }
     lastFailure = failure.getMessage();
     context.reportFailure(lastFailure);
@@ -117,18 +144,15 @@ final class ReplicationTask {
       Connection replication = opened.openReplicationConnection();
       var catalog = new SourceCatalog(queries, opened.getPublication());
       var slot = new ReplicationSlot(queries, task.source(), task.generation());
-      SlotPosition server = SlotPosition.identifyServer(replication);
-      if (storedPosition != null) {
-        storedPosition.checkContainedIn(server);
-      }
-      catalog.checkPublication();
-      SlotPosition start =
-          storedPosition != null ? storedPosition : createSlot(slot, server, replication);
+      long serverStartMicros = catalog.readStartMicros();
+      SlotPosition start = prepareSlot(catalog, slot, replication);
       slot.terminateReader(slot.checkSlot(start.lsn()).activePid());
 
       List<Relation.Table> tables = context.getTables();
-      var session = new ReplicationSession(context, catalog, tableStops);
-      var decoder = new PgoutputDecoder(start.lsn(), tableStops);
+      var session = new ReplicationSession(context, catalog, tableStops, start, serverStartMicros);
+      // The previous reader can have confirmed a position until it ended.
+      long slotLsn = slot.checkSlot(start.lsn()).confirmedLsn();
+      var decoder = new PgoutputDecoder(slotLsn, start, tableStops, session.getOutdatedTableIds());
       List<Relation.Table> unfilled = new ArrayList<>();
       long replicatedLsn = start.lsn();
       for (Relation.Table table : tables) {
@@ -151,58 +175,123 @@ final class ReplicationTask {
       }
       var stream =
           new ChangeStream(
-              replication, slot.getName(), opened.getPublication(), decoder, batchBytes);
+              replication,
+              slot.getName(),
+              opened.getPublication(),
+              decoder,
+              batchBytes,
+              context.getWriteLimit());
       int readerPid = replication.unwrap(PGConnection.class).getBackendPID();
+      invisibleBatch = null;
+      long lastActiveNanos = System.nanoTime();
       do {
         if (snapshot == null && !unfilled.isEmpty() && System.nanoTime() - nextSnapshotNanos >= 0) {
           snapshot = new SnapshotCopy(context, unfilled, tableStops, start, slot.getName());
         }
-        checkSlot(slot, readerPid);
+        if (checkSlot(slot) == readerPid) {
+          lastActiveNanos = System.nanoTime();
+        } else if (System.nanoTime() - lastActiveNanos > STREAM_DRAIN_NANOS) {
+          stream.checkFailure();
+          throw new SQLException("the replication connection has ended");
+        }
         applyBatch(stream, session);
-      } while (!context.hasEnded() && tables.equals(context.getTables()) && !tryEndSnapshot());
+      } while (!context.hasEnded()
+          && tables.equals(context.getTables())
+          && !tryEndSnapshot()
+          && !session.needsSnapshot());
     }
   }
 
-  private SlotPosition createSlot(ReplicationSlot slot, SlotPosition server, Connection replication)
-      throws SQLException {
-    SlotPosition first = server.withLsn(slot.createSlot(replication));
-    context.storeProgress(first.encodePosition(), null, Map.of());
-    storedPosition = first;
-    return first;
+  /** Returns the position from which the slot continues the tables that have a snapshot. */
+  private SlotPosition prepareSlot(
+      SourceCatalog catalog, ReplicationSlot slot, Connection replication) throws SQLException {
+    SlotPosition server = SlotPosition.identifyServer(replication);
+    SlotPosition start = storedPosition;
+    if (start != null) {
+      long forkLsn = start.findForkLsn(replication, server);
+      // A promoted standby has every replicated transaction, but not always the slot.
+      if (forkLsn > start.getLastCommit().lsn()) {
+        needsNewSlot |= forkLsn < start.lsn() || !slot.hasChangesFrom(start.lsn());
+        start = start.withTimeline(server.timeline());
+      } else {
+        start.checkContainedIn(server);
+      }
+    }
+    catalog.checkPublication();
+    if (needsNewSlot) {
+      discardSnapshots();
+      slot.dropSlot();
+    }
+    if (start == null || needsNewSlot) {
+      start = server.withLsn(slot.createSlot(replication));
+      context.storeProgress(start.encodePosition(), null, Map.of());
+      needsNewSlot = false;
+    }
+    storedPosition = start;
+    return start;
   }
 
-  /** The stream has no timeout, so this also finds a server or a connection that is gone. */
-  private void checkSlot(ReplicationSlot slot, int readerPid) throws SQLException {
+  private void discardSnapshots() {
+    LOGGER.info("source {} takes a new slot and new snapshots", task.source().name());
+    cancelSnapshot();
+    for (Relation.Table table : context.getTables()) {
+      ReplicaWriter writer = ReplicaWriter.open(context, table);
+      if (TablePosition.decodePosition(writer.getPosition()) instanceof TablePosition position) {
+        writer.storePosition(position.markOutdated().encodePosition());
+      }
+    }
+    context.storeProgress(null, List.of(), Map.of());
+  }
+
+  /**
+   * Returns the process that reads the slot, or 0. The stream has no timeout, so this also finds a
+   * server or a connection that is gone.
+   */
+  private int checkSlot(ReplicationSlot slot) throws SQLException {
     long storedLsn = requireNonNull(storedPosition).lsn();
+    long wallMicros = context.getCluster().getWallMicros();
     ReplicationSlot.Status status = slot.checkSlot(storedLsn);
-    if (status.activePid() != readerPid) {
-      throw new SQLException("the replication connection has ended");
-    }
+    logEnds.addSample(status.serverLsn(), wallMicros);
     context.reportProgress(Math.max(0, status.serverLsn() - storedLsn));
+    return status.activePid();
   }
 
   private void applyBatch(ChangeStream stream, ReplicationSession session)
       throws SQLException, InterruptedException {
-    ChangeStream.ChangeBatch batch = stream.takeBatch();
-    if (batch == null) {
+    ChangeStream.ChangeBatch batch = invisibleBatch;
+    if (batch != null) {
+      LockSupport.parkNanos(VISIBILITY_POLL_NANOS);
+    } else if ((batch = stream.takeBatch()) != null) {
+      session.writeChanges(batch);
+    } else {
       return;
     }
-    session.writeChanges(batch.tables());
-    if (batch.isWhole()) {
-      SlotPosition stored = requireNonNull(storedPosition);
-      // The tables of a running snapshot need the changes from its start on.
-      boolean advances = snapshot == null && batch.lsn() > stored.lsn();
-      session.storeCommit(batch.lsn(), advances ? stored.withLsn(batch.lsn()) : null);
-      if (advances) {
-        storedPosition = stored.withLsn(batch.lsn());
-        stream.confirmPosition(batch.lsn());
+    SlotPosition stored = requireNonNull(storedPosition);
+    // Before the stored position, the server's history is not verified.
+    if (batch.isWhole() && batch.lsn() >= stored.lsn()) {
+      List<Integer> invisibleXids = session.refreshInvisibleXids();
+      invisibleBatch = invisibleXids.isEmpty() ? null : batch;
+      // This stream can be the synchronous standby of an invisible transaction, and a snapshot
+      // waits for that transaction. Otherwise a snapshot's tables need the changes from its start
+      // on.
+      boolean advances =
+          batch.lsn() > stored.lsn()
+              && (snapshot == null
+                  || (!invisibleXids.isEmpty() && snapshot.tryReleaseChanges(batch.lsn())));
+      SlotPosition next =
+          advances ? stored.advanceTo(batch.lsn(), batch.lastCommit(), invisibleXids) : null;
+      if (session.storeCommit(batch.lsn(), next)) {
+        context.reportFreshness(logEnds.takeFreshMicros(batch.lsn()));
       }
+      storedPosition = next != null ? next : stored;
+      stream.confirmPosition(storedPosition.lsn());
+      context.getWriteLimit().recordSuccess();
     }
     if (snapshot != null && snapshot.hasStarted()) {
       snapshotFailure = null;
     }
     lastFailure = null;
-    context.reportFailure(snapshotFailure);
+    context.reportSuccess(snapshotFailure);
   }
 
   /** Returns whether the session must end, so that the next one includes the snapshot's tables. */
@@ -210,7 +299,8 @@ final class ReplicationTask {
     if (snapshot == null || !(snapshot.isOutdated() || snapshot.isFinished())) {
       return false;
     }
-    if (snapshot.findFailure() instanceof TermflowException failure) {
+    if (snapshot.findFailure() instanceof TermflowException failure
+        && !(failure instanceof WriteTooLargeException)) {
       // The other tables go on until the next attempt.
       LOGGER.warn(
           "a snapshot of source {} has failed: {}", task.source().name(), failure.getMessage());

@@ -1,13 +1,28 @@
 package io.termflow.connector.postgres.source;
 
 import io.termflow.core.codec.RecordCodec;
+import io.termflow.core.schema.Added;
+import io.termflow.core.schema.Since;
 import io.termflow.protocol.model.ConnectorPosition;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.replication.LogSequenceNumber;
 
-/** A position in the write-ahead log of one server. */
-record SlotPosition(String systemId, long timeline, long lsn) {
+/**
+ * A position in the write-ahead log of one server.
+ *
+ * @param lastCommit the last transaction that the stream has before {@code lsn}, if that is known
+ * @param invisibleXids the transactions before {@code lsn} that PostgreSQL's queries did not see
+ *     yet
+ */
+record SlotPosition(
+    String systemId,
+    long timeline,
+    long lsn,
+    @Added @Since(value = 2, isOptional = true) @Nullable CommitRecord lastCommit,
+    @Added @Since(value = 2, isOptional = true) List<Integer> invisibleXids) {
   private static final int FORMAT_VERSION = 1;
 
   /** Returns the end of the flushed log of the server behind {@code replication}. */
@@ -19,7 +34,9 @@ record SlotPosition(String systemId, long timeline, long lsn) {
                 new SlotPosition(
                     row.getString("systemid"),
                     row.getLong("timeline"),
-                    parseLsn(row.getString("xlogpos"))))
+                    parseLsn(row.getString("xlogpos")),
+                    /* lastCommit= */ null,
+                    List.of()))
         .getFirst();
   }
 
@@ -40,7 +57,40 @@ record SlotPosition(String systemId, long timeline, long lsn) {
   }
 
   SlotPosition withLsn(long newLsn) {
-    return new SlotPosition(systemId, timeline, newLsn);
+    return new SlotPosition(systemId, timeline, newLsn, /* lastCommit= */ null, List.of());
+  }
+
+  SlotPosition advanceTo(long newLsn, CommitRecord newLastCommit, List<Integer> newInvisibleXids) {
+    return new SlotPosition(systemId, timeline, newLsn, newLastCommit, newInvisibleXids);
+  }
+
+  SlotPosition withTimeline(long newTimeline) {
+    return new SlotPosition(systemId, newTimeline, lsn, lastCommit, invisibleXids);
+  }
+
+  /** The stream has no transaction between the result and {@code lsn}. */
+  CommitRecord getLastCommit() {
+    return lastCommit != null ? lastCommit : new CommitRecord(lsn - 1, 0);
+  }
+
+  /**
+   * Returns where the history of {@code server}, which is behind {@code replication}, has left this
+   * timeline; 0 if it does not descend from it.
+   */
+  long findForkLsn(Connection replication, SlotPosition server) throws SQLException {
+    if (!systemId.equals(server.systemId) || server.timeline <= timeline) {
+      return 0;
+    }
+    // Each line has an ancestor's timeline, its end and a comment.
+    return SourceDatabase.queryRows(
+            replication, "TIMELINE_HISTORY " + server.timeline, row -> row.getString("content"))
+        .getFirst()
+        .lines()
+        .map(line -> line.split("\t", 3))
+        .filter(fields -> fields[0].equals(Long.toString(timeline)))
+        .mapToLong(fields -> parseLsn(fields[1]))
+        .findFirst()
+        .orElse(0);
   }
 
   /** Throws unless the log that ends at {@code server} contains this position. */
@@ -54,7 +104,7 @@ record SlotPosition(String systemId, long timeline, long lsn) {
               + server.timeline
               + " instead of "
               + timeline
-              + ", as after a failover or a restore");
+              + ", and lacks replicated transactions, as after a restore or a failover to a lagging standby");
     } else if (lsn > server.lsn) {
       throw new SourceStoppedException(
           "the server's log ends at "

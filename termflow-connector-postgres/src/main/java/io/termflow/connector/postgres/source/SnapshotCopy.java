@@ -10,6 +10,7 @@ import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.formats.CopyDecoder;
 import io.termflow.formats.CopyInput;
+import io.termflow.formats.InputLimits;
 import io.termflow.protocol.message.LogMessage.InsertRows;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.Relation.ColumnDefinition;
@@ -30,13 +31,17 @@ import org.postgresql.copy.CopyOut;
 
 /** Copies tables at the position of a temporary slot, on a thread of its own. */
 final class SnapshotCopy implements AutoCloseable {
+  private static final String REMEDY =
+      "; a snapshot fails until that is corrected in PostgreSQL, or the table is created again with other columns";
   private static final byte[] NO_POSITION = new byte[0];
+
+  /** Without a header, the decoder would remove a byte order mark from the first value. */
   private static final CopyOptions TEXT_FORMAT =
       new CopyOptions(
           CopyOptions.Format.TEXT,
           (byte) '\t',
           "\\N",
-          CopyOptions.Header.ABSENT,
+          CopyOptions.Header.PRESENT,
           (byte) '"',
           (byte) '"',
           null,
@@ -49,7 +54,12 @@ final class SnapshotCopy implements AutoCloseable {
   private final List<Relation.Table> tables;
   private final Map<Long, String> tableStops;
   private final CompletableFuture<Void> result;
-  private volatile boolean hasStarted;
+
+  /** The position of the temporary slot; 0 until PostgreSQL has created it. */
+  private long snapshotLsn;
+
+  /** The highest position before which the source's slot may have discarded the changes. */
+  private long releasedLsn;
 
   /** Adds the tables that cannot be copied to {@code tableStops}. */
   SnapshotCopy(
@@ -75,8 +85,22 @@ final class SnapshotCopy implements AutoCloseable {
   }
 
   /** Returns whether PostgreSQL has created the temporary slot. */
-  boolean hasStarted() {
-    return hasStarted;
+  synchronized boolean hasStarted() {
+    return snapshotLsn != 0;
+  }
+
+  /** Returns whether the tables can do without the changes before {@code lsn}, and if so, must. */
+  synchronized boolean tryReleaseChanges(long lsn) {
+    if (hasStarted() && lsn > snapshotLsn) {
+      return false;
+    }
+    releasedLsn = Math.max(releasedLsn, lsn);
+    return true;
+  }
+
+  private synchronized boolean tryStart(long lsn) {
+    snapshotLsn = lsn;
+    return releasedLsn <= lsn;
   }
 
   boolean containsTable(long tableId) {
@@ -118,7 +142,9 @@ final class SnapshotCopy implements AutoCloseable {
                     .formatted(slotName, connection.unwrap(PGConnection.class).getBackendPID()),
                 row -> SlotPosition.parseLsn(row.getString("consistent_point")))
             .getFirst();
-    hasStarted = true;
+    if (!tryStart(lsn)) {
+      return;
+    }
     for (Relation.Table table : tables) {
       try {
         copyTable(connection, table, lsn);
@@ -127,7 +153,7 @@ final class SnapshotCopy implements AutoCloseable {
         if (cause == null) {
           throw failure;
         }
-        tableStops.put(table.id(), cause);
+        tableStops.put(table.id(), cause + REMEDY);
         // The transaction can be aborted, or within a COPY.
         return;
       }
@@ -145,7 +171,17 @@ final class SnapshotCopy implements AutoCloseable {
   private void copyTable(Connection connection, Relation.Table table, long lsn)
       throws SQLException {
     var catalog = new SourceCatalog(connection, database.getPublication());
-    ExternalSchema schema = catalog.readPublishedTable(requireNonNull(table.source()).name());
+    ReplicaWriter writer = ReplicaWriter.open(context, table);
+    TablePosition previous = TablePosition.decodePosition(writer.getPosition());
+    String name = requireNonNull(table.source()).name();
+    // The stream follows a renamed table, until another one takes its name.
+    ExternalSchema schema =
+        catalog.readPublishedTable(
+            previous == null
+                    || catalog.findTableOid(name) != 0
+                    || catalog.findTableOid(previous.schema().name()) == 0
+                ? name
+                : previous.schema().name());
     ColumnMapping.checkTable(catalog, table, schema);
     // This locks the table. A rewrite or truncation after the snapshot has hidden its rows.
     SourceDatabase.executeCommand(connection, "SELECT FROM ONLY " + schema.name() + " LIMIT 0");
@@ -158,22 +194,29 @@ final class SnapshotCopy implements AutoCloseable {
         != schema.fileNode()) {
       return;
     }
-    ReplicaWriter writer = ReplicaWriter.open(context, table);
-    writer.deleteAllRows(NO_POSITION);
+    long serverStartMicros = catalog.readStartMicros();
+    byte[] incomplete = previous == null ? NO_POSITION : previous.markOutdated().encodePosition();
+    writer.deleteAllRows(incomplete);
     String selectList =
         IntStream.range(0, table.columns().size())
             .mapToObj(position -> formatColumn(table, position))
             .collect(Collectors.joining(", "));
+    String query = "SELECT " + selectList + " FROM ONLY " + schema.name();
     CopyOut copy =
         connection
             .unwrap(PGConnection.class)
             .getCopyAPI()
-            .copyOut("COPY (SELECT " + selectList + " FROM ONLY " + schema.name() + ") TO STDOUT");
+            .copyOut("COPY (" + query + ") TO STDOUT (HEADER)");
     var decoder =
         new CopyDecoder(
             schema.name(), table.columns(), TEXT_FORMAT, ZoneOffset.UTC, new CopyReader(copy));
-    for (Batch rows = decoder.readBatch(); rows != null; rows = decoder.readBatch()) {
-      writer.startWrite(new InsertRows(List.of(rows), null, "Z"), NO_POSITION);
+    try {
+      for (Batch rows = decoder.readBatch(); rows != null; rows = decoder.readBatch()) {
+        writer.startWrite(new InsertRows(List.of(rows), null, "Z"), incomplete);
+      }
+    } catch (OutOfMemoryError failure) {
+      checkRowSize(query, schema);
+      throw failure;
     }
     SourceTask task = context.getTask();
     writer.storePosition(
@@ -182,8 +225,26 @@ final class SnapshotCopy implements AutoCloseable {
                 task.resumeCounts().getOrDefault(table.id(), 0L),
                 schema.selectColumns(table),
                 lsn,
-                TablePosition.SNAPSHOT)
+                TablePosition.SNAPSHOT,
+                serverStartMicros)
             .encodePosition());
+  }
+
+  /** The driver allocates a whole row before its size can be checked. */
+  private void checkRowSize(String query, ExternalSchema schema) throws SQLException {
+    Connection connection = database.openQueryConnection();
+    connection.setNetworkTimeout(Runnable::run, 0);
+    long rowBytes =
+        queryRows(
+                connection,
+                "SELECT max(octet_length(ROW(copied.*)::text)) FROM (" + query + ") copied",
+                row -> row.getLong(1))
+            .getFirst();
+    if (rowBytes > InputLimits.MAX_COPY_ROW_BYTES) {
+      throw new TableStoppedException(
+          "%s has a row of %d bytes, and the limit is %d"
+              .formatted(schema.name(), rowBytes, InputLimits.MAX_COPY_ROW_BYTES));
+    }
   }
 
   /** Joins PostgreSQL's messages, which have one row each. */
@@ -216,7 +277,9 @@ final class SnapshotCopy implements AutoCloseable {
       } catch (SQLException failure) {
         // An aborted connection must not look like the end of the rows, or like a bad value.
         throw new TermflowException(
-            SqlState.CANNOT_CONNECT_NOW,
+            SourceDatabase.isTransient(failure)
+                ? SqlState.CANNOT_CONNECT_NOW
+                : SqlState.INVALID_TEXT_REPRESENTATION,
             SourceDatabase.convertFailure(failure).getMessage(),
             failure);
       }

@@ -12,9 +12,10 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Reads PostgreSQL's catalog. */
@@ -29,8 +30,16 @@ final class SourceCatalog {
           WITH RECURSIVE used(oid) AS (
             SELECT a.atttypid
             UNION SELECT greatest(t.typbasetype, t.typelem) FROM pg_type t JOIN used USING (oid))
-          SELECT e.oid || ' ' || e.enumlabel FROM used JOIN pg_enum e ON e.enumtypid = used.oid ORDER BY e.oid) END
+          SELECT e.oid || ' ' || e.enumlabel FROM used JOIN pg_enum e ON e.enumtypid = used.oid ORDER BY e.oid) END,
+        f.fingerprint, c.reltoastrelid::bigint, listed.oid IS NOT NULL,
+        a.atttypid >= 16384 OR (SELECT typname ~ '^_?(reg|aclitem)' FROM pg_type WHERE oid = a.atttypid),
+        count(*) FILTER (WHERE coalesce(a.attnum = ANY (listed.prattrs::int2[]),
+          a.attgenerated = '' OR (a.attgenerated = 's' AND pub.has_generated))) OVER (PARTITION BY c.oid ORDER BY a.attnum)
       FROM pg_class c
+      LEFT JOIN (
+        SELECT oid, pubviaroot, to_jsonb(p) ->> 'pubgencols' = 's' AS has_generated
+        FROM pg_publication p WHERE pubname = ? OFFSET 0) pub ON true
+      LEFT JOIN pg_publication_rel listed ON listed.prpubid = pub.oid AND listed.prrelid = c.oid
       CROSS JOIN LATERAL (
         SELECT concat_ws(' ', c.relpersistence, (
           SELECT concat_ws(' ', p.oid, p.xmin, (
@@ -53,6 +62,18 @@ final class SourceCatalog {
             AND CASE c.relreplident WHEN 'i' THEN x.indisreplident WHEN 'n' THEN false ELSE x.indisprimary END
             AND part.attrelid = c.oid AND part.attnum = u.number
           ORDER BY u.position) OFFSET 0) k(names)
+      CROSS JOIN LATERAL (
+        SELECT concat(
+          -- REINDEX CONCURRENTLY replaces the index of a constraint.
+          (SELECT coalesce((SELECT oid FROM pg_constraint WHERE conrelid = c.oid AND conindid = x.indexrelid
+                            AND contype IN ('p', 'u')), x.indexrelid)
+           FROM pg_index x WHERE x.indrelid = c.oid
+             AND CASE c.relreplident WHEN 'i' THEN x.indisreplident ELSE x.indisprimary END LIMIT 1), ' ',
+          (SELECT string_agg(i.inhrelid || ':' || i.xmin, ',' ORDER BY i.inhrelid)
+           FROM pg_partition_ancestors(c.oid) JOIN pg_inherits i ON i.inhrelid = relid), ' ',
+          -- ATTACH PARTITION, after which changes are published as the root's, alters every column.
+          (SELECT xmin FROM pg_attribute WHERE pub.pubviaroot AND attrelid = c.oid AND attnum > 0
+             AND NOT attisdropped ORDER BY attnum LIMIT 1)) OFFSET 0) f(fingerprint)
       JOIN pg_attribute a ON a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped
       WHERE c.oid = ANY (?::bigint[]::oid[]) ORDER BY c.oid, a.attnum""";
 
@@ -83,6 +104,7 @@ final class SourceCatalog {
   /** Returns the schemas by oid. A dropped table has none. */
   Map<Long, ExternalSchema> readSchemas(Collection<Long> oids) throws SQLException {
     Map<Long, ExternalSchema> schemas = new HashMap<>();
+    Set<Long> mutableTypeOids = new HashSet<>();
     queryRows(
         connection,
         SCHEMA_QUERY,
@@ -96,8 +118,14 @@ final class SourceCatalog {
                     row.getLong(3),
                     row.getString(4),
                     new ArrayList<>(),
-                    readTexts(row, 5));
+                    readTexts(row, 5),
+                    row.getString(13),
+                    row.getLong(14),
+                    row.getBoolean(15));
             schemas.put(schema.oid(), schema);
+          }
+          if (row.getBoolean(16)) {
+            mutableTypeOids.add(row.getLong(8));
           }
           return schema
               .columns()
@@ -109,11 +137,68 @@ final class SourceCatalog {
                       row.getInt(9),
                       row.getString(10),
                       row.getBoolean(11),
-                      readTexts(row, 12)));
+                      readTexts(row, 12),
+                      /* typeFingerprint= */ null,
+                      row.getInt(17)));
         },
         publication,
-        oids.stream().map(String::valueOf).collect(Collectors.joining(",", "{", "}")));
+        publication,
+        SourceDatabase.formatArray(oids));
+    Map<Long, String> types = TypeFingerprints.readFingerprints(connection, mutableTypeOids);
+    schemas.replaceAll(
+        (_, schema) ->
+            schema.withColumns(
+                schema.columns().stream()
+                    .map(column -> column.withTypeFingerprint(types.get(column.typeOid())))
+                    .toList()));
     return schemas;
+  }
+
+  /** Returns 0 unless a table has {@code name}, which is that of an {@link ExternalSchema}. */
+  long findTableOid(String name) throws SQLException {
+    return queryRows(
+            connection,
+            """
+            SELECT max(c.oid::bigint) FROM parse_ident(?) given(parts), pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+            WHERE n.nspname = parts[1]::name AND c.relname = parts[2]::name AND c.relkind IN ('r', 'p')""",
+            row -> row.getLong(1),
+            name)
+        .getFirst();
+  }
+
+  /**
+   * Returns those of the committed {@code xids} whose changes of the catalog no query sees yet.
+   * PostgreSQL sends a transaction before it waits for a synchronous standby.
+   */
+  List<Integer> selectInvisibleXids(List<Integer> xids) throws SQLException {
+    if (xids.isEmpty()) {
+      return List.of();
+    }
+    // The snapshot's xmax, and then its open transactions. The stream has only their lower 32 bits.
+    List<Integer> numbers =
+        queryRows(
+            connection,
+            """
+            SELECT unnest(pg_snapshot_xmax(s) || ARRAY(SELECT pg_snapshot_xip(s)))::text::bigint
+            FROM pg_current_snapshot() s""",
+            row -> (int) row.getLong(1));
+    int firstFutureXid = numbers.getFirst();
+    Set<Integer> openXids = Set.copyOf(numbers);
+    return xids.stream()
+        .filter(xid -> xid - firstFutureXid >= 0 || openXids.contains(xid))
+        .toList();
+  }
+
+  /** Returns the start time of the server's process. Throws while the server is a standby. */
+  long readStartMicros() throws SQLException {
+    return queryRows(
+            connection,
+            "SELECT (extract(epoch FROM pg_postmaster_start_time()) * 1e6)::bigint WHERE NOT pg_is_in_recovery()",
+            row -> row.getLong(1))
+        .stream()
+        .findFirst()
+        .orElseThrow(
+            () -> new SQLException("the server is a standby, and a source needs the primary"));
   }
 
   private static List<String> readTexts(ResultSet row, int column) throws SQLException {
@@ -180,15 +265,8 @@ final class SourceCatalog {
           schema.name()
               + " has REPLICA IDENTITY FULL, so it needs a primary key that is not deferrable; add one, or set REPLICA IDENTITY USING INDEX");
     }
-    return new ExternalSchema(
-        schema.oid(),
-        schema.name(),
-        schema.fileNode(),
-        schema.membership(),
-        schema.columns().stream()
-            .filter(column -> !column.isGenerated() && found.columnNames().contains(column.name()))
-            .toList(),
-        schema.keyNames());
+    return schema.filterColumns(
+        column -> !column.isGenerated() && found.columnNames().contains(column.name()));
   }
 
   /** Returns the type that stores the column's values. A type that is unknown here becomes text. */

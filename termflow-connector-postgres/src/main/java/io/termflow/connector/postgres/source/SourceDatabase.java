@@ -11,9 +11,12 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.postgresql.util.PSQLException;
 
 /** The options of a source, and its open connections, which any thread can abort. */
 final class SourceDatabase implements AutoCloseable {
@@ -23,9 +26,14 @@ final class SourceDatabase implements AutoCloseable {
   private static final String SESSION_SETTINGS =
       "SET search_path = pg_catalog; SET TimeZone = 'UTC'; SET DateStyle = 'ISO'; SET IntervalStyle = 'postgres';"
           + " SET extra_float_digits = 3; SET bytea_output = 'hex'; SET lc_monetary = 'C'; SET row_security = off; SET jit = off;"
+          + " SET plan_cache_mode = force_generic_plan;"
           + " SET statement_timeout = 0; SET lock_timeout = 0; SET idle_in_transaction_session_timeout = 0";
 
   private static final int QUERY_TIMEOUT_SECONDS = 10;
+
+  /** The prefixes of the SQLSTATEs with which the server refuses what a later attempt can read. */
+  private static final List<String> TRANSIENT_STATES =
+      List.of("08", "40", "53", "55006", "55P03", "57", "72");
 
   interface RowMapper<T> {
     T mapRow(ResultSet row) throws SQLException;
@@ -126,8 +134,18 @@ final class SourceDatabase implements AutoCloseable {
     }
   }
 
+  static String formatArray(Collection<Long> numbers) {
+    return numbers.stream().map(String::valueOf).collect(Collectors.joining(",", "{", "}"));
+  }
+
   static String quoteIdentifier(String name) {
     return '"' + name.replace("\"", "\"\"") + '"';
+  }
+
+  /** The driver's own errors result from a connection that has ended. */
+  static boolean isTransient(SQLException failure) {
+    return !(failure instanceof PSQLException refusal && refusal.getServerErrorMessage() != null)
+        || TRANSIENT_STATES.stream().anyMatch(String.valueOf(failure.getSQLState())::startsWith);
   }
 
   static TermflowException convertFailure(SQLException failure) {

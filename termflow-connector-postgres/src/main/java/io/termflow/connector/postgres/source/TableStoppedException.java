@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 final class TableStoppedException extends TermflowException {
   private static final long serialVersionUID = 1;
 
-  /** The classes of the SQLSTATEs that result from a table's definition or values. */
+  /** The classes of the cluster's SQLSTATEs that result from a table's definition or values. */
   private static final List<String> PERMANENT_CLASSES = List.of("0A", "22", "23", "42", "54");
 
   TableStoppedException(String cause) {
@@ -22,9 +22,9 @@ final class TableStoppedException extends TermflowException {
    */
   static @Nullable String findStopCause(Exception failure) {
     if (failure instanceof SQLException refusal) {
-      return isPermanent(refusal.getSQLState())
-          ? SourceDatabase.convertFailure(refusal).getMessage()
-          : null;
+      return SourceDatabase.isTransient(refusal)
+          ? null
+          : SourceDatabase.convertFailure(refusal).getMessage();
     }
     return failure instanceof TableStoppedException
             || isPermanent(TermflowException.from(failure).getSqlState().getCode())
@@ -32,7 +32,7 @@ final class TableStoppedException extends TermflowException {
         : null;
   }
 
-  private static boolean isPermanent(@Nullable String sqlState) {
-    return sqlState != null && PERMANENT_CLASSES.stream().anyMatch(sqlState::startsWith);
+  private static boolean isPermanent(String sqlState) {
+    return PERMANENT_CLASSES.stream().anyMatch(sqlState::startsWith);
   }
 }

@@ -8,6 +8,10 @@
  * SnapshotCopy} gives a table the position of a temporary slot, while the session confirms nothing.
  * The next session then reads from the confirmed position, exactly as after a crash.
  *
+ * <p>A table continues only while its {@link ExternalSchema} proves that the stream has all of its
+ * changes, and otherwise takes a new snapshot. {@link HistoryCheck} proves that for the server's
+ * log.
+ *
  * <p>A {@link TableStoppedException} stops one table, and a {@link SourceStoppedException} all of
  * them. Any other failure ends the session, and is retried.
  */
