@@ -64,6 +64,10 @@ the [known issues](../docs/known-issues.md) say what remains.
 | LOSS-54 | Fixed | [compacted tombstones were not reported after a failure within a partition's first poll](loss-54-first-poll-misses-compaction-gap.md) |
 | LOSS-55 | Fixed | [a key change without headers loses its row at a reader's restart](loss-55-headerless-key-change-across-restart.md) |
 | LOSS-60 | Fixed | [a drop can precede the rest of its batch](loss-60-drop-before-fenced-read.md) |
+| LOSS-880 | **Open** | [the directories of an abandoned log group replace its successor](loss-880-abandoned-log-group.md) |
+| LOSS-883 | **Open** | [a restore onto a short log disk loses the input of a restored view](loss-883-restore-on-short-disk.md) |
+| LOSS-885 | **Open** | [a member with an abandoned log of the same term diverges silently](loss-885-abandoned-log-of-same-term.md) |
+| LOSS-886 | **Open** | [a drain does not move the checkpoints of a running restore](loss-886-drain-during-restore.md) |
 
 ## Wrong answers
 
@@ -184,6 +188,7 @@ the [known issues](../docs/known-issues.md) say what remains.
 | CRASH-26 | **Open** | [one large `INSERT` ends small workers with many join views](crash-26-unreserved-channel-data.md) |
 | CRASH-27 | Fixed | [a log server of a previous cluster stops the only coordinator of a new one](crash-27-leftover-log-server.md) |
 | CRASH-50 | **Open** | [views that split one large text end a small worker](crash-50-expanded-arrays.md) |
+| CRASH-881 | **Open** | [one directory of an abandoned log group ends both healthy members](crash-881-abandoned-log-member.md) |
 
 ## Hangs
 
@@ -312,3 +317,5 @@ the [known issues](../docs/known-issues.md) say what remains.
 | PROMISE-61 | **Open** | [a flushed row fails an earlier replacement of its batch (open)](promise-61-flushed-row-fails-replacement.md) |
 | PROMISE-62 | **Open** | [an early publication reports 40003, and renames what it drops](loss-60-drop-before-fenced-read.md) |
 | PROMISE-250 | Fixed | [a view on a view misses a freshness of 1 s on three machines](promise-250-dependent-on-three-machines.md) |
+| PROMISE-882 | **Open** | [a table from `backup --skip-kafka-rows` stops instead of reading its topic](promise-882-skipped-kafka-rows.md) |
+| PROMISE-884 | **Open** | [a move that does not fit stops the writes of its target group](promise-884-oversized-move.md) |
