@@ -68,6 +68,7 @@ the [known issues](../docs/known-issues.md) say what remains.
 | LOSS-883 | **Open** | [a restore onto a short log disk loses the input of a restored view](loss-883-restore-on-short-disk.md) |
 | LOSS-885 | **Open** | [a member with an abandoned log of the same term diverges silently](loss-885-abandoned-log-of-same-term.md) |
 | LOSS-886 | **Open** | [a drain does not move the checkpoints of a running restore](loss-886-drain-during-restore.md) |
+| LOSS-887 | **Open** | [a backup of a lost view deletes the last copy of its state](loss-887-backup-of-lost-view.md) |
 
 ## Wrong answers
 
