@@ -39,6 +39,7 @@ class CopySubscriber:
     def read_epoch(self) -> list[Change]:
         """Returns the changes of the next epoch, after it has checked that they are net changes in order."""
         changes: list[Change] = []
+        row_epochs = set()
         while True:
             size, line = self.connection.pgconn.get_copy_data(0)
             if size < 0:
@@ -46,9 +47,11 @@ class CopySubscriber:
                 assert result is not None
                 raise psycopg.errors.error_from_result(result)
             epoch, weight, *fields = bytes(line).decode().removesuffix("\n").split("\t")
+            row_epochs.add(epoch)
             if weight == "0":
                 break
             changes.append((int(weight), tuple(None if field == "\\N" else field for field in fields)))
+        assert row_epochs == {epoch}
         if self.epoch:
             assert int(epoch) == self.epoch + 1
             assert len({row for _, row in changes}) == len(changes)

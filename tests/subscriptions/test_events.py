@@ -93,6 +93,28 @@ def test_bad_requests_are_refused(
     assert connection.execute("SELECT count(*) FROM t").fetchall() == [(2,)]
 
 
+def test_failing_query_is_refused_after_a_reconnection(
+    connection: psycopg.Connection, request_events: RequestEvents
+) -> None:
+    create_view(connection)
+    query = "SELECT 1 / id AS ratio FROM v"
+    subscriber = request_events(query=query)
+    last_id = subscriber.read_event()["id"]
+    connection.execute("INSERT INTO t VALUES (0, 'zero', NULL)")
+    while (event := subscriber.read_event()).get("event") != "failure":
+        last_id = event["id"]
+    assert event["data"]["sqlstate"] == "22012"
+    assert request_events({"Last-Event-ID": last_id}, query=query).read_refusal() == (400, "22012")
+    assert request_events(query=query).read_refusal() == (400, "22012")
+
+
+def test_first_failure_repeats_the_last_event_id(connection: psycopg.Connection, request_events: RequestEvents) -> None:
+    create_view(connection)
+    connection.execute("CREATE USER limited CONNECTION LIMIT 0")
+    event = request_events({"Last-Event-ID": "42", **create_authorization("limited")}, query="TABLE v").read_event()
+    assert (event["event"], event["data"]["sqlstate"], event.get("id")) == ("failure", "53300", "42")
+
+
 def test_revocation_ends_the_stream(connection: psycopg.Connection, request_events: RequestEvents) -> None:
     create_view(connection)
     connection.execute("CREATE USER ann PASSWORD 'pass:word'")

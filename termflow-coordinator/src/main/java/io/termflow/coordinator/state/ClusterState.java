@@ -26,6 +26,7 @@ import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
 import io.termflow.protocol.message.MembershipMessage.ResetOutcome;
 import io.termflow.protocol.message.MembershipMessage.ResetStatus;
 import io.termflow.protocol.message.StatusMessage.ClusterHistory;
+import io.termflow.protocol.model.AccessCatalog;
 import io.termflow.protocol.model.ClusterVersion;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.PartitionRange;
@@ -475,9 +476,14 @@ public final class ClusterState {
     Map<Long, Relation.View> oldViews = catalog.getViewsById();
     Set<Long> subscribedIds =
         oldViews.keySet().stream().filter(retainedEpochs::hasHistory).collect(Collectors.toSet());
+    AccessCatalog oldAccess = catalog.getAccess();
     long relationId = applyCatalogChange(request.change(), wallMicros);
     if (request.tracksViewNames()) {
       formerNames.handleChange(oldViews, subscribedIds, catalog);
+    }
+    if (request.tracksViewNames() && getVersion().featureVersion() >= 2) {
+      formerNames.separateAmbiguousViews(
+          oldViews, !oldAccess.listEntries().equals(catalog.getAccess().listEntries()), catalog);
     }
     changeTasks.handleCatalogChange(oldViews);
     nodes.getLogLayout().updateTables(catalog);

@@ -3,20 +3,35 @@ package io.termflow.coordinator.state;
 import io.termflow.protocol.catalog.RelationCatalog;
 import io.termflow.protocol.model.Predecessor;
 import io.termflow.protocol.model.Relation;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * The names under which a subscriber can know a view that no longer has them. A subscriber resumes
  * with only a name and an epoch number, so another view that takes such a name moves to a range of
- * numbers that no view has used.
+ * numbers that no view has used. So does a view whose column is renamed, and one whose local name
+ * another search path resolves to another view.
  */
 final class FormerViewNames {
   private static final int MAX_NAME_COUNT = 10_000;
 
-  record FormerName(String name, long firstViewId) {}
+  record FormerName(String name, long firstViewId) {
+    static FormerName fromView(Relation.View view) {
+      return new FormerName(view.name(), view.getFirstViewId());
+    }
+  }
+
+  /** What a subscriber resumes with. */
+  private record LocalRange(String localName, long range) {
+    static LocalRange fromView(Relation.View view) {
+      return new LocalRange(
+          view.getLocalName(), view.getEpochOffset() / Predecessor.EPOCHS_PER_RANGE);
+    }
+  }
 
   record Image(List<FormerName> names, long rangeCount) {}
 
@@ -51,13 +66,68 @@ final class FormerViewNames {
       if (formerId != null
           && formerId != view.getFirstViewId()
           && (oldView == null || !oldView.name().equals(view.name()))) {
-        catalog.setEpochOffset(view.id(), ++rangeCount * Predecessor.EPOCHS_PER_RANGE);
+        moveToUnusedRange(view, catalog);
         firstViewIds.putLast(view.name(), view.getFirstViewId());
       }
     }
     while (firstViewIds.size() > MAX_NAME_COUNT) {
       firstViewIds.pollFirstEntry();
     }
+  }
+
+  /**
+   * Follows {@link #handleChange}, from feature version 2 on.
+   *
+   * @param hasAccessChanged whether a search path can have changed, or the use of a schema
+   */
+  void separateAmbiguousViews(
+      Map<Long, Relation.View> oldViews, boolean hasAccessChanged, RelationCatalog catalog) {
+    Collection<Relation.View> newViews = catalog.getViewsById().values();
+    Set<FormerName> oldNames = listNames(oldViews.values());
+    Set<FormerName> newNames = listNames(newViews);
+    // The views of an earlier feature version can share a local name and a range.
+    Map<LocalRange, List<Relation.View>> oldGroups =
+        oldViews.values().stream().collect(Collectors.groupingBy(LocalRange::fromView));
+    Map<LocalRange, Long> newCounts =
+        newViews.stream()
+            .collect(Collectors.groupingBy(LocalRange::fromView, Collectors.counting()));
+    for (Relation.View view : newViews) {
+      LocalRange range = LocalRange.fromView(view);
+      List<Relation.View> oldGroup = oldGroups.getOrDefault(range, List.of());
+      boolean isAmbiguous =
+          oldNames.contains(FormerName.fromView(view))
+              ? oldGroup.size() > 1
+                  && (hasAccessChanged || !newNames.containsAll(listNames(oldGroup)))
+              : newCounts.getOrDefault(range, 0L) > 1 || hasOtherViewHadLocalName(view);
+      if (!view.isReplacement()
+          && (isAmbiguous
+              || (oldViews.get(view.id()) instanceof Relation.View oldView
+                  && !listColumnNames(oldView).equals(listColumnNames(view))))) {
+        moveToUnusedRange(view, catalog);
+      }
+    }
+  }
+
+  private boolean hasOtherViewHadLocalName(Relation.View view) {
+    String localName = view.getLocalName();
+    String suffix = "." + localName;
+    return firstViewIds.entrySet().stream()
+        .anyMatch(
+            former ->
+                former.getValue() != view.getFirstViewId()
+                    && (former.getKey().equals(localName) || former.getKey().endsWith(suffix)));
+  }
+
+  private static Set<FormerName> listNames(Collection<Relation.View> views) {
+    return views.stream().map(FormerName::fromView).collect(Collectors.toSet());
+  }
+
+  private static List<String> listColumnNames(Relation.View view) {
+    return view.columns().stream().map(Relation.ColumnDefinition::name).toList();
+  }
+
+  private void moveToUnusedRange(Relation.View view, RelationCatalog catalog) {
+    catalog.setEpochOffset(view.id(), ++rangeCount * Predecessor.EPOCHS_PER_RANGE);
   }
 
   Image createImage() {

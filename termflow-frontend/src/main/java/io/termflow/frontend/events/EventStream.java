@@ -37,6 +37,7 @@ final class EventStream implements ChangeStream {
   private @Nullable JsonRowWriter rowWriter;
   private boolean hasBegun;
   private boolean isInEvent;
+  private boolean hasFinishedEpoch;
 
   EventStream(HttpExchange exchange, WriteTimeouts.Watch watch) {
     this.exchange = exchange;
@@ -65,8 +66,17 @@ final class EventStream implements ChangeStream {
     return EventStream.class;
   }
 
+  /**
+   * The headers wait for the first output. An epoch on which the query fails would otherwise get
+   * the status 200 after each reconnection, and a browser would retry it forever.
+   */
   @Override
-  public void beginStream() {
+  public void beginStream() {}
+
+  private void sendHeadersOnce() {
+    if (hasBegun) {
+      return;
+    }
     hasBegun = true;
     exchange.getResponseHeaders().set("Content-Type", "text/event-stream");
     // Tells nginx not to buffer the response.
@@ -106,6 +116,7 @@ final class EventStream implements ChangeStream {
 
   private void beginEvent() {
     if (!isInEvent) {
+      sendHeadersOnce();
       isInEvent = true;
       runWrite(() -> exchange.getResponseBody().write(EVENT_START));
     }
@@ -116,6 +127,7 @@ final class EventStream implements ChangeStream {
     beginEvent();
     sendText("]}\nid: " + epoch + "\n\n");
     isInEvent = false;
+    hasFinishedEpoch = true;
   }
 
   @Override
@@ -125,6 +137,7 @@ final class EventStream implements ChangeStream {
 
   @Override
   public void flush() {
+    sendHeadersOnce();
     runWrite(() -> exchange.getResponseBody().flush());
   }
 
@@ -156,8 +169,11 @@ final class EventStream implements ChangeStream {
         runWrite(() -> exchange.getResponseBody().write(body.toByteArray()));
       }
     } else if (!isInEvent) {
-      if (!hasBegun) {
-        beginStream();
+      // By the specification, a connection's first event without an id clears the client's last id.
+      if (!hasFinishedEpoch
+          && exchange.getRequestHeaders().getFirst("Last-Event-ID") instanceof String lastId
+          && SubscribeHandler.EPOCH.matcher(lastId).matches()) {
+        sendText("id: " + lastId + "\n");
       }
       sendText(
           "event: failure\ndata: "
@@ -167,6 +183,7 @@ final class EventStream implements ChangeStream {
   }
 
   private void sendText(String text) {
+    sendHeadersOnce();
     runWrite(() -> exchange.getResponseBody().write(Utf8.encode(text)));
   }
 

@@ -55,7 +55,7 @@ public final class SubscribeHandler implements HttpHandler {
   private static final Set<String> PARAMETER_NAMES =
       Set.of("query", "from_epoch", "merge_epochs", "application_name");
   private static final long UNRESERVED_REQUEST_BYTES = 16 << 10;
-  private static final Pattern EPOCH = Pattern.compile("\\d{1,18}");
+  static final Pattern EPOCH = Pattern.compile("\\d{1,18}");
 
   private final Services services;
   private final RequestExecutor executor;

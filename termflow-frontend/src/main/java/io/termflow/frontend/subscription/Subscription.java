@@ -117,7 +117,7 @@ public final class Subscription {
             .epochCache()
             .addSubscriber(
                 view,
-                List.of(selection, zone, stream.getFormatKey()),
+                List.of(selection, zone, stream.getFormatKey(), view.getEpochOffset()),
                 client.activity()::terminateSession)) {
       long sentEpoch = getStartEpoch();
       if (findDefect() instanceof DefectiveViews.Defect defect) {
