@@ -161,3 +161,17 @@ def test_sink_without_snapshot_omits_every_earlier_write(
         connection.execute(format_definition(sink.name, kafka, "key = 'id', snapshot = false").encode())
     cluster.run_sql("INSERT INTO t VALUES (2, 2)")
     sink.check_pairs([create_upsert(2, 2)])
+
+
+def test_different_geometries_have_different_keys(
+    cluster: LocalCluster, kafka: KafkaBroker, reader: TopicReader
+) -> None:
+    longitudes = [0.1 + 0.2, 0.3, 0.0, -0.0, 1.2345678901234567e-9, 1.2345678901234569e-9]
+    cluster.run_sql("CREATE TABLE t (id int, x float8)")
+    cluster.run_sql("CREATE MATERIALIZED VIEW v AS SELECT id, ST_Point(x, 1) AS site FROM t")
+    sink = create_sink(cluster, kafka, reader, "key = 'site'")
+    run_epochs(cluster, "INSERT INTO t VALUES " + ", ".join(f"({index}, '{x}')" for index, x in enumerate(longitudes)))
+    records = sink.read_records(lambda records: len(records) >= len(longitudes))
+    assert len({record.key for record in records}) == len(longitudes)
+    for record in records:
+        assert record.parse_key()["site"]["coordinates"] == [longitudes[record.parse_value()["id"]], 1]

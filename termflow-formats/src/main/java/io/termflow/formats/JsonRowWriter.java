@@ -14,6 +14,7 @@ import io.termflow.dataflow.value.ValueFormat;
 import io.termflow.protocol.model.Relation;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.function.Function;
 
 /** Writes rows as JSON objects, with the values of PostgreSQL's {@code to_json} in UTC. */
 public final class JsonRowWriter {
@@ -31,13 +32,15 @@ public final class JsonRowWriter {
 
   private final ValueWriter[] writers;
   private final boolean[] omitsNull;
+  private final Function<byte[], String> geometryFormatter;
   private ByteWriter scratch = new ByteWriter(64);
 
   /**
    * With {@code isKey}, rows that differ have different texts: a json column that is NULL is
-   * omitted.
+   * omitted, and the coordinates of a geometry are not rounded.
    */
   public JsonRowWriter(List<Relation.ColumnDefinition> columns, boolean isKey) {
+    geometryFormatter = isKey ? ShapeText::formatExactJson : ShapeText::formatJson;
     omitsNull = new boolean[columns.size()];
     prefixes = new byte[columns.size()][];
     writers = new ValueWriter[columns.size()];
@@ -102,7 +105,8 @@ public final class JsonRowWriter {
           };
       case GEOMETRY ->
           (vector, row, output) ->
-              writeAll(Utf8.encode(ShapeText.formatJson(vector.getValue(row).getBytes())), output);
+              writeAll(
+                  Utf8.encode(geometryFormatter.apply(vector.getValue(row).getBytes())), output);
       case TIMESTAMP, TIMESTAMPTZ ->
           (vector, row, output) -> writeTimestamp(format, vector, row, output);
       default -> (vector, row, output) -> writeQuoted(format, vector, row, output);

@@ -9,12 +9,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
@@ -27,6 +32,7 @@ final class KafkaSinkWriter implements SinkWriter {
   private static final String TRANSACTION_TIMEOUT = "transaction.timeout.ms";
   private static final int MIN_TRANSACTION_TIMEOUT_MILLIS = 1000;
   private static final int BUFFER_BYTES = 16 << 20;
+  private static final long ABORT_TIMEOUT_SECONDS = 10;
   private static final String EPOCH_HEADER = "termflow-epoch";
 
   private static final Map<String, String> DEFAULTS =
@@ -53,7 +59,7 @@ final class KafkaSinkWriter implements SinkWriter {
   /** A failed send otherwise shows only as the abort of later ones. */
   private final AtomicReference<@Nullable Exception> sendFailure = new AtomicReference<>();
 
-  private final Callback callback = (_, failure) -> recordFailure(failure);
+  private final Callback callback = this::handleAcknowledgment;
   private int timeoutMillis;
   private boolean isInTransaction;
 
@@ -159,6 +165,7 @@ final class KafkaSinkWriter implements SinkWriter {
   public void commitProgress(String progress) {
     runInTransaction(
         () -> {
+          producer.flush();
           producer.sendOffsetsToTransaction(
               topic.createOffsets(progress), new ConsumerGroupMetadata(topic.getGroupId()));
           producer.commitTransaction();
@@ -183,8 +190,10 @@ final class KafkaSinkWriter implements SinkWriter {
         });
   }
 
-  private void recordFailure(@Nullable Exception failure) {
-    if (failure != null) {
+  private void handleAcknowledgment(RecordMetadata record, @Nullable Exception failure) {
+    if (failure == null) {
+      topic.getRecords().addRecord(record);
+    } else {
       sendFailure.compareAndSet(null, failure);
     }
   }
@@ -198,14 +207,39 @@ final class KafkaSinkWriter implements SinkWriter {
 
   @Override
   public void checkTarget() {
-    topic.runOnBrokers(topic::checkTopic);
+    topic.runOnBrokers(
+        () -> {
+          topic.checkTopic();
+          topic.getRecords().checkLeaders();
+        });
   }
 
   @Override
   public void close() {
-    memory.close();
-    try (topic) {
+    try (memory;
+        topic) {
+      if (isInTransaction) {
+        abortTransaction();
+      }
       topic.runOnBrokers(() -> producer.close(Duration.ZERO));
+    }
+  }
+
+  /**
+   * An open transaction hides the records of every producer that follow it, and a stopped sink
+   * opens no writer that would fence it.
+   */
+  private void abortTransaction() {
+    FutureTask<Boolean> abort = new FutureTask<>(producer::abortTransaction, true);
+    Thread.ofVirtual().start(abort);
+    try {
+      abort.get(ABORT_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    } catch (ExecutionException | TimeoutException _) {
+      // The next writer's fencing or the transaction timeout ends the transaction.
+      abort.cancel(true);
+    } catch (InterruptedException _) {
+      abort.cancel(true);
+      Thread.currentThread().interrupt();
     }
   }
 }

@@ -30,7 +30,7 @@ final class SinkRecordEncoder {
                 sink.columns(),
                 envelope == SinkOptions.Envelope.DEBEZIUM,
                 topic.createSchemaRegistry())
-            : new JsonSinkFormat(keyColumns, sink.columns());
+            : new JsonSinkFormat(keyColumns, sink.columns(), topic::hasExactKeys);
   }
 
   void encodeRecords(RowChanges changes, SinkWriter.Origin origin, RecordConsumer consumer) {

@@ -1,11 +1,13 @@
 package io.termflow.connector.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import io.termflow.connector.sink.SinkContext;
 import io.termflow.connector.sink.SinkStoppedException;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.core.codec.FeatureVersion;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -16,11 +18,11 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.InvalidRecordException;
@@ -48,7 +50,7 @@ final class SinkTopic implements AutoCloseable {
   private static final int PROGRESS_TIMEOUT_MILLIS = 30_000;
 
   private static final Pattern METADATA_FORMAT =
-      Pattern.compile("topic=(\\S+) partitions=([1-9]\\d{0,8}) (.*)");
+      Pattern.compile("topic=(\\S+) partitions=([1-9]\\d{0,8}) (keys=exact )?(.*)");
 
   private final SinkContext context;
   private final SinkOptions options;
@@ -58,6 +60,11 @@ final class SinkTopic implements AutoCloseable {
 
   /** The count at the sink's start, so that added partitions move no key. */
   private int partitionCount;
+
+  private boolean hasExactKeys = FeatureVersion.isActive(2);
+
+  /** Null until the topic exists. The producer's thread reads it too. */
+  private volatile @Nullable DeliveredRecords records;
 
   SinkTopic(SinkContext context) {
     this.context = context;
@@ -81,6 +88,11 @@ final class SinkTopic implements AutoCloseable {
 
   int getPartitionCount() {
     return partitionCount;
+  }
+
+  /** Returns false if the topic can have keys of this sink whose coordinates are rounded. */
+  boolean hasExactKeys() {
+    return hasExactKeys;
   }
 
   /** The connection file overrides {@code defaults}. */
@@ -123,18 +135,18 @@ final class SinkTopic implements AutoCloseable {
     }
   }
 
-  /** Follows the fencing. Creates the topic for a sink without progress. */
+  /** Follows the fencing. Stops the sink if the topic has lost some of its records. */
   @Nullable String readProgress() {
-    OffsetAndMetadata stored =
+    Map<TopicPartition, OffsetAndMetadata> positions =
         await(
-                admin
-                    .listConsumerGroupOffsets(
-                        getGroupId(),
-                        new ListConsumerGroupOffsetsOptions()
-                            .requireStable(true)
-                            .timeoutMs(PROGRESS_TIMEOUT_MILLIS))
-                    .partitionsToOffsetAndMetadata())
-            .get(new TopicPartition(options.topic(), 0));
+            admin
+                .listConsumerGroupOffsets(
+                    getGroupId(),
+                    new ListConsumerGroupOffsetsOptions()
+                        .requireStable(true)
+                        .timeoutMs(PROGRESS_TIMEOUT_MILLIS))
+                .partitionsToOffsetAndMetadata());
+    OffsetAndMetadata stored = positions.get(getProgressPartition());
     if (stored == null) {
       return null;
     }
@@ -144,13 +156,16 @@ final class SinkTopic implements AutoCloseable {
     }
     topicId = fields.group(1);
     partitionCount = Integer.parseInt(fields.group(2));
-    checkTopic();
-    return fields.group(3);
+    hasExactKeys = fields.group(3) != null;
+    records =
+        new DeliveredRecords(
+            this, admin, listPartitions(checkTopic().partitions().size()), positions);
+    return fields.group(4);
   }
 
   /** Creates the topic, unless it exists or the sink has a progress in it. */
   void prepareTopic() {
-    if (partitionCount > 0) {
+    if (records != null) {
       return;
     }
     TopicDescription topic = findTopic();
@@ -181,13 +196,9 @@ final class SinkTopic implements AutoCloseable {
    * out of sequence until it expires.
    */
   private void awaitLeaders() {
-    Map<TopicPartition, OffsetSpec> partitions = new HashMap<>();
-    for (int index = 0; index < partitionCount; index++) {
-      partitions.put(new TopicPartition(options.topic(), index), OffsetSpec.latest());
-    }
     for (int attempt = 1; ; attempt++) {
       try {
-        await(admin.listOffsets(partitions).all());
+        records = new DeliveredRecords(this, admin, listPartitions(partitionCount), Map.of());
         return;
       } catch (UnknownTopicOrPartitionException failure) {
         if (attempt == MAX_METADATA_ATTEMPTS) {
@@ -198,15 +209,42 @@ final class SinkTopic implements AutoCloseable {
     }
   }
 
+  private List<TopicPartition> listPartitions(int count) {
+    return IntStream.range(0, count)
+        .mapToObj(index -> new TopicPartition(options.topic(), index))
+        .toList();
+  }
+
+  private TopicPartition getProgressPartition() {
+    return new TopicPartition(options.topic(), 0);
+  }
+
+  /** Requires {@link #prepareTopic}. */
+  DeliveredRecords getRecords() {
+    return requireNonNull(records);
+  }
+
+  /** Follows a flush of the producer. */
   Map<TopicPartition, OffsetAndMetadata> createOffsets(String progress) {
-    return Map.of(
-        new TopicPartition(options.topic(), 0),
-        new OffsetAndMetadata(
-            0, "topic=" + topicId + " partitions=" + partitionCount + " " + progress));
+    Map<TopicPartition, OffsetAndMetadata> offsets =
+        getRecords().prepareCommit(getProgressPartition());
+    offsets.computeIfPresent(
+        getProgressPartition(),
+        (_, position) ->
+            new OffsetAndMetadata(
+                position.offset(),
+                position.leaderEpoch(),
+                "topic="
+                    + topicId
+                    + " partitions="
+                    + partitionCount
+                    + (hasExactKeys ? " keys=exact " : " ")
+                    + progress));
+    return offsets;
   }
 
   /** A broker that has just started can lack a topic, so only another id stops the sink. */
-  void checkTopic() {
+  TopicDescription checkTopic() {
     TopicDescription topic = findTopic();
     if (topic == null) {
       throw new KafkaException("the topic does not exist");
@@ -216,6 +254,7 @@ final class SinkTopic implements AutoCloseable {
               + options.topic()
               + "\" was created again, and lacks the records that the sink had delivered; drop the sink and create it again");
     }
+    return topic;
   }
 
   void releaseSink() {
@@ -264,7 +303,7 @@ final class SinkTopic implements AutoCloseable {
     }
   }
 
-  private static <T extends @Nullable Object> T await(KafkaFuture<T> future) {
+  static <T extends @Nullable Object> T await(KafkaFuture<T> future) {
     try {
       return future.get();
     } catch (ExecutionException failure) {

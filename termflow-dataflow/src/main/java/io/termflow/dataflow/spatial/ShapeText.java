@@ -10,6 +10,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.function.DoubleFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.locationtech.jts.geom.Coordinate;
@@ -90,7 +91,11 @@ public final class ShapeText {
     for (List<double[]> part : shape.parts()) {
       String paths =
           part.stream()
-              .map(path -> "(" + formatPath(path, "", " ", "", digitCount) + ")")
+              .map(
+                  path ->
+                      "("
+                          + formatPath(path, "", " ", "", value -> formatNumber(value, digitCount))
+                          + ")")
               .collect(joining(","));
       parts.add(part.isEmpty() ? "EMPTY" : shape.isPolygonal() ? "(" + paths + ")" : paths);
     }
@@ -99,20 +104,33 @@ public final class ShapeText {
 
   /** Returns the stored geometry {@code value} as a cast to json does, which names every SRID. */
   public static String formatJson(byte[] value) {
-    return formatGeoJson(Wkb.decodeShape(value, 0, value.length), WKT_DIGIT_COUNT, 0);
+    return formatGeoJson(
+        Wkb.decodeShape(value, 0, value.length),
+        number -> formatNumber(number, WKT_DIGIT_COUNT),
+        0);
+  }
+
+  /** Like {@link #formatJson}, but with every digit and sign that tells two values apart. */
+  public static String formatExactJson(byte[] value) {
+    return formatGeoJson(
+        Wkb.decodeShape(value, 0, value.length),
+        number ->
+            Double.compare(number, -0.0) == 0 ? "-0" : formatNumber(number, Integer.MAX_VALUE),
+        0);
   }
 
   public static String formatGeoJson(Shape shape, int digitCount) {
-    return formatGeoJson(shape, digitCount, Shape.WGS_84);
+    return formatGeoJson(shape, number -> formatNumber(number, digitCount), Shape.WGS_84);
   }
 
-  private static String formatGeoJson(Shape shape, int digitCount, int defaultSrid) {
+  private static String formatGeoJson(
+      Shape shape, DoubleFunction<String> formatter, int defaultSrid) {
     ShapeKind kind = shape.kind();
     StringJoiner parts = kind.isMultiple() ? new StringJoiner(",", "[", "]") : new StringJoiner("");
     for (List<double[]> part : shape.parts()) {
       String paths =
           part.stream()
-              .map(path -> formatPath(path, "[", ",", "]", digitCount))
+              .map(path -> formatPath(path, "[", ",", "]", formatter))
               .map(path -> kind.getPartKind() == ShapeKind.POINT ? path : "[" + path + "]")
               .collect(joining(","));
       parts.add(part.isEmpty() || shape.isPolygonal() ? "[" + paths + "]" : paths);
@@ -133,14 +151,18 @@ public final class ShapeText {
   }
 
   private static String formatPath(
-      double[] path, String prefix, String separator, String suffix, int digitCount) {
+      double[] path,
+      String prefix,
+      String separator,
+      String suffix,
+      DoubleFunction<String> formatter) {
     StringJoiner points = new StringJoiner(",");
     for (int index = 0; index < path.length; index += 2) {
       points.add(
           prefix
-              + formatNumber(path[index], digitCount)
+              + formatter.apply(path[index])
               + separator
-              + formatNumber(path[index + 1], digitCount)
+              + formatter.apply(path[index + 1])
               + suffix);
     }
     return points.toString();
