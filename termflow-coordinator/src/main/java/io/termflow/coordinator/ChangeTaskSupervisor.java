@@ -102,14 +102,24 @@ final class ChangeTaskSupervisor {
     for (ChangeTask task : tasks.getTasks()) {
       if (findCurrentReport(task) instanceof ChangeTaskReport report
           && !task.progress().mergeWith(report.progress()).equals(task.progress())) {
-        changed.add(
+        var progress =
             new Change.RecordChangeProgress.TaskProgress(
-                task.logId(), task.term(), report.progress()));
+                task.logId(), task.term(), report.progress());
+        if (report.progress().findStopCause() == null) {
+          changed.add(progress);
+        } else {
+          // Together, the errors of many tasks could exceed the size of a change.
+          proposeProgress(List.of(progress));
+        }
       }
     }
     if (!changed.isEmpty()) {
-      proposer.proposeChange(new Change.RecordChangeProgress(changed), false, _ -> {});
+      proposeProgress(changed);
     }
+  }
+
+  private void proposeProgress(List<Change.RecordChangeProgress.TaskProgress> reports) {
+    proposer.proposeChange(new Change.RecordChangeProgress(reports), false, _ -> {});
   }
 
   private @Nullable ChangeTaskReport findCurrentReport(ChangeTask task) {

@@ -47,7 +47,13 @@ public interface SinkWriter extends AutoCloseable {
   /** Called every few seconds between transactions. Fails if the target is down or was replaced. */
   void checkTarget();
 
-  /** Does not block, and does not commit. */
+  /**
+   * Follows {@link #checkTarget} once the target has a whole epoch. Stops the sink if the target's
+   * rows differ from the delivered ones. That can take several calls, unless {@code isResumed}.
+   */
+  default void verifyContents(boolean isResumed) {}
+
+  /** Does not commit. Can wait some seconds for the abort of the open transaction. */
   @Override
   void close();
 }

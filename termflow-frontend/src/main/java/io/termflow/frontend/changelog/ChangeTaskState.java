@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** What the threads of one term of a change log's task share. It is thread-safe. */
 public final class ChangeTaskState {
   private static final long RETRY_MILLIS = 500;
+  private static final int MAX_ERROR_CODE_POINTS = 2000;
 
   /**
    * A target that takes this long for one call is reported as failing, while the call continues.
@@ -131,11 +132,11 @@ public final class ChangeTaskState {
   /** The view need not keep the epochs between the recorded one and {@code cursor}. */
   synchronized void skipEpoch(EpochCursor cursor, String failure) {
     progress = progress.withChecked(cursor);
-    recordingFailure = failure;
+    recordingFailure = abbreviateError(failure);
   }
 
   synchronized void reportRecordingFailure(String failure) {
-    recordingFailure = failure;
+    recordingFailure = abbreviateError(failure);
   }
 
   synchronized void clearRecordingFailure() {
@@ -145,7 +146,7 @@ public final class ChangeTaskState {
   }
 
   synchronized void stopRecording(String error) {
-    progress = progress.withRecordingError(error);
+    progress = progress.withRecordingError(abbreviateError(error));
   }
 
   public synchronized void discardBacklog(String error) {
@@ -183,11 +184,21 @@ public final class ChangeTaskState {
   }
 
   public synchronized void reportDeliveryFailure(String failure) {
-    deliveryFailure = failure;
+    deliveryFailure = abbreviateError(failure);
   }
 
   public synchronized void stopDelivery(String error) {
-    progress = progress.withDeliveryError(error);
+    progress = progress.withDeliveryError(abbreviateError(error));
+  }
+
+  /** A target can quote a value of any size. An error's end has the remedy. */
+  private static String abbreviateError(String error) {
+    int partLength = MAX_ERROR_CODE_POINTS / 2;
+    return error.codePointCount(0, error.length()) <= MAX_ERROR_CODE_POINTS
+        ? error
+        : error.substring(0, error.offsetByCodePoints(0, partLength))
+            + " ... "
+            + error.substring(error.offsetByCodePoints(error.length(), -partLength));
   }
 
   public synchronized void beginTargetCall() {

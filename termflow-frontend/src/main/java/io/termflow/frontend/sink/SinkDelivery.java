@@ -63,7 +63,7 @@ final class SinkDelivery {
       } catch (SinkStoppedException stop) {
         task.stopDelivery(stop.getMessage());
       } catch (RuntimeException | OutOfMemoryError failure) {
-        task.reportDeliveryFailure(TermflowException.from(failure).getMessage());
+        task.reportDeliveryFailure(describeFailure(failure));
         task.awaitRetry();
       }
     }
@@ -111,28 +111,52 @@ final class SinkDelivery {
     try (SinkWriter writer =
         callTarget(
             () -> SinkConnectors.getConnector(context.sink().connector()).openWriter(context))) {
-      // If the term is current after the fencing, every later writer fences this one.
-      confirmTerm();
-      DeliveryProgress committed = findStart(writer);
-      commitProgress(writer, committed);
-      long commitMillis = cluster.getMonotonicMillis();
-      long checkMillis = commitMillis;
-      while (!task.isEnded()) {
-        task.awaitFrames(committed.offset(), CHECK_INTERVAL_MILLIS);
-        long nowMillis = cluster.getMonotonicMillis();
-        if (nowMillis - checkMillis >= CHECK_INTERVAL_MILLIS) {
-          runOnTarget(writer::checkTarget);
-          checkMillis = nowMillis;
-        }
-        if (task.hasBacklog() || nowMillis - commitMillis >= REFRESH_INTERVAL_MILLIS) {
-          DeliveryProgress start = committed;
-          RecorderPosition position = task.getPosition();
-          committed =
-              readFrames(start.offset(), position, () -> writeFrames(writer, start, position));
-          commitProgress(writer, committed);
-          commitMillis = nowMillis;
-        }
+      try {
+        copyFrames(writer);
+      } catch (RuntimeException failure) {
+        // Closing the writer can take seconds.
+        task.reportDeliveryFailure(describeFailure(failure));
+        throw failure;
       }
+    }
+  }
+
+  private static String describeFailure(Throwable failure) {
+    return failure instanceof SinkStoppedException stop
+        ? stop.getMessage()
+        : TermflowException.from(failure).getMessage();
+  }
+
+  private void copyFrames(SinkWriter writer) {
+    // If the term is current after the fencing, every later writer fences this one.
+    confirmTerm();
+    DeliveryProgress committed = findStart(writer);
+    verifyContents(writer, committed, committed.offset() == task.getResumedOffset());
+    commitProgress(writer, committed);
+    long commitMillis = cluster.getMonotonicMillis();
+    long checkMillis = commitMillis;
+    while (!task.isEnded()) {
+      task.awaitFrames(committed.offset(), CHECK_INTERVAL_MILLIS);
+      long nowMillis = cluster.getMonotonicMillis();
+      if (nowMillis - checkMillis >= CHECK_INTERVAL_MILLIS) {
+        runOnTarget(writer::checkTarget);
+        verifyContents(writer, committed, /* isResumed= */ false);
+        checkMillis = nowMillis;
+      }
+      if (task.hasBacklog() || nowMillis - commitMillis >= REFRESH_INTERVAL_MILLIS) {
+        DeliveryProgress start = committed;
+        RecorderPosition position = task.getPosition();
+        committed =
+            readFrames(start.offset(), position, () -> writeFrames(writer, start, position));
+        commitProgress(writer, committed);
+        commitMillis = nowMillis;
+      }
+    }
+  }
+
+  private void verifyContents(SinkWriter writer, DeliveryProgress committed, boolean isResumed) {
+    if (committed.epoch() > 0) {
+      runOnTarget(() -> writer.verifyContents(isResumed));
     }
   }
 

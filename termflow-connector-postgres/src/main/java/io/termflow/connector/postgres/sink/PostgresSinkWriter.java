@@ -1,5 +1,6 @@
 package io.termflow.connector.postgres.sink;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import io.termflow.connector.postgres.sink.StagingTable.Operation;
@@ -8,6 +9,7 @@ import io.termflow.connector.sink.RowChanges;
 import io.termflow.connector.sink.SinkContext;
 import io.termflow.connector.sink.SinkStoppedException;
 import io.termflow.connector.sink.SinkWriter;
+import io.termflow.core.codec.FeatureVersion;
 import io.termflow.protocol.model.Sink;
 import java.util.Comparator;
 import java.util.List;
@@ -21,7 +23,11 @@ final class PostgresSinkWriter implements SinkWriter {
   private final TargetTable target;
   private final ProgressTable progress;
   private final StagingTable staging;
+  private final TableAudit audit;
   private boolean isInTransaction;
+
+  /** That of the view's rows; null before the snapshot, without one, and in feature version 1. */
+  private @Nullable RowChecksum checksum;
 
   PostgresSinkWriter(TargetSession session, SinkContext context, String tableName) {
     this.session = session;
@@ -30,6 +36,8 @@ final class PostgresSinkWriter implements SinkWriter {
     target = TargetTable.loadTable(session, tableName, sink);
     progress = new ProgressTable(session, context, target);
     staging = new StagingTable(session, target, sink);
+    audit = new TableAudit(session, target, progress);
+    checksum = progress.getChecksum();
   }
 
   @Override
@@ -52,6 +60,9 @@ final class PostgresSinkWriter implements SinkWriter {
         changes.after() == null
             ? Operation.DELETE
             : isNewKey ? Operation.INSERT : Operation.UPSERT);
+    if (checksum != null && changes.before() != null && changes.after() != null) {
+      staging.addRows(changes.before(), Operation.REPLACE);
+    }
   }
 
   @Override
@@ -63,28 +74,52 @@ final class PostgresSinkWriter implements SinkWriter {
     }
     groups.sort(Comparator.comparing(group -> group.operation));
     for (RowGroup group : groups) {
-      switch (group.operation) {
-        case DELETE ->
-            checkFoundRows(
-                group,
-                session.executeStatement(
-                    "DELETE FROM %s t USING %s s WHERE s.group_id = %s AND %s"
-                        .formatted(
-                            target.name(), StagingTable.NAME, group.id, formatMatch(group))));
-        case UPSERT -> {
-          long rowCount = updateRows(group);
-          if (origin.isSnapshot()) {
-            checkRowCount(
-                group, rowCount + (rowCount < group.rowCount ? insertRows(group, true) : 0));
-          } else if (!sink.hasSnapshot() && rowCount < group.rowCount) {
-            insertRows(group, true);
-          } else {
-            checkFoundRows(group, rowCount);
-          }
-        }
-        // A unique index does not compare keys that have a NULL.
-        case INSERT -> checkRowCount(group, insertRows(group, !group.nullColumns.isEmpty()));
+      applyGroup(group, origin.isSnapshot());
+    }
+    RowChecksum added = RowChecksum.EMPTY;
+    RowChecksum removed = RowChecksum.EMPTY;
+    for (RowGroup group : groups) {
+      if (group.operation == Operation.REPLACE || group.operation == Operation.DELETE) {
+        removed = removed.addRows(group.checksum, 1);
+        continue;
       }
+      added = added.addRows(group.checksum, 1);
+      if (!origin.isSnapshot()) {
+        RowChecksum stored = computeChecksum(group);
+        if (group.operation == Operation.UPSERT) {
+          checkFoundRows(group, stored.rowCount());
+        }
+        checkStoredRows(group.checksum, stored);
+      }
+    }
+    if (origin.isSnapshot()) {
+      checkStoredRows(added, computeChecksum("true"));
+      checksum = FeatureVersion.isActive(2) ? added : null;
+    } else if (checksum != null) {
+      checksum = checksum.addRows(added, 1).addRows(removed, -1);
+    }
+  }
+
+  private void applyGroup(RowGroup group, boolean isSnapshot) {
+    // A unique index does not compare keys that have a NULL, so several rows can have one.
+    boolean hasNullKey = !group.nullColumns.isEmpty();
+    switch (group.operation) {
+      case REPLACE -> {}
+      case DELETE -> {
+        long rowCount =
+            session.executeStatement(
+                "DELETE FROM %s t USING %s s WHERE s.group_id = %s AND %s"
+                    .formatted(target.name(), StagingTable.NAME, group.id, formatMatch(group)));
+        checkStoredRows(RowChecksum.EMPTY, computeChecksum(group));
+        checkFoundRows(group, rowCount);
+      }
+      case UPSERT -> {
+        if ((updateRows(group) < group.rowCount || hasNullKey)
+            && (isSnapshot || !sink.hasSnapshot())) {
+          insertRows(group, true);
+        }
+      }
+      case INSERT -> checkRowCount(group.rowCount, insertRows(group, hasNullKey));
     }
   }
 
@@ -103,35 +138,41 @@ final class PostgresSinkWriter implements SinkWriter {
                     .collect(joining())));
   }
 
-  /** Returns how many rows of the table have a key of {@code group}. */
+  /** Returns the number of updated rows. */
   private long updateRows(RowGroup group) {
     List<Integer> indexes =
         IntStream.range(0, target.columnNames().size())
             .boxed()
             .filter(index -> !sink.keyIndexes().contains(index))
             .toList();
-    long rowCount =
-        indexes.isEmpty()
-            ? 0
-            : session.executeStatement(
-                "UPDATE %s t SET %s FROM %s s WHERE s.group_id = %s AND %s"
-                    .formatted(
-                        target.name(),
-                        indexes.stream()
-                            .map(index -> target.columnNames().get(index) + " = s.c" + index)
-                            .collect(joining(", ")),
-                        StagingTable.NAME,
-                        group.id,
-                        formatMatch(group)));
-    // A trigger can skip an update that changes nothing.
-    return rowCount == group.rowCount ? rowCount : countRows(group);
+    return indexes.isEmpty()
+        ? 0
+        : session.executeStatement(
+            "UPDATE %s t SET %s FROM %s s WHERE s.group_id = %s AND %s"
+                .formatted(
+                    target.name(),
+                    indexes.stream()
+                        .map(index -> target.columnNames().get(index) + " = s.c" + index)
+                        .collect(joining(", ")),
+                    StagingTable.NAME,
+                    group.id,
+                    formatMatch(group)));
   }
 
-  private long countRows(RowGroup group) {
-    String query =
-        "SELECT count(*) FROM %s t WHERE EXISTS (SELECT FROM %s s WHERE s.group_id = %s AND %s)"
-            .formatted(target.name(), StagingTable.NAME, group.id, formatMatch(group));
-    return Long.parseLong(session.queryRows(query).getFirst().getFirst());
+  /** Returns the checksum of the table's rows that have a key of {@code group}. */
+  private RowChecksum computeChecksum(RowGroup group) {
+    return computeChecksum(
+        "EXISTS (SELECT FROM %s s WHERE s.group_id = %s AND %s)"
+            .formatted(StagingTable.NAME, group.id, formatMatch(group)));
+  }
+
+  private RowChecksum computeChecksum(String condition) {
+    return RowChecksum.fromResult(
+        session
+            .queryRows(
+                "SELECT %s FROM %s t WHERE %s"
+                    .formatted(target.formatChecksum(staging.getTypes()), target.name(), condition))
+            .getFirst());
   }
 
   private long insertRows(RowGroup group, boolean skipsExistingKeys) {
@@ -164,18 +205,27 @@ final class PostgresSinkWriter implements SinkWriter {
 
   /** After a snapshot, the table has every row that the view updates or deletes. */
   private void checkFoundRows(RowGroup group, long rowCount) {
-    if (sink.hasSnapshot() && rowCount != group.rowCount) {
+    if (sink.hasSnapshot() && rowCount < group.rowCount) {
       throw new SinkStoppedException(
           "the target table %s has %s of the %s rows that the view changes, as after another program's DELETE, a trigger that skips rows, or a change of a type that had rounded keys; drop the sink and create it again"
               .formatted(target.name(), rowCount, group.rowCount));
     }
   }
 
-  private void checkRowCount(RowGroup group, long rowCount) {
-    if (rowCount != group.rowCount) {
+  private void checkStoredRows(RowChecksum expected, RowChecksum stored) {
+    checkRowCount(expected.rowCount(), stored.rowCount());
+    if (!stored.equals(expected)) {
       throw new SinkStoppedException(
-          "the target table %s stores %s rows for %s of the view, as when its key's types make two keys equal, or a trigger skips rows; change the table, and run ALTER SINK ... RESUME"
-              .formatted(target.name(), rowCount, group.rowCount));
+          "the target table %s stores other values than the view's, as when a trigger skips an update or changes a column of the view; change the table, and run ALTER SINK ... RESUME"
+              .formatted(target.name()));
+    }
+  }
+
+  private void checkRowCount(long expectedCount, long storedCount) {
+    if (storedCount != expectedCount) {
+      throw new SinkStoppedException(
+          "the target table %s stores %s rows for %s of the view, as when its key's types make two keys equal, several of its rows have one key with a NULL, or a trigger skips or adds rows; change the table, and run ALTER SINK ... RESUME"
+              .formatted(target.name(), storedCount, expectedCount));
     }
   }
 
@@ -191,7 +241,7 @@ final class PostgresSinkWriter implements SinkWriter {
   @Override
   public void commitProgress(String newProgress) {
     beginTransaction();
-    progress.storeProgress(newProgress);
+    progress.storeProgress(newProgress, checksum);
     session.executeStatement("COMMIT");
     isInTransaction = false;
     staging.recordCommit();
@@ -203,7 +253,21 @@ final class PostgresSinkWriter implements SinkWriter {
   }
 
   @Override
+  public void verifyContents(boolean isResumed) {
+    if (checksum == null && sink.hasSnapshot() && FeatureVersion.isActive(2)) {
+      // The snapshot was delivered in feature version 1.
+      checksum = audit.verifyTable();
+      commitProgress(requireNonNull(progress.getProgress()));
+    } else if (checksum != null && isResumed) {
+      var _ = audit.verifyTable();
+    } else if (checksum != null) {
+      audit.continueAudit();
+    }
+  }
+
+  @Override
   public void close() {
+    audit.close();
     session.close();
   }
 }

@@ -23,7 +23,7 @@ final class ProgressTable {
   private final TargetTable target;
   private final String name;
 
-  /** The committed progress, or that of the open transaction. */
+  /** The stored text: the committed one, or that of the open transaction. */
   private @Nullable String progress;
 
   /** The caller must have fenced the sink's earlier writers. */
@@ -80,7 +80,18 @@ final class ProgressTable {
   }
 
   @Nullable String getProgress() {
-    return progress;
+    return progress == null ? null : RowChecksum.removePrefix(progress);
+  }
+
+  /** Returns the checksum that the table must have, or null if none is stored. */
+  @Nullable RowChecksum getChecksum() {
+    return progress == null ? null : RowChecksum.parsePrefix(progress);
+  }
+
+  /** Returns a query for the stored text, which begins with the checksum. It is thread-safe. */
+  String formatProgressQuery() {
+    return "SELECT progress FROM %s WHERE cluster_id = %s AND sink_id = %s"
+        .formatted(name, context.clusterId(), context.sinkId());
   }
 
   /** Fails unless the stored progress is the one that this writer knows. */
@@ -90,8 +101,9 @@ final class ProgressTable {
     }
   }
 
-  /** Runs in the transaction of the changes that lead to {@code newProgress}. */
-  void storeProgress(String newProgress) {
+  /** Runs in the transaction of the changes that lead to {@code deliveryProgress}. */
+  void storeProgress(String deliveryProgress, @Nullable RowChecksum checksum) {
+    String newProgress = (checksum == null ? "" : checksum.formatPrefix()) + deliveryProgress;
     if (progress == null) {
       insertRow(newProgress);
     } else if (session

@@ -26,6 +26,8 @@ import org.postgresql.copy.CopyIn;
 final class StagingTable {
   /** In the order in which an epoch applies them, so that a key can replace an equal one. */
   enum Operation {
+    /** The old rows of updates. They only leave the checksum. */
+    REPLACE,
     DELETE,
     UPSERT,
     INSERT
@@ -38,6 +40,7 @@ final class StagingTable {
     final int id;
     private final byte[] prefix;
     long rowCount;
+    RowChecksum checksum = RowChecksum.EMPTY;
 
     private RowGroup(Operation operation, BitSet nullColumns, int id) {
       this.operation = operation;
@@ -74,7 +77,7 @@ final class StagingTable {
   private int nextGroupId;
 
   /** The target's column types when this table was created; empty before that. */
-  private List<List<String>> targetTypes = List.of();
+  private List<TargetTable.ColumnType> targetTypes = List.of();
 
   StagingTable(TargetSession session, TargetTable target, Sink sink) {
     this.session = session;
@@ -90,11 +93,7 @@ final class StagingTable {
 
   /** Creates this table again if the target's types have changed, which could round differently. */
   void matchTypes() {
-    List<List<String>> types =
-        session.queryRows(
-            "SELECT attrelid, attname, atttypid, atttypmod, attcollation FROM pg_attribute"
-                + " WHERE attrelid = ?::regclass AND attnum > 0 ORDER BY attnum",
-            target.name());
+    List<TargetTable.ColumnType> types = target.loadTypes(session);
     if (types.equals(targetTypes)) {
       return;
     } else if (!targetTypes.isEmpty()) {
@@ -109,6 +108,10 @@ final class StagingTable {
                     .mapToObj(index -> target.columnNames().get(index) + " AS c" + index)
                     .collect(joining(", ")),
                 target.name()));
+  }
+
+  List<TargetTable.ColumnType> getTypes() {
+    return targetTypes;
   }
 
   void addRows(Batch rows, Operation operation) {
@@ -142,7 +145,25 @@ final class StagingTable {
     }
     List<RowGroup> finished = new ArrayList<>(groups.values());
     groups.clear();
+    if (!finished.isEmpty()) {
+      computeChecksums(finished);
+    }
     return finished;
+  }
+
+  /** The groups of one epoch have consecutive ids. */
+  private void computeChecksums(List<RowGroup> finished) {
+    int firstId = finished.getFirst().id;
+    for (List<String> row :
+        session.queryRows(
+            "SELECT %s, group_id FROM %s WHERE group_id >= %s GROUP BY group_id"
+                .formatted(
+                    RowChecksum.formatAggregates(targetTypes, index -> "c" + index),
+                    NAME,
+                    firstId))) {
+      finished.get(Integer.parseInt(row.getLast()) - firstId).checksum =
+          RowChecksum.fromResult(row);
+    }
   }
 
   void recordCommit() {

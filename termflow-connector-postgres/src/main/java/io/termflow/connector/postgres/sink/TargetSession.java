@@ -1,6 +1,7 @@
 package io.termflow.connector.postgres.sink;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
 
 import io.termflow.connector.postgres.PostgresEndpoint;
 import io.termflow.connector.sink.SinkStoppedException;
@@ -33,10 +34,17 @@ final class TargetSession implements AutoCloseable {
   }
 
   private static final long PROBE_INTERVAL_SECONDS = 4;
+  private static final long NOTICE_INTERVAL_MILLIS = 20;
   private static final String TOO_MANY_CONNECTIONS = "53300";
 
-  /** The classes of errors that rows cause: data, constraints, limits and triggers. */
-  private static final Set<String> ROW_ERROR_CLASSES = Set.of("21", "22", "23", "27", "54", "P0");
+  /**
+   * The prefixes of the SQLSTATEs that are retried: those of connections, logins, concurrent
+   * transactions, resources and standbys, and of missing objects and privileges.
+   */
+  private static final Set<String> TRANSIENT_STATES =
+      Set.of(
+          "08", "25", "28", "3D", "3F", "40", "42501", "42703", "42P01", "53", "55006", "55P03",
+          "57", "58");
 
   /** The defaults of a role or database must not change values, end a snapshot or lose a commit. */
   private static final String SETTINGS =
@@ -46,6 +54,9 @@ final class TargetSession implements AutoCloseable {
       SET array_nulls = on;
       SET row_security = off;
       SET jit = off;
+      SET bytea_output = hex;
+      SET extra_float_digits = 3;
+      SET client_min_messages = error;
       SET temp_buffers = '32MB';
       SET default_transaction_isolation = 'read committed';
       SELECT set_config(name, '0', false) FROM pg_settings WHERE name IN
@@ -60,12 +71,15 @@ final class TargetSession implements AutoCloseable {
   /** Null until the server has answered; a pooler reports another id at the login. */
   private @Nullable String backendId;
 
+  /** The one that {@link #executeStatement} has run last. */
+  private volatile @Nullable Statement latestStatement;
+
   TargetSession(PostgresEndpoint endpoint) {
     this.endpoint = endpoint;
     try {
       connection = endpoint.openConnection(Map.of());
     } catch (SQLException failure) {
-      throw convertFailure(failure);
+      throw createFailure("PostgreSQL: " + describeFailure(failure));
     }
     try {
       executeStatement(SETTINGS);
@@ -74,6 +88,11 @@ final class TargetSession implements AutoCloseable {
       close();
       throw failure;
     }
+  }
+
+  /** Opens another connection to the same database. It is thread-safe. */
+  TargetSession openSibling() {
+    return new TargetSession(endpoint);
   }
 
   /** Returns an error after which the sink retries. */
@@ -86,6 +105,7 @@ final class TargetSession implements AutoCloseable {
     return runCall(
         _ -> {
           try (Statement statement = connection.createStatement()) {
+            latestStatement = statement;
             statement.setEscapeProcessing(false);
             statement.execute(sql);
             return statement.getLargeUpdateCount();
@@ -103,15 +123,22 @@ final class TargetSession implements AutoCloseable {
         new FutureTask<>(() -> call.callServer(connection.unwrap(PGConnection.class)));
     Thread.ofVirtual().start(task);
     boolean wasWorking = true;
+    long probeNanos = System.nanoTime();
     while (true) {
       try {
-        return task.get(PROBE_INTERVAL_SECONDS, TimeUnit.SECONDS);
+        return task.get(NOTICE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
       } catch (TimeoutException _) {
-        boolean isWorking = isBackendWorking();
+        boolean hasNotices = discardNotices();
+        if (!hasNotices
+            && System.nanoTime() - probeNanos < TimeUnit.SECONDS.toNanos(PROBE_INTERVAL_SECONDS)) {
+          continue;
+        }
+        boolean isWorking = hasNotices || isBackendWorking();
         if (!isWorking && !wasWorking && !task.isDone()) {
           throw createFailure("the connection to PostgreSQL does not answer");
         }
         wasWorking = isWorking;
+        probeNanos = System.nanoTime();
       } catch (InterruptedException _) {
         Thread.currentThread().interrupt();
         throw createFailure("the sink's task has ended");
@@ -121,6 +148,22 @@ final class TargetSession implements AutoCloseable {
             : TermflowException.from(requireNonNull(failure.getCause()));
       }
     }
+  }
+
+  /**
+   * Returns whether the server has sent any. A trigger can send one for each row, at the level INFO
+   * also despite client_min_messages, and the driver keeps them until the statement is closed.
+   */
+  private boolean discardNotices() {
+    try {
+      if (latestStatement instanceof Statement statement && statement.getWarnings() != null) {
+        statement.clearWarnings();
+        return true;
+      }
+    } catch (SQLException _) {
+      // The statement has ended, and is closed.
+    }
+    return false;
   }
 
   /** Returns false if the backend is gone or waits for this client, or the server is silent. */
@@ -161,15 +204,23 @@ final class TargetSession implements AutoCloseable {
   }
 
   private static RuntimeException convertFailure(SQLException failure) {
-    String state = Objects.requireNonNullElse(failure.getSQLState(), "08006");
-    String message =
-        String.valueOf(failure.getMessage()).replaceAll("\\s*\n\\s*", " ") + " (" + state + ")";
-    return ROW_ERROR_CLASSES.stream().anyMatch(state::startsWith)
-        ? new SinkStoppedException(
+    return TRANSIENT_STATES.stream().anyMatch(getState(failure)::startsWith)
+        ? createFailure("PostgreSQL: " + describeFailure(failure))
+        : new SinkStoppedException(
             "the target table refuses a change: "
-                + message
-                + "; change the table, and run ALTER SINK ... RESUME")
-        : createFailure("PostgreSQL: " + message);
+                + describeFailure(failure)
+                + "; change the table, and run ALTER SINK ... RESUME");
+  }
+
+  private static String describeFailure(SQLException failure) {
+    return String.valueOf(failure.getMessage()).lines().map(String::strip).collect(joining(" "))
+        + " ("
+        + getState(failure)
+        + ")";
+  }
+
+  private static String getState(SQLException failure) {
+    return Objects.requireNonNullElse(failure.getSQLState(), "08006");
   }
 
   /** Closes the socket, also during a call. The server rolls the open transaction back. */

@@ -16,6 +16,9 @@ import java.util.Set;
  * @param columnNames in the order of the sink's columns
  */
 record TargetTable(String schemaName, String name, List<String> columnNames) {
+  /** {@code definition} differs between any two types that can convert a value differently. */
+  record ColumnType(String name, String definition) {}
+
   private static final String UNIQUE_KEYS =
       """
       SELECT i.indexrelid, quote_ident(coalesce(a.attname, '')) FROM pg_index i
@@ -62,6 +65,32 @@ record TargetTable(String schemaName, String name, List<String> columnNames) {
             .toList();
     checkUniqueKey(session, name, sink.keyIndexes().stream().map(columnNames::get).toList());
     return new TargetTable(found.getFirst().getFirst(), name, columnNames);
+  }
+
+  /** Returns the types of the sink's columns. The caller must have locked the table. */
+  List<ColumnType> loadTypes(TargetSession session) {
+    Map<String, ColumnType> types = new HashMap<>();
+    for (List<String> row :
+        session.queryRows(
+            "SELECT quote_ident(attname), typname, concat_ws(' ', attrelid, atttypid, atttypmod, attcollation)"
+                + " FROM pg_attribute JOIN pg_type ON pg_type.oid = atttypid WHERE attrelid = ?::regclass AND attnum > 0",
+            name)) {
+      types.put(row.get(0), new ColumnType(row.get(1), row.get(2)));
+    }
+    return columnNames.stream()
+        .map(
+            columnName -> {
+              if (types.get(columnName) instanceof ColumnType type) {
+                return type;
+              }
+              throw createFailure("the target table " + name + " has no column " + columnName);
+            })
+        .toList();
+  }
+
+  /** Returns the aggregates of a {@link RowChecksum} of this table, whose alias is t. */
+  String formatChecksum(List<ColumnType> types) {
+    return RowChecksum.formatAggregates(types, index -> "t." + columnNames.get(index));
   }
 
   private static void checkUniqueKey(TargetSession session, String name, List<String> keyNames) {
