@@ -4,7 +4,9 @@ import psycopg
 import pytest
 
 from clients_support import KafkaBroker
+from harness import wait_until
 from sinks.topics import (
+    TIMEOUT_SECONDS,
     Sink,
     TopicReader,
     create_name,
@@ -195,3 +197,88 @@ def test_sink_without_snapshot_receives_the_rest_of_its_query(
     assert list_sinks(cluster) == []
     cluster.run_sql(query)
     sink.check_pairs([(None, {"id": 1, "amount": 1})])
+
+
+def test_sink_without_snapshot_delivers_no_earlier_write(
+    cluster: LocalCluster, kafka: KafkaBroker, reader: TopicReader
+) -> None:
+    create_view(cluster, "SELECT id, 1 / amount AS amount FROM t")
+    sink = Sink(cluster, create_name(), reader)
+    definition = format_definition(sink.name, kafka, "envelope = 'append', snapshot = false")
+    new_view = "CREATE MATERIALIZED VIEW w AS TABLE v; " + definition.replace("FROM v", "FROM w")
+    for statements in (definition, new_view):
+        check_error(cluster, f"INSERT INTO t VALUES (1, 1); {statements}", "25001")
+    run_epochs(cluster, "INSERT INTO t VALUES (2, 0), (3, 1)")
+    check_error(cluster, definition, "55000")
+    assert list_sinks(cluster) == []
+    cluster.run_sql("DELETE FROM t WHERE id = 2")
+    assert wait_until(lambda: cluster.run_sql("TABLE v") == [(3, 1)], TIMEOUT_SECONDS)
+    cluster.run_sql(f"INSERT INTO t VALUES (4, 1); FLUSH; {definition}; INSERT INTO t VALUES (5, 1)")
+    sink.check_pairs([(None, {"id": 5, "amount": 1})])
+
+
+def test_sink_without_snapshot_omits_the_rows_of_a_new_table(
+    cluster: LocalCluster, kafka: KafkaBroker, reader: TopicReader
+) -> None:
+    sink = Sink(cluster, create_name(), reader)
+    definition = format_definition(sink.name, kafka, "envelope = 'append', snapshot = false")
+    cluster.run_sql(
+        f"CREATE TABLE t (id int); CREATE MATERIALIZED VIEW v AS TABLE t; INSERT INTO t VALUES (1); {definition}"
+    )
+    run_epochs(cluster, "INSERT INTO t VALUES (2)")
+    sink.check_pairs([(None, {"id": 2})])
+
+
+@pytest.mark.parametrize("renames", [["id TO other"], ["id TO other", "amount TO id", "other TO amount"]])
+def test_sink_that_outlives_its_drop_keeps_its_columns(
+    cluster: LocalCluster, kafka: KafkaBroker, reader: TopicReader, renames: list[str]
+) -> None:
+    create_view(cluster)
+    sink = create_sink(cluster, kafka, reader, "key = 'id'")
+    statements = [
+        f"DROP SINK {sink.name}",
+        *(f"ALTER MATERIALIZED VIEW v RENAME COLUMN {rename}" for rename in renames),
+        format_definition(create_name(), kafka, "envelope = 'append', snapshot = false"),
+        "INSERT INTO t VALUES (2, 20); BEGIN; INSERT INTO t VALUES (2, 20); COMMIT",
+    ]
+    assert str(cluster.try_sql("; ".join(statements))).startswith(("ERROR 25001", "ERROR 0A000"))
+    run_epochs(cluster, "INSERT INTO t VALUES (1, 10)")
+    sink.check_pairs([create_upsert(1, 10)])
+
+
+@pytest.mark.parametrize(
+    ("key_type", "first", "second"),
+    [
+        ("numeric", "1.5", "1.50"),
+        ("float8", "0", "-0"),
+        ("interval", "1 day", "24 hours"),
+        ("jsonb", "[1]", "[1.0]"),
+        ("numeric[]", "{1}", "{1.0}"),
+    ],
+)
+def test_equal_values_are_one_key(
+    cluster: LocalCluster, kafka: KafkaBroker, reader: TopicReader, key_type: str, first: str, second: str
+) -> None:
+    cluster.run_sql(f"CREATE TABLE t (id int PRIMARY KEY, k {key_type}); CREATE MATERIALIZED VIEW v AS TABLE t")
+    sink = create_sink(cluster, kafka, reader, "key = 'k'")
+    run_epochs(cluster, f"INSERT INTO t VALUES (1, '{first}')", f"INSERT INTO t VALUES (2, '{second}')")
+    assert "the key is not unique" in sink.wait_for_stop()
+    run_epochs(cluster, "DELETE FROM t WHERE id = 2", f"ALTER SINK {sink.name} RESUME")
+    assert [record.parse_value()["id"] for record in sink.read_records(bool)] == [1]
+
+
+def test_stopped_sink_hides_no_records_of_another(
+    cluster: LocalCluster, kafka: KafkaBroker, reader: TopicReader
+) -> None:
+    create_view(cluster, "SELECT id, repeat('x', amount) AS note FROM t")
+    cluster.run_sql("CREATE MATERIALIZED VIEW w AS SELECT id FROM t WHERE id = 0")
+    healthy, stopped = Sink(cluster, create_name(), reader), Sink(cluster, create_name(), reader)
+    kafka.run_command("create", healthy.name, 1, "max.message.bytes=1048588")
+    for sink, view in ((healthy, "w"), (stopped, "v")):
+        options = kafka.format_options(healthy.name)
+        cluster.run_sql(f"CREATE SINK {sink.name} FROM {view} WITH ({options}, envelope = 'append')")
+        sink.wait_for_delivery()
+    run_epochs(cluster, "INSERT INTO t VALUES (1, 1), (2, 2000000), (3, 1)")
+    stopped.wait_for_stop()
+    run_epochs(cluster, "INSERT INTO t VALUES (0, 1)")
+    healthy.check_pairs([(None, {"id": 0})])

@@ -4,9 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Value;
 import io.termflow.core.budget.Budget;
 import io.termflow.core.budget.Reservation;
+import io.termflow.core.type.DataType;
+import io.termflow.dataflow.expression.CompiledExpression;
+import io.termflow.dataflow.expression.ExpressionCompiler;
+import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.result.KeyCounts;
 import io.termflow.dataflow.value.ValueFormat;
 import io.termflow.protocol.message.SinkMessage.SourceEpoch;
@@ -15,6 +21,7 @@ import io.termflow.protocol.model.Sink;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,21 +56,33 @@ final class UniqueKeyCheck implements AutoCloseable {
       reservation.setReservedBytes(0);
       return false;
     }
-    KeyCounts current =
-        counts != null
-            ? counts
-            : new KeyCounts(sink.keyIndexes().stream().map(epoch.types()::get).toList());
+    List<DataType> types = sink.keyIndexes().stream().map(epoch.types()::get).toList();
+    KeyCounts current = counts != null ? counts : new KeyCounts(types);
+    List<CompiledExpression> canonicalKeys = compileCanonicalKeys(types);
     source.readChanges(
         countedEpoch,
         epoch,
         sink.keyIndexes(),
         keys -> {
-          current.addKeys(keys);
+          current.addKeys(
+              new Batch(
+                  keys.rowCount(),
+                  canonicalKeys.stream().map(key -> key.evaluate(keys, 0)).toList(),
+                  keys.weights()));
           reserveMemory(current.getMemoryBytes());
         });
     counts = current;
     countedEpoch = epoch;
     return current.hasDuplicate();
+  }
+
+  /** Values that are equal in SQL, such as 1.5 and 1.50, are one key. */
+  private static List<CompiledExpression> compileCanonicalKeys(List<DataType> types) {
+    return IntStream.range(0, types.size())
+        .mapToObj(
+            index -> Expressions.canonicalizeKey(new Expression.Column(index, types.get(index))))
+        .map(key -> ExpressionCompiler.compile(key, ZoneOffset.UTC))
+        .toList();
   }
 
   private void reserveMemory(long byteCount) {

@@ -107,7 +107,10 @@ public final class DeferredDrops {
                   ? catalog.findRetainedChanges(view)
                   : catalog.findSink(old.sink().name()))
               != null;
-      if (hasSuccessor || !published.containsKey(view.id())) {
+      if (hasSuccessor
+          || !(published.get(view.id()) instanceof Relation.View publishedView)
+          || (old.sink() != null
+              && !old.sink().mapColumns(publishedView).equals(old.sink().mapColumns(view)))) {
         throw new TermflowException(
             SqlState.ACTIVE_SQL_TRANSACTION,
             "the statement needs the earlier definitions to commit, which would drop "

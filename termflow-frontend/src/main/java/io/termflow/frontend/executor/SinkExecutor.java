@@ -55,11 +55,9 @@ final class SinkExecutor {
     }
     if (!ProvisionalIds.isProvisional(view)) {
       execution.checkPlanDefects(view);
-      if (!create.hasSnapshot()) {
-        // Otherwise the writes that the view has not committed yet would count as later changes.
-        ViewWaiter.awaitViews(
-            execution.cluster, catalog.getCommitted(), List.of(view.id()), execution.cancellation);
-      }
+    }
+    if (!create.hasSnapshot() && catalog.findSink(create.name()) == null) {
+      awaitEarlierWrites(view);
     }
     Sink sink =
         new Sink(
@@ -79,6 +77,36 @@ final class SinkExecutor {
       }
       session.client.sendNotice(failure.getMessage() + ", skipping");
       return Result.fromTag(command);
+    }
+  }
+
+  /** A sink without a snapshot would deliver the earlier writes that {@code view} still lacks. */
+  private void awaitEarlierWrites(Relation.View view) {
+    List<Relation> inputs =
+        Stream.concat(Stream.of(view), catalog.listUpstream(view).stream())
+            .filter(relation -> !ProvisionalIds.isProvisional(relation))
+            .toList();
+    String problem =
+        "a sink without a snapshot would deliver earlier writes to \"" + view.name() + "\"";
+    if (!session.hasSkippedFlush() && session.getTransaction().hasWritesTo(inputs)) {
+      throw new TermflowException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          problem
+              + ", which are not committed; run CREATE SINK in a query of its own, or after FLUSH");
+    }
+    List<Relation.View> skippedViews =
+        ViewWaiter.awaitViews(
+            execution.cluster,
+            catalog.getCommitted(),
+            inputs.stream().filter(Relation.View.class::isInstance).map(Relation::id).toList(),
+            execution.cancellation);
+    if (!skippedViews.isEmpty()) {
+      throw new TermflowException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          problem
+              + ", because \""
+              + skippedViews.getFirst().name()
+              + "\" is suspended; create the sink once that view runs, or with a snapshot");
     }
   }
 
