@@ -1,0 +1,10 @@
+# WRONG-853: FLUSH misses a suspended view's missing write to an added partition (open)
+
+Found by a tester.
+
+**Symptom.** A view is suspended at an epoch from before `ALTER TABLE ... SET (partitions = n)`, and lacks only writes to the added partitions. `FLUSH` gives no warning.
+Once the view resumes, that connection reads a result without the flushed write, also with `termflow.fail_suspended_reads = on`.
+
+**Cause.** `ViewWaiter.recordIfSkipped` compares only the partitions that the committed epoch lists, so the view is not recorded as skipped.
+
+**Test.** `reproductions/recovery/flush_misses_write_to_added_partition.py` is an expected failure.
