@@ -1,4 +1,4 @@
-# LOSS-850: a new view on views moves a correct input's time ahead (open)
+# LOSS-850: a new view on views moves a correct input's time ahead
 
 Found by a tester.
 
@@ -8,4 +8,6 @@ its reads fail with `55000`, also after the new view is dropped. If retention ha
 
 **Cause.** `CutGroup.chooseTime` takes the latest committed time of all sources of the group, also of one that `ViewTimeCheck` knows to be ahead.
 
-**Test.** `reproductions/recovery/new_dependent_moves_input_time_ahead.py` is an expected failure.
+**Fix.** A cut takes a time that is over a minute ahead only if all of its sources already have one. A new view whose inputs then have no common time fails with `55000`, which names the view to replace.
+
+**Test.** `reproductions/recovery/new_dependent_moves_input_time_ahead.py`.

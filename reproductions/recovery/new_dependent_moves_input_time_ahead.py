@@ -1,4 +1,3 @@
-# Expected failure: LOSS-850
 """Exits 1 if CREATE of a view on two views moves the correct input's time to that of an input which is ahead.
 
 totals ran while the clocks were a day ahead, and retention prevents its replacement. It does not use now(), so it

@@ -1,5 +1,6 @@
 package io.termflow.coordinator;
 
+import io.termflow.coordinator.cut.CutPlanner;
 import io.termflow.coordinator.state.ClusterState;
 import io.termflow.coordinator.state.LeaderLoggers;
 import io.termflow.coordinator.state.NodeRecord;
@@ -33,7 +34,7 @@ final class ClockQuorum {
   /** A step above {@link #LARGE_STEP_MICROS} needs clocks that have been steady for this long. */
   private static final long MIN_STEADY_MILLIS = 5000;
 
-  private static final long LARGE_STEP_MICROS = 60_000_000;
+  private static final long LARGE_STEP_MICROS = CutPlanner.MAX_TIME_LEAD_MICROS;
   private static final long UPDATE_INTERVAL_MILLIS = 100;
 
   /** A delayed report looks like a slow clock, so the fastest recent report counts. */

@@ -94,13 +94,23 @@ final class CutGroup {
     series.requestCut();
   }
 
-  /** A view's time never decreases, so a cut before that of one source could not be common. */
+  /**
+   * A view's time never decreases, so a cut before that of one source could not be common. The time
+   * of wrong clocks would expire the rows of the other sources, so it counts only if all have it.
+   */
   private long chooseTime() {
+    boolean areAllAhead = sourceIds.stream().map(state::findView).allMatch(views::isAhead);
+    long nowMicros = views.getEpochTimeMicros();
+    long maxMicros = areAllAhead ? Long.MAX_VALUE : nowMicros + CutPlanner.MAX_TIME_LEAD_MICROS;
     long timeMicros =
-        Math.max(views.getEpochTimeMicros(), latestCut == null ? 0 : latestCut.timeMicros());
+        latestCut == null || latestCut.timeMicros() > maxMicros
+            ? nowMicros
+            : Math.max(nowMicros, latestCut.timeMicros());
     for (long sourceId : sourceIds) {
       ViewRecord source = state.findView(sourceId);
-      if (source != null && source.committed() != null) {
+      if (source != null
+          && source.committed() != null
+          && source.committed().timeMicros() <= maxMicros) {
         timeMicros = Math.max(timeMicros, source.committed().timeMicros());
       }
     }

@@ -7,6 +7,8 @@ import io.termflow.coordinator.state.ClusterState;
 import io.termflow.coordinator.state.RetainedEpochs.PinnedEpoch;
 import io.termflow.coordinator.state.ViewInputs;
 import io.termflow.coordinator.state.ViewRecord;
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
 import io.termflow.logclient.LogClient;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.EpochInput;
@@ -29,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * its state belongs to one leader; the next one starts from the committed epochs.
  */
 public final class CutPlanner {
+  /** An epoch that is further ahead of the cluster's time has followed wrong clocks. */
+  public static final long MAX_TIME_LEAD_MICROS = 60_000_000;
+
   /** A dependent repeats its epoch only after inputs with the longest interval would have one. */
   private static final long INPUT_TIMEOUT_MILLIS =
       CoordinatorTiming.MAX_EPOCH_INTERVAL.getMillis() + 50;
@@ -37,6 +42,13 @@ public final class CutPlanner {
   public interface Views {
     /** Returns the time for a new epoch. */
     long getEpochTimeMicros();
+
+    /** Returns whether the committed epoch of {@code view} has followed wrong clocks. */
+    default boolean isAhead(@Nullable ViewRecord view) {
+      return view != null
+          && view.committed() != null
+          && view.committed().timeMicros() > getEpochTimeMicros() + MAX_TIME_LEAD_MICROS;
+    }
 
     /** Returns the wall time up to which the view's committed epoch contains all input. */
     long getFreshMicros(long viewId);
@@ -284,6 +296,9 @@ public final class CutPlanner {
     EpochPlan plan;
     if (dependent != null) {
       plan = dependent.planEpoch(request, hasBacklog, findTargetCut(viewId), cut);
+      if (plan == null && requireNonNull(state.findView(viewId)).committed() == null) {
+        checkInputTimes(viewId);
+      }
     } else if (cut != null) {
       plan =
           new EpochPlan(
@@ -305,6 +320,19 @@ public final class CutPlanner {
       group.discardUnreachableTargets(viewId, hasBacklog);
     }
     return plan;
+  }
+
+  /** The inputs have no common time if only some of them are ahead. */
+  private void checkInputTimes(long viewId) {
+    List<ViewRecord> upstream = ViewInputs.listUpstreamViews(state, viewId);
+    List<ViewRecord> aheadViews = upstream.stream().filter(views::isAhead).toList();
+    if (!aheadViews.isEmpty()
+        && upstream.stream().anyMatch(view -> view.committed() != null && !views.isAhead(view))) {
+      throw new TermflowException(
+          SqlState.VIEW_TIME_AHEAD,
+          "its inputs have no common now(), because that of materialized view \"%s\" is over a minute ahead of the hosts' clocks; replace that view first, with allow_removed_rows = true if the log does not retain its input"
+              .formatted(state.getCatalog().getView(aheadViews.getFirst().viewId()).name()));
+    }
   }
 
   /** Returns the epochs of the view that a dependent may yet choose; an epoch may repeat. */
