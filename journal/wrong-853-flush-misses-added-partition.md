@@ -1,4 +1,4 @@
-# WRONG-853: FLUSH misses a suspended view's missing write to an added partition (open)
+# WRONG-853: FLUSH misses a suspended view's missing write to an added partition
 
 Found by a tester.
 
@@ -7,4 +7,6 @@ Once the view resumes, that connection reads a result without the flushed write,
 
 **Cause.** `ViewWaiter.recordIfSkipped` compares only the partitions that the committed epoch lists, so the view is not recorded as skipped.
 
-**Test.** `reproductions/recovery/flush_misses_write_to_added_partition.py` is an expected failure.
+**Fix.** The comparison starts from the required offsets, with `PartitionRange.isAheadOf`, for which a missing partition is empty.
+
+**Test.** `reproductions/recovery/flush_misses_write_to_added_partition.py`.

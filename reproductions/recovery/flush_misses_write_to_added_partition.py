@@ -1,4 +1,3 @@
-# Expected failure: WRONG-853
 """Exits 1 if a read after FLUSH lacks a write to an added partition, despite termflow.fail_suspended_reads.
 
 The view is suspended at its state_limit during FLUSH, and resumes before the read. With --control the table has 8

@@ -213,17 +213,11 @@ public final class ViewWaiter {
     Relation.View view = (Relation.View) catalog.getRelation(epoch.viewId());
     CommittedEpoch committed = epoch.committed();
     if (committed == null
-        || committed.offsets().stream().anyMatch(input -> isBehind(input, offsets))
+        || offsets.stream().anyMatch(required -> required.isAheadOf(committed.offsets()))
         || view.plan().sources().stream()
             .anyMatch(source -> skippedViews.containsKey(source.relationId()))) {
       skippedViews.put(view.id(), view);
     }
-  }
-
-  private static boolean isBehind(PartitionRange input, List<PartitionRange> offsets) {
-    PartitionRange required =
-        PartitionRange.findRange(offsets, input.relationId(), input.partition());
-    return required != null && input.endOffset() < required.endOffset();
   }
 
   private List<Long> listViews(int depth) {
