@@ -2,7 +2,7 @@
 
 Found by a tester.
 
-**Symptom.** A view is suspended at an epoch from before `ALTER TABLE ... SET (partitions = n)`, and lacks only writes to the added partitions. `FLUSH` gives no warning.
+**Symptom.** A view is suspended at an epoch that precedes `ALTER TABLE ... SET (partitions = n)`, and lacks only writes to the added partitions. `FLUSH` gives no warning.
 Once the view resumes, that connection reads a result without the flushed write, also with `termflow.fail_suspended_reads = on`.
 
 **Cause.** `ViewWaiter.recordIfSkipped` compares only the partitions that the committed epoch lists, so the view is not recorded as skipped.

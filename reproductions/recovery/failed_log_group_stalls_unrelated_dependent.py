@@ -1,4 +1,4 @@
-# Expected failure: PROMISE-851 (intermittent)
+# Expected failure: PROMISE-851
 """Exits 1 if a log group without a majority stalls a view on views that reads no partition of that group.
 
 board joins two views of pings. report joins one of those with a view of customs, whose only partition is in the group
@@ -28,7 +28,10 @@ with Cluster("log_group_cut", 17720, workers=3, log_servers=6) as cluster:
     cluster.run_sql("CREATE TABLE customs (amount int) WITH (partitions = 1)")
     cluster.run_sql("CREATE TABLE trucks (truck int PRIMARY KEY)")
     cluster.run_sql("INSERT INTO trucks VALUES (1)")
-    cluster.run_sql("CREATE MATERIALIZED VIEW active_trucks AS SELECT truck FROM trucks")
+    # Each level delays the fetch of active_pings, relative to that of all_pings, by one commit.
+    cluster.run_sql("CREATE MATERIALIZED VIEW known_trucks AS SELECT truck FROM trucks")
+    cluster.run_sql("CREATE MATERIALIZED VIEW leased_trucks AS SELECT truck FROM known_trucks")
+    cluster.run_sql("CREATE MATERIALIZED VIEW active_trucks AS SELECT truck FROM leased_trucks")
     cluster.run_sql(
         "CREATE MATERIALIZED VIEW active_pings AS "
         "SELECT count(*) AS active_count FROM pings JOIN active_trucks USING (truck)"
