@@ -69,6 +69,7 @@ the [known issues](../docs/known-issues.md) say what remains.
 | LOSS-885 | **Open** | [a member with an abandoned log of the same term diverges silently](loss-885-abandoned-log-of-same-term.md) |
 | LOSS-886 | **Open** | [a drain does not move the checkpoints of a running restore](loss-886-drain-during-restore.md) |
 | LOSS-887 | **Open** | [a backup of a lost view deletes the last copy of its state](loss-887-backup-of-lost-view.md) |
+| LOSS-862 | **Open** | [a Kafka table skips records after an unclean election](loss-862-unclean-election-with-longer-log.md) |
 
 ## Wrong answers
 
@@ -148,6 +149,7 @@ the [known issues](../docs/known-issues.md) say what remains.
 | WRONG-91 | Fixed | [a Debezium column that no event has is NULL](wrong-91-column-that-no-event-has.md) |
 | WRONG-92 | Fixed | [a source column that is dropped and added again keeps its old values](wrong-92-source-column-added-again.md) |
 | WRONG-105 | Fixed | [an operand beside a `"char"`, `name` or `oid` keeps its own type](wrong-105-operand-beside-catalog-type.md) |
+| WRONG-860 | **Open** | [a former Kafka leader makes a table store records twice](wrong-860-stale-kafka-leader.md) |
 
 ## Security
 
@@ -190,6 +192,8 @@ the [known issues](../docs/known-issues.md) say what remains.
 | CRASH-27 | Fixed | [a log server of a previous cluster stops the only coordinator of a new one](crash-27-leftover-log-server.md) |
 | CRASH-50 | **Open** | [views that split one large text end a small worker](crash-50-expanded-arrays.md) |
 | CRASH-881 | **Open** | [one directory of an abandoned log group ends both healthy members](crash-881-abandoned-log-member.md) |
+| CRASH-861 | **Open** | [concurrent COPY statements end a frontend](crash-861-concurrent-copies.md) |
+| CRASH-868 | **Open** | [concurrent queries on pg_stat_activity end a frontend](crash-868-session-queries.md) |
 
 ## Hangs
 
@@ -254,6 +258,9 @@ the [known issues](../docs/known-issues.md) say what remains.
 | HANG-57 | Fixed | [a coordinator's copy from before `add-coordinators` hides the other coordinators](hang-57-copy-from-before-growth.md) |
 | HANG-58 | Fixed | [an Avro reader of two schemas never advanced while one of two registry instances was frozen](hang-58-two-schemas-behind-round-robin.md) |
 | HANG-59 | Fixed | [an Avro reader of two schemas never advanced while every second registry request failed](hang-59-registry-bad-gateway.md) |
+| HANG-865 | **Open** | [a source never creates its slot beside long transactions](hang-865-slot-creation-timeout.md) |
+| HANG-866 | **Open** | [a source's snapshot waits on a dropped connection](hang-866-snapshot-on-dropped-connection.md) |
+| HANG-869 | **Open** | [a source's snapshot deadlocks with PostgreSQL's commits](hang-869-snapshot-blocks-synchronous-commits.md) |
 
 ## Other promises
 
@@ -320,3 +327,5 @@ the [known issues](../docs/known-issues.md) say what remains.
 | PROMISE-250 | Fixed | [a view on a view misses a freshness of 1 s on three machines](promise-250-dependent-on-three-machines.md) |
 | PROMISE-882 | **Open** | [a table from `backup --skip-kafka-rows` stops instead of reading its topic](promise-882-skipped-kafka-rows.md) |
 | PROMISE-884 | **Open** | [a move that does not fit stops the writes of its target group](promise-884-oversized-move.md) |
+| PROMISE-863 | **Open** | [a former Kafka group coordinator stops sinks](promise-863-stale-group-coordinator.md) |
+| PROMISE-870 | **Open** | [reconnecting event streams block the health check](promise-870-streams-block-health-check.md) |
