@@ -1,4 +1,3 @@
-# Expected failure: WRONG-852
 """Exits 1 if staleness_ms of a view with a backlog is understated after a change of the coordinator leader.
 
 The view lacks rows that were acknowledged over 20 s ago, before and after the change. With --control the leader

@@ -1,6 +1,7 @@
 package io.termflow.coordinator.cut;
 
 import io.termflow.coordinator.state.RetainedEpochs.PinnedEpoch;
+import io.termflow.protocol.message.TaskMessage.Barrier;
 import io.termflow.protocol.model.EpochInput;
 import java.util.List;
 
@@ -12,6 +13,20 @@ import java.util.List;
  */
 public record EpochPlan(long timeMicros, long freshMicros, EpochInput input) {
   public static final long UNCHANGED = Long.MIN_VALUE;
+
+  /**
+   * Returns the plan of an earlier leader's barrier. Its input views or offset limits can be much
+   * older than its time, so with those it does not advance the view's fresh time.
+   */
+  public static EpochPlan fromBarrier(Barrier barrier) {
+    EpochInput input = barrier.input();
+    boolean readsToEnd =
+        input.views().isEmpty()
+            && input.maxOffsets().isEmpty()
+            && input.requiredOffsets().isEmpty();
+    return new EpochPlan(
+        barrier.timeMicros(), readsToEnd ? barrier.timeMicros() : UNCHANGED, input);
+  }
 
   /** Returns the epochs of the input views that the epoch contains. */
   public List<PinnedEpoch> listInputEpochs() {

@@ -2,6 +2,7 @@ package io.termflow.coordinator.state;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.schema.Added;
+import io.termflow.core.schema.Since;
 import io.termflow.core.schema.StoredName;
 import io.termflow.dataflow.failure.FailedRow;
 import io.termflow.protocol.message.CatalogMessage.CatalogChange;
@@ -123,7 +124,8 @@ public sealed interface Change {
       long timeMicros,
       List<PartitionRange> offsets,
       List<Checkpoint> checkpoints,
-      @Added @Nullable FailedRow failedRow)
+      @Added @Nullable FailedRow failedRow,
+      @Added @Since(value = 2, isOptional = true) long lagMicros)
       implements Change {
     /** Commits an epoch without failing rows. */
     public CommitEpoch(
@@ -133,7 +135,14 @@ public sealed interface Change {
         long timeMicros,
         List<PartitionRange> offsets,
         List<Checkpoint> checkpoints) {
-      this(viewId, term, epoch, timeMicros, offsets, checkpoints, null);
+      this(viewId, term, epoch, timeMicros, offsets, checkpoints, null, 0);
+    }
+
+    /** The epoch contains all input up to the wall time {@code freshMicros}. */
+    public CommitEpoch withFreshMicros(long freshMicros) {
+      long newLagMicros = Math.max(0, timeMicros - freshMicros);
+      return new CommitEpoch(
+          viewId, term, epoch, timeMicros, offsets, checkpoints, failedRow, newLagMicros);
     }
   }
 

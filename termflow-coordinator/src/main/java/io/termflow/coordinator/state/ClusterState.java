@@ -327,12 +327,13 @@ public final class ClusterState {
             commit.offsets(),
             commit.checkpoints(),
             view.getMemberIds(),
-            view.getIdleEpochCount());
+            view.getIdleEpochCount(),
+            commit.lagMicros());
     views.put(view.viewId(), view.withCommit(epoch, index));
     retainedEpochs.handleCommit(
         view,
         catalog.getView(view.viewId()).skipsFailingRows() ? null : commit.failedRow(),
-        commit.timeMicros(),
+        epoch.getFreshMicros(),
         wallMicros);
     resets.endReset(view.viewId(), ResetOutcome.FINISHED, wallMicros);
     return true;

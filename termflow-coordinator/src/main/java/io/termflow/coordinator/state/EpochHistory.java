@@ -180,7 +180,8 @@ public final class EpochHistory {
                 (epoch.checkpoints().equals(previous.checkpoints()) ? previous : epoch)
                     .checkpoints(),
                 (epoch.owners().equals(previous.owners()) ? previous : epoch).owners(),
-                epoch.idleEpochCount()),
+                epoch.idleEpochCount(),
+                epoch.lagMicros()),
             past.supersededMicros(),
             past.isRenewed()));
   }

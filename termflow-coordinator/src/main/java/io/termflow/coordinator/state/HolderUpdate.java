@@ -48,7 +48,8 @@ record HolderUpdate(NodeTable nodes, Change.AddHolder addition, long index) {
             epoch.offsets(),
             checkpoints,
             epoch.owners(),
-            epoch.idleEpochCount()),
+            epoch.idleEpochCount(),
+            epoch.lagMicros()),
         index);
   }
 }

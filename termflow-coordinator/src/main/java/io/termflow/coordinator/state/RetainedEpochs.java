@@ -294,9 +294,12 @@ public final class RetainedEpochs {
     unsubscribedViewIds.retainAll(neededEpochs.keySet());
   }
 
-  /** {@code previous} is the view's record before the commit of an epoch at {@code timeMicros}. */
+  /**
+   * {@code previous} is the view's record before the commit of an epoch that contains all input up
+   * to {@code freshMicros}.
+   */
   void handleCommit(
-      ViewRecord previous, @Nullable FailedRow failedRow, long timeMicros, long wallMicros) {
+      ViewRecord previous, @Nullable FailedRow failedRow, long freshMicros, long wallMicros) {
     NavigableMap<Long, Pin> viewPins = pins.get(previous.viewId());
     if (viewPins != null) {
       viewPins.remove(previous.getCommittedEpoch());
@@ -310,7 +313,7 @@ public final class RetainedEpochs {
       failures.put(
           previous.viewId(),
           new RowFailure(
-              failedRow, served, served == null ? timeMicros : served.epoch().timeMicros()));
+              failedRow, served, served == null ? freshMicros : served.epoch().getFreshMicros()));
     }
   }
 

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param row one of the failing rows
  * @param lastGood the last epoch without failing rows, if there was one
- * @param freshMicros the time of {@code lastGood}, or else of the first epoch
+ * @param freshMicros the time up to which {@code lastGood}, or else the first epoch, contains all
+ *     input
  */
 public record RowFailure(FailedRow row, @Nullable PinnedEpoch lastGood, long freshMicros) {
   public static RowDescriber createDescriber(RelationCatalog catalog, long viewId) {

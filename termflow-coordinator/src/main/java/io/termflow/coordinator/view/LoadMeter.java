@@ -114,9 +114,14 @@ final class LoadMeter {
             epoch.acknowledgements().stream().mapToLong(Acknowledge::backlogRowCount).sum()));
     lastCommitMicros = wallMicros;
     hasBacklog = epoch.hasBacklog();
-    if (!hasBacklog && epoch.plan().freshMicros() != EpochPlan.UNCHANGED) {
-      freshMicros = epoch.plan().freshMicros();
-    }
+    freshMicros = getFreshMicrosAfter(epoch);
+  }
+
+  /** Returns what {@link #getFreshMicros} becomes with {@code epoch}. */
+  long getFreshMicrosAfter(TermAction.ProposeCommit epoch) {
+    return epoch.hasBacklog() || epoch.plan().freshMicros() == EpochPlan.UNCHANGED
+        ? freshMicros
+        : epoch.plan().freshMicros();
   }
 
   /** Records that the view had no new input at the wall time {@code checkedMicros}. */

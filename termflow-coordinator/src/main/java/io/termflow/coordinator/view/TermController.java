@@ -240,10 +240,7 @@ final class TermController {
           return false;
         }
         // The previous leader may have failed before its pin was appended.
-        openEpoch(
-            new EpochPlan(barrier.timeMicros(), barrier.timeMicros(), barrier.input()),
-            barrier.timeMicros(),
-            actions);
+        openEpoch(EpochPlan.fromBarrier(barrier), barrier.timeMicros(), actions);
       }
     }
     return true;
@@ -382,7 +379,8 @@ final class TermController {
             open.plan().timeMicros(),
             List.copyOf(offsets),
             checkpoints,
-            failures.rowCount() == 0 ? null : failures.rows().getFirst()),
+            failures.rowCount() == 0 ? null : failures.rows().getFirst(),
+            0),
         acknowledgements,
         failures,
         open.startMicros(),

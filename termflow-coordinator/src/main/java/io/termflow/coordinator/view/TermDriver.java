@@ -402,7 +402,7 @@ final class TermDriver {
           context
               .proposer()
               .proposeChange(
-                  proposal.commit(),
+                  proposal.commit().withFreshMicros(meter.getFreshMicrosAfter(proposal)),
                   context.clock().getMillis() < urgentCommitEndMillis,
                   outcome -> {
                     if (outcome.isApplied()) {

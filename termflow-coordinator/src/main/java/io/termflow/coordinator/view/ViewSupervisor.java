@@ -105,7 +105,7 @@ final class ViewSupervisor {
             0,
             context.clock().getMillis(),
             context.clock().getMillis(),
-            committed == null ? context.loop().getWallMicros() : committed.timeMicros());
+            committed == null ? context.loop().getWallMicros() : committed.getFreshMicros());
   }
 
   ViewRecord getView() {

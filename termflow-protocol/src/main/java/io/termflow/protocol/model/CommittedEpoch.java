@@ -1,6 +1,7 @@
 package io.termflow.protocol.model;
 
 import io.termflow.core.schema.Added;
+import io.termflow.core.schema.Since;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -15,6 +16,7 @@ import java.util.function.IntFunction;
  * @param owners the id of the worker that ran each task
  * @param idleEpochCount how many of the epochs up to this one the coordinator has committed without
  *     the tasks
+ * @param lagMicros it contains all input up to this long before {@code timeMicros}
  */
 public record CommittedEpoch(
     long term,
@@ -23,7 +25,8 @@ public record CommittedEpoch(
     List<PartitionRange> offsets,
     List<Checkpoint> checkpoints,
     List<String> owners,
-    @Added long idleEpochCount) {
+    @Added long idleEpochCount,
+    @Added @Since(value = 2, isOptional = true) long lagMicros) {
   /** For how long a transaction can read an epoch after it has pinned it. */
   public static final long PIN_MILLIS = 30_000;
 
@@ -35,7 +38,12 @@ public record CommittedEpoch(
       List<PartitionRange> offsets,
       List<Checkpoint> checkpoints,
       List<String> owners) {
-    this(term, epoch, timeMicros, offsets, checkpoints, owners, 0);
+    this(term, epoch, timeMicros, offsets, checkpoints, owners, 0, 0);
+  }
+
+  /** Returns a wall time up to which the epoch contains all input. */
+  public long getFreshMicros() {
+    return timeMicros - lagMicros;
   }
 
   /**
@@ -62,7 +70,8 @@ public record CommittedEpoch(
         offsets,
         checkpoints,
         owners,
-        idleEpochCount + 1);
+        idleEpochCount + 1,
+        0);
   }
 
   /** Returns the state that task {@code taskIndex} of {@code taskCount} has after a restore. */
@@ -84,7 +93,8 @@ public record CommittedEpoch(
       newOwners.add(nodeIds.getFirst());
       moved.add(checkpoint.withHolders(nodeIds));
     }
-    return new CommittedEpoch(term, epoch, timeMicros, offsets, moved, newOwners, idleEpochCount);
+    return new CommittedEpoch(
+        term, epoch, timeMicros, offsets, moved, newOwners, idleEpochCount, lagMicros);
   }
 
   /** Returns this epoch with chunks that no worker has. */
@@ -96,7 +106,8 @@ public record CommittedEpoch(
         offsets,
         checkpoints.stream().map(checkpoint -> checkpoint.withHolders(List.of())).toList(),
         owners,
-        idleEpochCount);
+        idleEpochCount,
+        lagMicros);
   }
 
   public boolean isMarkedLost() {
@@ -107,7 +118,7 @@ public record CommittedEpoch(
 
   public CommittedEpoch withOffsets(List<PartitionRange> newOffsets) {
     return new CommittedEpoch(
-        term, epoch, timeMicros, newOffsets, checkpoints, owners, idleEpochCount);
+        term, epoch, timeMicros, newOffsets, checkpoints, owners, idleEpochCount, lagMicros);
   }
 
   /** Returns {@code offsets} without the numbers of {@link SourceCommit}s. */

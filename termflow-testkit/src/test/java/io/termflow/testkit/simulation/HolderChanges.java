@@ -70,6 +70,7 @@ final class HolderChanges {
         epoch.offsets(),
         checkpoints,
         epoch.owners(),
-        epoch.idleEpochCount());
+        epoch.idleEpochCount(),
+        epoch.lagMicros());
   }
 }
