@@ -1,4 +1,4 @@
-# Expected failure: CRASH-861
+# Expected failure: CRASH-861 (intermittent)
 """A few hundred concurrent COPY statements of 160 KB each end a frontend (P7, SQL-7).
 
 Each client of a table with 40 columns has sent 2,000 rows, and ends its COPY once all have. The frontend can refuse

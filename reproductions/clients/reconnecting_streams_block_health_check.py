@@ -1,4 +1,4 @@
-# Expected failure: PROMISE-870
+# Expected failure: PROMISE-870 (intermittent)
 """Browsers that reconnect during an outage of the coordinator block the health check of a healthy frontend (OPS-7, P7).
 
 600 event streams of a role with a password are requested while the coordinator is down. With --control, 100 are.

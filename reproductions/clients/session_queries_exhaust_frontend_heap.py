@@ -1,4 +1,4 @@
-# Expected failure: CRASH-868
+# Expected failure: CRASH-868 (intermittent)
 """Concurrent queries on pg_stat_activity exhaust the heap of a frontend with thousands of connections (P7, SQL-7).
 
 4,000 connections of a role without privileges are open, and all count the sessions at once. The frontend can refuse

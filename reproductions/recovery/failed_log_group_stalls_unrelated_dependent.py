@@ -1,4 +1,4 @@
-# Expected failure: PROMISE-851
+# Expected failure: PROMISE-851 (intermittent)
 """Exits 1 if a log group without a majority stalls a view on views that reads no partition of that group.
 
 board joins two views of pings. report joins one of those with a view of customs, whose only partition is in the group

@@ -1,4 +1,4 @@
-# Expected failure: PROMISE-854
+# Expected failure: PROMISE-854 (intermittent)
 """Exits 1 if the views of a log group without a majority delay the views of a healthy group on their worker.
 
 The views of customs reset during the outage, and then wait for their first fetch. The views of pings keep their terms,
