@@ -1,4 +1,3 @@
-# Expected failure: HANG-865
 """A source never starts while PostgreSQL always has a write transaction that lasts about a minute (PGSRC-8, RULE-1).
 
 Every 10 s, a transaction of 50 s starts on an unpublished table. PostgreSQL creates a slot after two such waits, as a

@@ -1,4 +1,3 @@
-# Expected failure: HANG-869
 """A new table of a source blocks all commits of PostgreSQL, if synchronous_standby_names is '*' (PGSRC-3).
 
 A physical standby is connected, but PostgreSQL prefers the source, which has connected earlier. One write transaction

@@ -1,4 +1,3 @@
-# Expected failure: HANG-866
 """A source's snapshot waits without a timeout on a connection whose packets are dropped (PGSRC-1, PGSRC-8).
 
 The snapshot's connection is idle while PostgreSQL waits for an open transaction. A firewall then drops its packets, as

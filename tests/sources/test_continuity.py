@@ -240,14 +240,29 @@ def test_source_as_synchronous_standby(replication: Replication) -> None:
     replication.create_source("t")
     require_standby(replication.server, "*")
     with replication.server.connect() as writer:
-        writer.execute("BEGIN; UPDATE t SET v = 0")
+        writer.execute("BEGIN; CREATE TABLE unpublished (n int)")
         replication.run_sql("CREATE TABLE copy FROM pg TABLE 't'")
         query = "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'transactionid'"
         assert wait_until(lambda: replication.server.run_sql(query), TIMEOUT_SECONDS)
         # The snapshot waits for this commit, which waits for the source.
         writer.execute("COMMIT")
-    replication.server.run_sql("UPDATE t SET v = v + 1")
+    replication.server.run_sql("UPDATE t SET v = 1")
     replication.wait_for_rows("SELECT sum(t.v + copy.v) FROM t JOIN copy USING (id)", [(18,)])
+
+
+def test_commits_go_on_during_a_snapshot(replication: Replication, tmp_path: Path) -> None:
+    server = replication.server
+    server.run_sql(f"{PLAIN.format('a')}; {PLAIN.format('b')}")
+    replication.create_source("a", published="TABLE a, b")
+    with start_standby(server, tmp_path), server.connect() as writer:
+        # PostgreSQL prefers the source, which has connected first.
+        require_standby(server, "*")
+        writer.execute("BEGIN; SELECT txid_current()")
+        replication.run_sql("CREATE TABLE b FROM pg TABLE 'b'")
+        query = "SELECT application_name FROM pg_stat_replication WHERE sync_state = 'sync'"
+        assert wait_until(lambda: server.run_sql(query) == [("pg_receivewal",)], TIMEOUT_SECONDS)
+        writer.execute("UPDATE b SET v = 0; COMMIT")
+        replication.wait_for_rows("SELECT sum(v) FROM b", [(0,)])
 
 
 def test_undecodable_value_stops_only_its_table_after_resume(replication: Replication) -> None:

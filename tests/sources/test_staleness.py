@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
+from harness import wait_until
 from sources.database import TIMEOUT_SECONDS, LogicalServer, Replication
 from support.servers import LocalCluster
 
@@ -99,3 +100,22 @@ def test_flush_skips_view_without_snapshot(replication: Replication) -> None:
         assert not creation.done()
     creation.result()
     assert replication.run_sql("TABLE of_c") == [(1,)]
+
+
+@pytest.mark.cpu_load(3)
+@pytest.mark.disk_heavy(gigabytes=1)
+def test_stopped_table_does_not_fill_the_log(start_cluster: Callable[..., LocalCluster], server: LogicalServer) -> None:
+    server.run_sql("""
+        CREATE TABLE a (id int PRIMARY KEY, n int); INSERT INTO a VALUES (1, 1);
+        CREATE TABLE b (id int PRIMARY KEY, n int, note text); ALTER TABLE b ALTER note SET STORAGE PLAIN;
+        INSERT INTO b SELECT generate_series(1, 5000), 0, ''""")
+    replication = Replication(start_cluster(workers=1, arguments=["--disk", "log=1GB"]), server)
+    replication.create_source("a", "b")
+    replication.run_sql("CREATE MATERIALIZED VIEW joined AS SELECT sum(a.n + b.n) FROM a JOIN b USING (id)")
+    server.run_sql("ALTER TABLE a ALTER n TYPE smallint")
+    for number in range(1, 31):
+        server.run_sql(f"""UPDATE b SET n = {number},
+            note = (SELECT string_agg(md5(random()::text || id || i), '') FROM generate_series(1, 60) i)""")
+        server.run_sql("VACUUM b")
+        query = f"SELECT 1 FROM b WHERE id = 1 AND n = {number}"
+        assert wait_until(lambda query=query: replication.run_sql(query), TIMEOUT_SECONDS, 0.05)

@@ -166,7 +166,7 @@ final class Leader {
     backups = new BackupLeases(state, clock);
     chunks = new ChunkRequests(state, views, backups);
     queries = new StateQueries(state, membership, views, group, timeCheck, sources.getStaleness());
-    retention = new RetentionOffsets(state, membership, views, clock);
+    retention = new RetentionOffsets(state, membership, views, clock, sources.getStaleness());
     commands = new MembershipCommands(loop, state, proposer, membership, log);
     versions = new VersionChanges(environment, state, proposer, membership);
     membership.setListener(views);

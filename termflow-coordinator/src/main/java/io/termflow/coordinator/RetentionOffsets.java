@@ -26,12 +26,18 @@ final class RetentionOffsets {
   private final Membership membership;
   private final ViewRegistry views;
   private final ActiveClock clock;
+  private final SourceStaleness sourceStaleness;
 
   /** When a worker or log server was last seen down or recovering. */
   private long lastFailureMillis = Long.MIN_VALUE;
 
   RetentionOffsets(
-      ClusterState state, Membership membership, ViewRegistry views, ActiveClock clock) {
+      ClusterState state,
+      Membership membership,
+      ViewRegistry views,
+      ActiveClock clock,
+      SourceStaleness sourceStaleness) {
+    this.sourceStaleness = sourceStaleness;
     this.state = state;
     this.membership = membership;
     this.views = views;
@@ -67,8 +73,11 @@ final class RetentionOffsets {
     }
     for (ViewRecord view : state.getViews()) {
       // A view with failing rows keeps committing, but its dependents stay at its last good epoch.
+      // A view on a stopped table also keeps committing, at one commit of its source.
       boolean isActive =
           isCommittingOrWaiting(view)
+              && sourceStaleness.getBlockedMillis(view.viewId())
+                  < CoordinatorTiming.STALLED_VIEW_AGE.getMillis()
               && ViewInputs.listUpstreamViews(state, view.viewId()).stream()
                   .allMatch(
                       input ->

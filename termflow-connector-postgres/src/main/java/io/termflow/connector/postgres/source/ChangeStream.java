@@ -43,6 +43,8 @@ final class ChangeStream {
   private final WriteLimit writeLimit;
   private final SynchronousQueue<ChangeBatch> batches = new SynchronousQueue<>();
   private volatile long confirmedLsn;
+  private volatile boolean isWithdrawn;
+  private long sentLsn;
   private volatile @Nullable TermflowException failure;
   private long lastBatchNanos = System.nanoTime() - IDLE_BATCH_INTERVAL_NANOS;
 
@@ -96,10 +98,19 @@ final class ChangeStream {
     confirmedLsn = lsn;
   }
 
+  /**
+   * A withdrawn stream reports no flushed position between its confirmations, so that PostgreSQL
+   * chooses another synchronous standby while the position cannot advance.
+   */
+  void setWithdrawn(boolean newIsWithdrawn) {
+    isWithdrawn = newIsWithdrawn;
+  }
+
   private void readMessages() {
     try {
       while (true) {
-        if (stream.getLastFlushedLSN().asLong() != confirmedLsn) {
+        if (sentLsn != confirmedLsn
+            || stream.getLastFlushedLSN().asLong() != (isWithdrawn ? 0 : sentLsn)) {
           sendStatus();
         }
         ByteBuffer message = readMessage();
@@ -172,7 +183,16 @@ final class ChangeStream {
   }
 
   private void sendStatus() throws SQLException {
-    LogSequenceNumber lsn = LogSequenceNumber.valueOf(confirmedLsn);
+    long lsn = confirmedLsn;
+    boolean hidesPosition = isWithdrawn;
+    if (lsn != sentLsn && hidesPosition) {
+      sendPosition(LogSequenceNumber.valueOf(lsn));
+    }
+    sentLsn = lsn;
+    sendPosition(hidesPosition ? LogSequenceNumber.INVALID_LSN : LogSequenceNumber.valueOf(lsn));
+  }
+
+  private void sendPosition(LogSequenceNumber lsn) throws SQLException {
     stream.setFlushedLSN(lsn);
     stream.setAppliedLSN(lsn);
     stream.forceUpdateStatus();

@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The slot of one generation of a source. */
 final class ReplicationSlot {
-  private static final int CREATION_TIMEOUT_MILLIS = 60_000;
   private static final int TERMINATION_TIMEOUT_MILLIS = 200;
   private static final int TERMINATION_ATTEMPT_COUNT = 20;
 
@@ -40,15 +39,11 @@ final class ReplicationSlot {
       }
       terminateReader(status.activePid());
     }
-    replication.setNetworkTimeout(Runnable::run, CREATION_TIMEOUT_MILLIS);
-    long lsn =
-        queryRows(
-                replication,
-                "CREATE_REPLICATION_SLOT " + getName() + " LOGICAL pgoutput NOEXPORT_SNAPSHOT",
-                row -> SlotPosition.parseLsn(row.getString("consistent_point")))
-            .getFirst();
-    replication.setNetworkTimeout(Runnable::run, 0);
-    return lsn;
+    return queryRows(
+            replication,
+            "CREATE_REPLICATION_SLOT " + getName() + " LOGICAL pgoutput NOEXPORT_SNAPSHOT",
+            row -> SlotPosition.parseLsn(row.getString("consistent_point")))
+        .getFirst();
   }
 
   /** Throws unless the slot has every change from {@code storedLsn} on. */

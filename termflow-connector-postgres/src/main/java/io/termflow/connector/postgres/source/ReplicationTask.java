@@ -188,13 +188,14 @@ final class ReplicationTask {
         if (snapshot == null && !unfilled.isEmpty() && System.nanoTime() - nextSnapshotNanos >= 0) {
           snapshot = new SnapshotCopy(context, unfilled, tableStops, start, slot.getName());
         }
+        stream.setWithdrawn(snapshot != null);
         if (checkSlot(slot) == readerPid) {
           lastActiveNanos = System.nanoTime();
         } else if (System.nanoTime() - lastActiveNanos > STREAM_DRAIN_NANOS) {
           stream.checkFailure();
           throw new SQLException("the replication connection has ended");
         }
-        applyBatch(stream, session);
+        applyBatch(stream, session, catalog);
       } while (!context.hasEnded()
           && tables.equals(context.getTables())
           && !tryEndSnapshot()
@@ -223,7 +224,9 @@ final class ReplicationTask {
       slot.dropSlot();
     }
     if (start == null || needsNewSlot) {
-      start = server.withLsn(slot.createSlot(replication));
+      try (var _ = new ConnectionMonitor(context, replication)) {
+        start = server.withLsn(slot.createSlot(replication));
+      }
       context.storeProgress(start.encodePosition(), null, Map.of());
       needsNewSlot = false;
     }
@@ -256,7 +259,7 @@ final class ReplicationTask {
     return status.activePid();
   }
 
-  private void applyBatch(ChangeStream stream, ReplicationSession session)
+  private void applyBatch(ChangeStream stream, ReplicationSession session, SourceCatalog catalog)
       throws SQLException, InterruptedException {
     ChangeStream.ChangeBatch batch = invisibleBatch;
     if (batch != null) {
@@ -271,13 +274,13 @@ final class ReplicationTask {
     if (batch.isWhole() && batch.lsn() >= stored.lsn()) {
       List<Integer> invisibleXids = session.refreshInvisibleXids();
       invisibleBatch = invisibleXids.isEmpty() ? null : batch;
-      // This stream can be the synchronous standby of an invisible transaction, and a snapshot
-      // waits for that transaction. Otherwise a snapshot's tables need the changes from its start
-      // on.
+      // A snapshot's tables need the changes from its start on. But that start waits for the open
+      // transactions, whose commits can wait for this confirmation, as can the invisible ones.
       boolean advances =
           batch.lsn() > stored.lsn()
               && (snapshot == null
-                  || (!invisibleXids.isEmpty() && snapshot.tryReleaseChanges(batch.lsn())));
+                  || (catalog.canBeSynchronousStandby()
+                      && snapshot.tryReleaseChanges(batch.lsn())));
       SlotPosition next =
           advances ? stored.advanceTo(batch.lsn(), batch.lastCommit(), invisibleXids) : null;
       if (session.storeCommit(batch.lsn(), next)) {

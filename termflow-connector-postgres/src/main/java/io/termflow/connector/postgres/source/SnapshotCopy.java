@@ -76,7 +76,10 @@ final class SnapshotCopy implements AutoCloseable {
         CompletableFuture.runAsync(
             () -> {
               try (database) {
-                copyTables(stream, slotName);
+                Connection connection = database.openReplicationConnection();
+                try (var monitor = new ConnectionMonitor(context, connection)) {
+                  copyTables(connection, monitor, stream, slotName);
+                }
               } catch (SQLException failure) {
                 throw SourceDatabase.convertFailure(failure);
               }
@@ -131,8 +134,9 @@ final class SnapshotCopy implements AutoCloseable {
     result.exceptionally(_ -> null).join();
   }
 
-  private void copyTables(SlotPosition stream, String slotName) throws SQLException {
-    Connection connection = database.openReplicationConnection();
+  private void copyTables(
+      Connection connection, ConnectionMonitor monitor, SlotPosition stream, String slotName)
+      throws SQLException {
     stream.checkContainedIn(SlotPosition.identifyServer(connection));
     SourceDatabase.executeCommand(connection, "BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ");
     long lsn =
@@ -147,7 +151,7 @@ final class SnapshotCopy implements AutoCloseable {
     }
     for (Relation.Table table : tables) {
       try {
-        copyTable(connection, table, lsn);
+        copyTable(connection, monitor, table, lsn);
       } catch (SQLException | TermflowException failure) {
         String cause = TableStoppedException.findStopCause(failure);
         if (cause == null) {
@@ -168,7 +172,8 @@ final class SnapshotCopy implements AutoCloseable {
     return column.isDropped() ? "NULL" : SourceDatabase.quoteIdentifier(column.name());
   }
 
-  private void copyTable(Connection connection, Relation.Table table, long lsn)
+  private void copyTable(
+      Connection connection, ConnectionMonitor monitor, Relation.Table table, long lsn)
       throws SQLException {
     var catalog = new SourceCatalog(connection, database.getPublication());
     ReplicaWriter writer = ReplicaWriter.open(context, table);
@@ -196,7 +201,7 @@ final class SnapshotCopy implements AutoCloseable {
     }
     long serverStartMicros = catalog.readStartMicros();
     byte[] incomplete = previous == null ? NO_POSITION : previous.markOutdated().encodePosition();
-    writer.deleteAllRows(incomplete);
+    monitor.runPaused(() -> writer.deleteAllRows(incomplete));
     String selectList =
         IntStream.range(0, table.columns().size())
             .mapToObj(position -> formatColumn(table, position))
@@ -209,12 +214,18 @@ final class SnapshotCopy implements AutoCloseable {
             .copyOut("COPY (" + query + ") TO STDOUT (HEADER)");
     var decoder =
         new CopyDecoder(
-            schema.name(), table.columns(), TEXT_FORMAT, ZoneOffset.UTC, new CopyReader(copy));
+            schema.name(),
+            table.columns(),
+            TEXT_FORMAT,
+            ZoneOffset.UTC,
+            new CopyReader(copy, monitor));
     try {
       for (Batch rows = decoder.readBatch(); rows != null; rows = decoder.readBatch()) {
-        writer.startWrite(new InsertRows(List.of(rows), null, "Z"), incomplete);
+        var insertion = new InsertRows(List.of(rows), null, "Z");
+        monitor.runPaused(() -> writer.startWrite(insertion, incomplete));
       }
     } catch (OutOfMemoryError failure) {
+      monitor.close();
       checkRowSize(query, schema);
       throw failure;
     }
@@ -250,10 +261,12 @@ final class SnapshotCopy implements AutoCloseable {
   /** Joins PostgreSQL's messages, which have one row each. */
   private static final class CopyReader implements CopyInput {
     private final CopyOut copy;
+    private final ConnectionMonitor monitor;
     private ByteBuffer row = ByteBuffer.allocate(0);
     private boolean isComplete;
 
-    CopyReader(CopyOut copy) {
+    CopyReader(CopyOut copy, ConnectionMonitor monitor) {
+      this.monitor = monitor;
       this.copy = copy;
     }
 
@@ -265,6 +278,7 @@ final class SnapshotCopy implements AutoCloseable {
         row.get(target, offset + length, count);
         length += count;
       }
+      monitor.recordProgress();
       return length == 0 ? -1 : length;
     }
 

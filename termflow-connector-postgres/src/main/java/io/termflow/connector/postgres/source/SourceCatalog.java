@@ -189,6 +189,17 @@ final class SourceCatalog {
         .toList();
   }
 
+  /** Returns whether the server's commits can wait for a confirmation from a source. */
+  boolean canBeSynchronousStandby() throws SQLException {
+    return queryRows(
+            connection,
+            """
+            SELECT names LIKE '%*%' OR strpos(lower(names), lower(current_setting('application_name'))) > 0
+            FROM current_setting('synchronous_standby_names') names""",
+            row -> row.getBoolean(1))
+        .getFirst();
+  }
+
   /** Returns the start time of the server's process. Throws while the server is a standby. */
   long readStartMicros() throws SQLException {
     return queryRows(
