@@ -21,7 +21,9 @@ in the log as outdated and leaves the table out of its commits, so this needed n
 | Infer `TRUNCATE` from consecutive file nodes of the table and its index | Not built. It depends on the order of allocations, and proves nothing about the commits before the truncation |
 | A snapshot at each change of a column's `xmin` | Rejected, because `SET DEFAULT` and `GRANT` would copy the table. What it would find, exchanged names, shows in the column's position in the tuples |
 | The oid of the key's index | `REINDEX CONCURRENTLY` changes it, so the constraint's oid is used |
-| Trust a new enum label | Wrong: the catalog does not show whether it had another name when the stream's rows used it. A new label costs a snapshot |
+| Trust a new enum label | Wrong: the catalog does not show whether it had another name when the stream's rows used it |
+| A snapshot at each new label | Built first. It remains for enums within arrays and composites, whose values are not parsed |
+| Compare each streamed value with the labels that the catalog had before its transaction (chosen) | Only a label that is used at once costs a snapshot |
 
 ## The server's history
 

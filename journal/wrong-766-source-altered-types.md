@@ -10,4 +10,4 @@ A tester found it.
 
 **Test.** `test_hidden_changes_take_a_snapshot` in `tests/sources/test_continuity.py`.
 
-**Cost.** A snapshot per changed type, also for a new label, and one more query per commit if a table has such a type.
+**Cost.** A snapshot per changed type, except for a new label that is not used at once, and one more query per commit if a table has such a type.

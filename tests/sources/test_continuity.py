@@ -141,6 +141,18 @@ def test_maintenance_needs_no_snapshot(replication: Replication) -> None:
     wait_until_replicated(replication, "SELECT id, v FROM listed ORDER BY id")
 
 
+def test_new_label_needs_no_snapshot(replication: Replication) -> None:
+    server = replication.server
+    server.run_sql((ENUM + define_table("{0}_type", "'a'")).format("t"))
+    replication.create_source("t")
+    prevent_snapshots(server)
+    server.run_sql("ALTER TYPE t_type ADD VALUE 'b ü'")
+    # One commit finds the label, and a later one reaches the position at which it was found.
+    for row_id, label in enumerate(("a", "a", "a", "b ü"), 2):
+        server.run_sql(f"INSERT INTO t VALUES ({row_id}, '{label}')")
+        replication.wait_until_equal("SELECT id, v::text FROM t ORDER BY id")
+
+
 def test_snapshot_follows_renamed_table_and_keeps_byte_order_mark(replication: Replication) -> None:
     server = replication.server
     server.run_sql("CREATE TABLE t (code text PRIMARY KEY, n int); INSERT INTO t VALUES (chr(65279) || 'a', 1)")

@@ -1,12 +1,17 @@
 package io.termflow.connector.postgres.source;
 
+import static java.util.Objects.requireNonNull;
+
 import io.termflow.core.schema.Added;
 import io.termflow.core.schema.Since;
 import io.termflow.protocol.model.Relation;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,8 +41,10 @@ record ExternalSchema(
   /**
    * @param version changes with the column's definition
    * @param enumLabels each with its id, for a column whose values contain an enum
-   * @param typeFingerprint see {@link TypeFingerprints}; null if no statement can alter the type
+   * @param typeFingerprint see {@link TypeFingerprints}; null for an enum, and if no statement can
+   *     alter the type
    * @param tuplePosition in pgoutput's tuples, from 1; 0 if it was stored under feature version 1
+   * @param labelVersions of each label, if the column's own type is an enum; otherwise empty
    */
   record Column(
       String name,
@@ -48,7 +55,22 @@ record ExternalSchema(
       boolean isGenerated,
       List<String> enumLabels,
       @Added @Since(value = 2, isOptional = true) @Nullable String typeFingerprint,
-      @Added @Since(value = 2, isOptional = true) int tuplePosition) {
+      @Added @Since(value = 2, isOptional = true) int tuplePosition,
+      @Added @Since(value = 2, isOptional = true) List<String> labelVersions) {
+    /** Returns the values that a column with {@code labelVersions} can have. */
+    Set<ByteBuffer> encodeLabels() {
+      return enumLabels.stream()
+          .map(label -> StandardCharsets.UTF_8.encode(label.substring(label.indexOf(' ') + 1)))
+          .collect(Collectors.toSet());
+    }
+
+    /** A new label is harmless where the session compares each value with the known labels. */
+    boolean hasLabelsOf(Column earlier) {
+      return earlier.labelVersions.isEmpty()
+          ? enumLabels.equals(earlier.enumLabels)
+          : Set.copyOf(labelVersions).containsAll(earlier.labelVersions);
+    }
+
     Column withTypeFingerprint(@Nullable String newFingerprint) {
       return new Column(
           name,
@@ -59,7 +81,8 @@ record ExternalSchema(
           isGenerated,
           enumLabels,
           newFingerprint,
-          tuplePosition);
+          tuplePosition,
+          labelVersions);
     }
   }
 
@@ -118,7 +141,9 @@ record ExternalSchema(
   /** Returns whether the stream has every change up to {@code current}, with the same meaning. */
   boolean isContinuedBy(ExternalSchema current) {
     return membership.equals(current.membership)
-        && hasEqualColumns(current, Column::enumLabels)
+        && columns.stream()
+            .allMatch(
+                column -> requireNonNull(current.findColumn(column.name())).hasLabelsOf(column))
         && (fileNode == current.fileNode
             || (toastOid != 0 && toastOid == current.toastOid)
             || (current.isListed && hasEqualColumns(current, Column::version)))
@@ -126,6 +151,10 @@ record ExternalSchema(
             || (fingerprint.equals(current.fingerprint)
                 && hasEqualColumns(current, Column::typeFingerprint)
                 && hasEqualColumns(current, Column::tuplePosition)));
+  }
+
+  boolean hasEqualLabels(ExternalSchema other) {
+    return hasEqualColumns(other, Column::enumLabels);
   }
 
   private boolean hasEqualColumns(

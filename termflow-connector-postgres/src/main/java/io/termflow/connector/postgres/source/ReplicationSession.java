@@ -30,6 +30,11 @@ final class ReplicationSession {
     final ReplicaWriter writer;
     TablePosition position;
 
+    /** A schema with new enum labels, which had no other names from {@code labelsLsn} on. */
+    @Nullable ExternalSchema labeledSchema;
+
+    long labelsLsn;
+
     Replica(Relation.Table table, ReplicaWriter writer, TablePosition position) {
       this.table = table;
       this.writer = writer;
@@ -108,8 +113,18 @@ final class ReplicationSession {
     }
   }
 
-  private static void startWrite(Replica replica, PgoutputDecoder.TableBatch batch) {
+  private void startWrite(Replica replica, PgoutputDecoder.TableBatch batch) {
     ExternalSchema schema = replica.position.schema();
+    for (ExternalSchema.Column column : schema.columns()) {
+      // An unknown label can have been renamed since, which the catalog would not show.
+      if (!column.labelVersions().isEmpty()
+          && !batch
+              .changes()
+              .hasOnlyValues(replica.table.findPosition(column.name()), column.encodeLabels())) {
+        outdatedTableIds.add(replica.table.id());
+        return;
+      }
+    }
     LogMessage.Mutation mutation = batch.changes().createMutation();
     if (batch.changes().getTruncatePosition() instanceof TablePosition before) {
       replica.writer.deleteAllRows(before.withSchema(schema).encodePosition());
@@ -152,7 +167,7 @@ final class ReplicationSession {
             && replicas.values().stream()
                 .allMatch(replica -> replica.position.getMinStreamLsn() <= lsn);
     if (isReadable) {
-      checkSchemas();
+      checkSchemas(lsn);
     }
     Map<Long, String> stops = Map.copyOf(tableStops);
     replicas.keySet().removeAll(stops.keySet());
@@ -194,14 +209,14 @@ final class ReplicationSession {
   }
 
   /** This follows the visibility of a commit, so it sees every change of a definition before it. */
-  private void checkSchemas() throws SQLException {
+  private void checkSchemas(long lsn) throws SQLException {
     Map<Long, ExternalSchema> schemas =
         catalog.readSchemas(
             replicas.values().stream().map(replica -> replica.position.schema().oid()).toList());
     for (Replica replica : replicas.values()) {
       try {
         if (!tableStops.containsKey(replica.table.id())) {
-          checkSchema(replica, schemas.get(replica.position.schema().oid()));
+          checkSchema(replica, schemas.get(replica.position.schema().oid()), lsn);
         }
       } catch (TableStoppedException stop) {
         tableStops.putIfAbsent(replica.table.id(), stop.getMessage());
@@ -209,7 +224,8 @@ final class ReplicationSession {
     }
   }
 
-  private void checkSchema(Replica replica, @Nullable ExternalSchema current) throws SQLException {
+  private void checkSchema(Replica replica, @Nullable ExternalSchema current, long lsn)
+      throws SQLException {
     ExternalSchema known = replica.position.schema();
     String declaredName = requireNonNull(replica.table.source()).name();
     if (current == null) {
@@ -227,11 +243,20 @@ final class ReplicationSession {
     }
     catalog.checkPublication();
     known.checkDefinition(selected);
-    replica.position = replica.position.withSchema(selected);
-    if (known.isContinuedBy(selected)) {
-      replica.writer.storePosition(replica.position.encodePosition());
-    } else {
+    if (!known.isContinuedBy(selected)) {
+      replica.position = replica.position.withSchema(selected);
       outdatedTableIds.add(replica.table.id());
+    } else if (known.hasEqualLabels(selected) || getLabelsLsn(replica, selected) <= lsn) {
+      replica.position = replica.position.withSchema(selected);
+      replica.writer.storePosition(replica.position.encodePosition());
     }
+  }
+
+  private long getLabelsLsn(Replica replica, ExternalSchema current) throws SQLException {
+    if (!current.equals(replica.labeledSchema)) {
+      replica.labelsLsn = catalog.readLogEnd();
+      replica.labeledSchema = current;
+    }
+    return replica.labelsLsn;
   }
 }

@@ -34,7 +34,8 @@ final class SourceCatalog {
         f.fingerprint, c.reltoastrelid::bigint, listed.oid IS NOT NULL,
         a.atttypid >= 16384 OR (SELECT typname ~ '^_?(reg|aclitem)' FROM pg_type WHERE oid = a.atttypid),
         count(*) FILTER (WHERE coalesce(a.attnum = ANY (listed.prattrs::int2[]),
-          a.attgenerated = '' OR (a.attgenerated = 's' AND pub.has_generated))) OVER (PARTITION BY c.oid ORDER BY a.attnum)
+          a.attgenerated = '' OR (a.attgenerated = 's' AND pub.has_generated))) OVER (PARTITION BY c.oid ORDER BY a.attnum),
+        ARRAY(SELECT oid || ':' || xmin FROM pg_enum WHERE a.atttypid >= 16384 AND enumtypid = a.atttypid ORDER BY oid)
       FROM pg_class c
       LEFT JOIN (
         SELECT oid, pubviaroot, to_jsonb(p) ->> 'pubgencols' = 's' AS has_generated
@@ -124,7 +125,8 @@ final class SourceCatalog {
                     row.getBoolean(15));
             schemas.put(schema.oid(), schema);
           }
-          if (row.getBoolean(16)) {
+          List<String> labelVersions = readTexts(row, 18);
+          if (row.getBoolean(16) && labelVersions.isEmpty()) {
             mutableTypeOids.add(row.getLong(8));
           }
           return schema
@@ -139,7 +141,8 @@ final class SourceCatalog {
                       row.getBoolean(11),
                       readTexts(row, 12),
                       /* typeFingerprint= */ null,
-                      row.getInt(17)));
+                      row.getInt(17),
+                      labelVersions));
         },
         publication,
         publication,
@@ -187,6 +190,15 @@ final class SourceCatalog {
     return xids.stream()
         .filter(xid -> xid - firstFutureXid >= 0 || openXids.contains(xid))
         .toList();
+  }
+
+  /** Returns a position that follows every transaction whose changes a query has seen. */
+  long readLogEnd() throws SQLException {
+    return queryRows(
+            connection,
+            "SELECT pg_current_wal_insert_lsn()::text",
+            row -> SlotPosition.parseLsn(row.getString(1)))
+        .getFirst();
   }
 
   /** Returns whether the server's commits can wait for a confirmation from a source. */

@@ -28,7 +28,9 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,6 +89,22 @@ final class TableChanges {
   /** Returns null unless all stored rows must be deleted before the statement. */
   @Nullable TablePosition getTruncatePosition() {
     return truncatePosition;
+  }
+
+  /** Returns whether each stored row has NULL or one of {@code values} in {@code column}. */
+  boolean hasOnlyValues(int column, Set<ByteBuffer> values) {
+    Stream<Change> earlier =
+        keyChanges.stream()
+            .flatMap(
+                change ->
+                    Stream.concat(
+                        change.earlier().stream(), Stream.of(new Change(change.newRow(), false))));
+    return Stream.concat(earlier, changes.values().stream())
+        .allMatch(
+            change ->
+                change.isDeletion()
+                    || change.row()[column] == null
+                    || values.contains(ByteBuffer.wrap(change.row()[column])));
   }
 
   private static void fillFrom(@Nullable Change previous, byte[] @Nullable [] row) {
