@@ -228,13 +228,13 @@ def test_migration_that_waits_for_a_standby(replication: Replication, tmp_path: 
     server = replication.server
     server.run_sql(f"{PLAIN.format('a')}; {PLAIN.format('b')}")
     replication.create_source("a", "b")
-    with ThreadPoolExecutor() as executor, start_standby(server, tmp_path) as standby:
+    with server.connect() as writer, ThreadPoolExecutor() as executor, start_standby(server, tmp_path) as standby:
         standby.send_signal(signal.SIGSTOP)
         try:
-            executor.submit(server.run_sql, "ALTER TABLE a ALTER v TYPE bigint USING v * 2; UPDATE b SET v = v * 2")
-            query = "SELECT pg_current_wal_flush_lsn() FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
-            ((lsn,),) = wait_until(lambda: server.run_sql(query), TIMEOUT_SECONDS)
-            query = f"SELECT 1 FROM pg_replication_slots WHERE confirmed_flush_lsn >= '{lsn}'"
+            writer.execute("BEGIN; ALTER TABLE a ALTER v TYPE bigint USING v * 2; UPDATE b SET v = v * 2")
+            ((lsn,),) = server.run_sql("SELECT pg_current_wal_insert_lsn()")
+            executor.submit(writer.execute, "COMMIT")
+            query = f"SELECT 1 FROM pg_replication_slots WHERE confirmed_flush_lsn > '{lsn}'"
             assert wait_until(lambda: server.run_sql(query), TIMEOUT_SECONDS)
             # The next session has not decoded the transaction.
             pid_query = "SELECT active_pid FROM pg_replication_slots WHERE active"
