@@ -10,11 +10,13 @@ def has_bug():
             statements = ["SET termflow.write_id = 'loader:1'", "INSERT INTO events VALUES ('order')", f"INSERT INTO events VALUES ('attempt {attempt}')"]
             with cluster.connect() as connection:
                 for query in statements if IS_CONTROL else ["; ".join(statements)]:
-                    cursor = connection.execute(query)
-                    while cursor.nextset():
-                        pass
-                tags.append(cursor.statusmessage)
-        expected, actual = ["attempt 1", "attempt 2", "order"], [name for name, in cluster.run_sql("SELECT name FROM events ORDER BY name")]
+                    try:
+                        tag = connection.execute(query).set_result(-1).statusmessage
+                    except psycopg.errors.InvalidParameterValue:
+                        tag = "22023"
+                tags.append(tag)
+        expected = ["attempt 1", "order"] if tags == ["INSERT 0 1", "22023"] else ["attempt 1", "attempt 2", "order"]
+        actual = [name for name, in cluster.run_sql("SELECT name FROM events ORDER BY name")]
         print(f"tags={tags} expected={expected} actual={actual}")
         return actual != expected
 

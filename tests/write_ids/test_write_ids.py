@@ -119,16 +119,53 @@ def test_repeated_query_increments_a_counter_once(cluster, connection, table_col
     connection.execute("CREATE TABLE counters (id int PRIMARY KEY, total int); INSERT INTO counters VALUES (1, 0)")
     query = f"{SET_ID}; {format_insert(1)}; UPDATE counters SET total = total + 1 WHERE total < 1000"
     assert [run_queries(cluster, query) for _ in range(2)] == [["INSERT 0 1", "UPDATE 1"]] * 2
-    # Ids belong to a table, so this is a new write, and so is its UPDATE.
-    assert run_queries(cluster, query.replace("events", "audit")) == ["INSERT 0 1", "UPDATE 1"]
-    assert connection.execute("SELECT total FROM counters").fetchall() == [(2,)]
+    assert run_queries(cluster, query.replace("events", "audit")) == "22023"
+    assert (connection.execute("SELECT total FROM counters").fetchall(), read_ids(connection, "audit")) == ([(1,)], [])
 
 
-def test_other_write_after_a_repeat_is_stored(cluster, connection, table_columns):
-    for row_id in (2, 3):
-        query = f"{SET_ID}; {format_insert(1)}; {format_insert(row_id)}; {format_insert(row_id, 'audit')}"
-        assert run_queries(cluster, query) == ["INSERT 0 1"] * 3
-    assert (read_ids(connection), read_ids(connection, "audit")) == ([1, 2, 3], [2, 3])
+@pytest.mark.parametrize(
+    "other_writes",
+    [
+        [],
+        [format_insert(3), format_insert(2, "audit")],
+        [format_insert(2), format_insert(2, "audit"), format_insert(3)],
+    ],
+    ids=["fewer", "other", "more"],
+)
+def test_other_writes_after_a_repeat_are_refused(cluster, connection, table_columns, other_writes):
+    first_write = f"{SET_ID}; {format_insert(1)}"
+    assert run_queries(cluster, f"{first_write}; {format_insert(2)}; {format_insert(2, 'audit')}") == ["INSERT 0 1"] * 3
+    assert run_queries(cluster, "; ".join([first_write, *other_writes])) == "22023"
+    assert (read_ids(connection), read_ids(connection, "audit")) == ([1, 2], [2])
+
+
+def test_every_written_table_has_the_id(cluster, connection, table_columns):
+    run_queries(cluster, f"SET termflow.write_id = 'loader:2'; {format_insert(1, 'audit')}; {format_insert(1)}")
+    for sequence in (1, 2):
+        assert run_queries(cluster, f"SET termflow.write_id = 'loader:{sequence}'; {format_insert(2)}") == "22023"
+    assert read_ids(connection) == [1]
+
+
+def test_writes_of_a_producer_have_one_partition(connection):
+    connection.execute("CREATE TABLE audit (id int); CREATE TABLE events (id int) WITH (partitions = 8)")
+    for producer in ("gateway", "scanner", "customs"):
+        partitions = set()
+        for sequence, prefix in enumerate(["", f"{format_insert(0, 'audit')};", f"{format_insert(0)}; FLUSH;"]):
+            connection.execute(f"SET termflow.write_id = '{producer}:{sequence}'; {prefix} {format_insert(1)}")
+            partitions.add(connection.execute("SHOW termflow.last_write").fetchone()[0].split(":")[0])
+        assert len(partitions) == 1
+
+
+@pytest.mark.parametrize(("first_row_count", "second_row_count"), [(1, 42_000), (42_000, 1)])
+def test_retry_can_reach_the_size_limit_at_another_statement(cluster, connection, first_row_count, second_row_count):
+    connection.execute("CREATE TABLE events (id int, note text)")
+    copy = "INSERT INTO events SELECT {}, note FROM source"
+    for row_count in (first_row_count, second_row_count):
+        connection.execute(f"""CREATE OR REPLACE VIEW source AS
+            SELECT repeat('x', 1000) || id AS note FROM generate_series(1, {row_count}) id""")
+        tags = run_queries(cluster, f"{SET_ID}; {copy.format(1)}; {copy.format(2)}")
+        assert tags == [f"INSERT 0 {first_row_count}"] * 2
+    assert connection.execute("SELECT count(*) FROM events").fetchone() == (2 * first_row_count,)
 
 
 def test_repeat_never_returns_rows_that_it_did_not_store(cluster, connection, table_columns):

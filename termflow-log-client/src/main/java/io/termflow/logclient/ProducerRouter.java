@@ -68,7 +68,7 @@ final class ProducerRouter {
   /** Moves the producer first, if its next write should go to another partition. */
   CompletableFuture<?> prepareWrite(Relation.Table table, WriteId writeId) {
     int partition = getPartition(table, writeId);
-    int target = Math.floorMod(writeId.producer().hashCode(), table.getWritablePartitionCount());
+    int target = Math.floorMod(writeId.getProducerHash(), table.getWritablePartitionCount());
     if (target == partition
         || writeId.continuation() != null
         || !table.isResized()
@@ -106,6 +106,6 @@ final class ProducerRouter {
     Continuation continuation = writeId.continuation();
     return continuation != null
         ? continuation.partition()
-        : Math.floorMod(writeId.producer().hashCode(), table.getInitialPartitionCount());
+        : Math.floorMod(writeId.getProducerHash(), table.getInitialPartitionCount());
   }
 }

@@ -32,6 +32,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -93,19 +94,15 @@ final class TransactionTest {
       assertEquals("", execute("SHOW termflow.write_id"));
     }
     execute("INSERT INTO items VALUES (1, 0), (2, 0)");
-    for (int id = 10; id < 12; id++) {
+    for (int attempt = 0; attempt < 2; attempt++) {
       assertEquals(
           "0;2;1",
           execute(
-              "SET termflow.write_id = 'p:2'; INSERT INTO events SELECT generate_series(2, 3); INSERT INTO events VALUES ("
-                  + id
-                  + ")"));
+              "SET termflow.write_id = 'p:2'; INSERT INTO events SELECT generate_series(2, 3); INSERT INTO events VALUES (10)"));
       assertEquals(
           "0;2;1",
           execute(
-              "SET termflow.write_id = 'p:2'; UPDATE items SET amount = amount + 1 WHERE amount = 0; INSERT INTO items VALUES ("
-                  + id
-                  + ", 0)"));
+              "SET termflow.write_id = 'p:2'; UPDATE items SET amount = amount + 1 WHERE amount = 0; INSERT INTO items VALUES (10, 0)"));
     }
     assertFails(
         "23505",
@@ -114,26 +111,26 @@ final class TransactionTest {
         "22023",
         "INSERT INTO events VALUES (9); SET termflow.write_id = 'p:1'; INSERT INTO items VALUES (9, 0)");
     assertEquals(
-        "1,2,3,10,11;1|1,2|1,10|0,11|0",
+        "1,2,3,10;1|1,2|1,10|0",
         execute("SELECT id FROM events ORDER BY id; SELECT * FROM items ORDER BY id"));
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"events", "items"})
-  void concurrentRepeatsKeepTheirLaterWrites(String table) throws Exception {
-    String query =
-        "SET termflow.write_id = 'p:%2$d'; INSERT INTO %1$s VALUES (%2$d); INSERT INTO %1$s VALUES (%3$d)";
+  void concurrentAttemptsStoreEachWriteOnce(String table) throws Exception {
+    execute("CREATE TABLE created (id int PRIMARY KEY)");
     try (ExecutorService clients = Executors.newCachedThreadPool()) {
       for (int sequence = 1; sequence <= 30; sequence++) {
-        String otherQuery = query.formatted(table, sequence, 100 + sequence);
-        Future<String> result = clients.submit(() -> executeWithRetry(other, otherQuery));
-        assertEquals(
-            "0;1;1",
-            executeWithRetry(connection, query.formatted(table, sequence, 200 + sequence)));
-        assertEquals("0;1;1", result.get());
+        String query =
+            "SET termflow.write_id = 'p:%2$d'; INSERT INTO %1$s VALUES (%2$d); INSERT INTO created VALUES (%2$d); INSERT INTO %1$s VALUES (100 + %2$d)"
+                .formatted(table, sequence);
+        Future<String> result = clients.submit(() -> executeWithRetry(other, query));
+        assertEquals("0;1;1;1", executeWithRetry(connection, query));
+        assertEquals("0;1;1;1", result.get());
       }
     }
-    assertEquals("90|90", execute("SELECT count(*), count(DISTINCT id) FROM " + table));
+    assertEquals("60|60", execute("SELECT count(*), count(DISTINCT id) FROM " + table));
+    assertEquals("30", execute("SELECT count(*) FROM created"));
   }
 
   @ParameterizedTest
@@ -141,19 +138,42 @@ final class TransactionTest {
   void writeAfterARepeatIsNotDiscarded(String table) throws SQLException {
     String original = "SET termflow.write_id = 'p:1'; INSERT INTO %1$s VALUES (1)";
     execute(original.formatted(table));
+    assertFails("22023", (original + "; INSERT INTO %1$s VALUES (2)").formatted(table));
     execute(
         (original
-                + "; INSERT INTO %1$s VALUES (2); SET termflow.write_id = 'p:2'; INSERT INTO %1$s VALUES (3); SET termflow.write_id = 'p:3'; INSERT INTO %1$s VALUES (4)")
+                + "; SET termflow.write_id = 'p:2'; INSERT INTO %1$s VALUES (3); SET termflow.write_id = 'p:3'; INSERT INTO %1$s VALUES (4)")
             .formatted(table));
-    assertEquals("1,2,3,4", execute("SELECT id FROM " + table + " ORDER BY id"));
+    assertEquals("1,3,4", execute("SELECT id FROM " + table + " ORDER BY id"));
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"events", "items"})
-  void repeatOfTheFirstWriteReportsOnlyItsRowCount(String table) throws SQLException {
+  void repeatOfOnlyTheFirstWriteIsRefused(String table) throws SQLException {
     String firstWrite = "SET termflow.write_id = 'p:1'; INSERT INTO " + table + " VALUES (1)";
     assertEquals("0;1;2", execute(firstWrite + "; INSERT INTO " + table + " VALUES (2), (3)"));
-    assertEquals("0;1", execute(firstWrite));
+    assertFails("22023", firstWrite);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {255, 256, 510, 1000})
+  void writeIdCoversABatchThatTheDriverDivides(int rowCount) throws SQLException {
+    insertBatch(0, rowCount);
+    insertBatch(0, rowCount);
+    assertEquals(
+        "22023", assertThrows(SQLException.class, () -> insertBatch(1, rowCount)).getSQLState());
+    assertEquals(
+        rowCount + "|" + rowCount, execute("SELECT count(*), count(DISTINCT id) FROM events"));
+  }
+
+  private void insertBatch(int firstId, int rowCount) throws SQLException {
+    execute("SET termflow.write_id = 'p:1'");
+    try (PreparedStatement insert = connection.prepareStatement("INSERT INTO events VALUES (?)")) {
+      for (int id = firstId; id < firstId + rowCount; id++) {
+        insert.setInt(1, id);
+        insert.addBatch();
+      }
+      assertEquals(rowCount, IntStream.of(insert.executeBatch()).sum());
+    }
   }
 
   @ParameterizedTest

@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,7 @@ public final class Publication {
 
   private final @Nullable DeferredDrops deferredDrops;
 
+  private Consumer<CatalogVersion> precondition = _ -> {};
   private long publishedVersion;
 
   /** With {@code deferredDrops}, the publication destroys no data. */
@@ -52,6 +54,11 @@ public final class Publication {
     this.views = views;
     this.cancellation = cancellation;
     hidden = definitions.getHiddenRelations();
+  }
+
+  /** {@code check} receives the committed catalog that the publication changes, and can throw. */
+  public void setPrecondition(Consumer<CatalogVersion> check) {
+    precondition = check;
   }
 
   /**
@@ -84,6 +91,7 @@ public final class Publication {
     CatalogVersion committed = services.catalogCache().getCached();
     while (true) {
       CatalogVersion catalog = definitions.getCatalog(committed);
+      precondition.accept(catalog.getCommitted());
       if (deferredDrops != null) {
         catalog = deferredDrops.retainData(catalog, replacements.replacementIds().keySet());
       }

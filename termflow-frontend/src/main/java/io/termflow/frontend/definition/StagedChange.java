@@ -134,6 +134,37 @@ record StagedChange(
         };
   }
 
+  /**
+   * Returns whether it can destroy or misplace what an earlier attempt has stored. An added column
+   * has another position in each attempt.
+   */
+  boolean isUnrepeatable() {
+    return isDestructive()
+        || movesRelation()
+        || (change instanceof AlterSchema alter
+            && !ProvisionalIds.isProvisional(alter.relationId())
+            && (!alter.name().equals(boundRelations.getFirst().name())
+                || alter.columns().size() > boundRelations.getFirst().columns().size()
+                || removesColumnName(alter.relationId())));
+  }
+
+  /** Returns whether it drops or renames a column of the relation. */
+  boolean removesColumnName(long relationId) {
+    if (!(change instanceof AlterSchema alter) || alter.relationId() != relationId) {
+      return false;
+    }
+    Relation old = boundRelations.getFirst();
+    return dropsColumn()
+        || old.listVisiblePositions().stream()
+            .anyMatch(
+                position ->
+                    !alter
+                        .columns()
+                        .get(position)
+                        .name()
+                        .equals(old.columns().get(position).name()));
+  }
+
   /** Returns whether it changes how a committed view or connector runs, and not its schema. */
   boolean isRuntimeChange() {
     return switch (change) {

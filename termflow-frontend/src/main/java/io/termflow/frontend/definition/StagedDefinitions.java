@@ -75,6 +75,15 @@ public final class StagedDefinitions implements TableResolver {
     return changes.stream().anyMatch(StagedChange::isDestructive);
   }
 
+  public boolean hasUnrepeatableChange() {
+    return changes.stream().anyMatch(StagedChange::isUnrepeatable);
+  }
+
+  /** Returns whether a change drops or renames a column of {@code table}. */
+  public boolean removesColumnName(Relation.Table table) {
+    return changes.stream().anyMatch(change -> change.removesColumnName(table.id()));
+  }
+
   /** Returns whether a change can resume, reset or reconfigure a committed view or connector. */
   public boolean hasRuntimeChange() {
     return changes.stream().anyMatch(StagedChange::isRuntimeChange);

@@ -285,7 +285,16 @@ final class CatalogExecutor {
       changeCatalog(
           CREATE_VIEW, new SetParallelism(view.id(), create.parallelism()), List.of(view));
     } else if (create.parallelism() > 0) {
-      changeParallelism(view.id(), create.parallelism());
+      try {
+        changeParallelism(view.id(), create.parallelism());
+      } catch (TermflowException failure) {
+        // The change continues after a cancellation, and the other options are applied.
+        throw failure.getSqlState() == SqlState.STALE_CATALOG
+            ? failure
+            : UnknownOutcomes.createError(
+                "the options of materialized view \"" + view.name() + "\" may have been applied",
+                failure);
+      }
     }
     session.client.sendNotice(
         "materialized view \"" + view.name() + "\" is unchanged, and keeps its state");

@@ -126,6 +126,7 @@ final class ReturningClause {
             new PendingWrites(
                 execution.session.services,
                 execution.session.getTransaction().getDefinitions(),
+                execution.session.getTransaction().getFences(),
                 execution.memory,
                 execution.cancellation,
                 false);
@@ -169,7 +170,8 @@ final class ReturningClause {
             table,
             table.name(),
             new MutationSequence(rows, List.of(step)),
-            null);
+            null,
+            execution.cancellation);
     execution.session.getSettings().setLastWrite(written);
     try {
       if (written.returned() == null) {

@@ -11,6 +11,7 @@ import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.formats.CopyDecoder;
 import io.termflow.formats.CopyInput;
+import io.termflow.frontend.definition.RestrictedViews;
 import io.termflow.frontend.query.BatchSource;
 import io.termflow.frontend.session.Execution;
 import io.termflow.frontend.session.Session;
@@ -42,6 +43,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs INSERT, UPDATE, DELETE and COPY FROM. Each sends one mutation, after all rows are valid. */
@@ -93,7 +95,10 @@ final class WriteExecutor {
                                   expressions.stream()
                                       .map(row -> row.stream().map(this::evaluateValue).toList())
                                       .toList()))));
-          case BoundStatement.QueryRows _ -> new QueryExecutor(execution).computeRows();
+          case BoundStatement.QueryRows _ -> {
+            transaction.recordInputs(table, listInputs());
+            yield new QueryExecutor(execution).computeRows();
+          }
         };
     for (Batch batch = batches.readBatch(); batch != null; batch = batches.readBatch()) {
       Batch complete =
@@ -105,6 +110,8 @@ final class WriteExecutor {
     }
     if (insert.source() instanceof BoundStatement.QueryRows) {
       session.services.catalogCache().refreshIfReachable();
+      RestrictedViews.checkViewsAreCurrent(
+          execution.plan, session.services.catalogCache(), execution.cancellation);
     }
     if (conflict != null && !table.primaryKey().isEmpty()) {
       return executeMutation(
@@ -274,7 +281,9 @@ final class WriteExecutor {
         ? resultFactory.apply(
             tag + " " + writeMutation(table, new InsertRows(rows, null, timeZone)))
         : bufferWrite(
+            tag,
             table,
+            /* isMutation= */ false,
             writes ->
                 addStatement(
                     writes, new InsertRows(List.of(), null, timeZone), tag, resultFactory));
@@ -289,15 +298,15 @@ final class WriteExecutor {
       String command, String tag, Relation.Table table, Mutation mutation) {
     ReturningClause returning =
         execution.plan.binding().statement().returning().isEmpty() ? null : createReturningClause();
-    if (block != null) {
-      block.checkMutation(command, table);
-      if (returning != null) {
-        block.unpinTable(table);
-      }
+    transaction.checkMutation(command, table);
+    if (block != null && returning != null) {
+      block.unpinTable(table);
     }
     if (!commitsAlone(table)) {
       return bufferWrite(
+          tag,
           table,
+          /* isMutation= */ true,
           writes ->
               returning == null
                   ? addStatement(writes, mutation, tag, Result::fromTag)
@@ -322,15 +331,14 @@ final class WriteExecutor {
     if (block != null) {
       return false;
     }
-    boolean hasReturning = !execution.plan.binding().statement().returning().isEmpty();
-    runEarlyCommit(() -> transaction.prepareWrite(table, writeId, hasReturning));
+    runEarlyCommit(() -> transaction.prepareWrite(table, writeId));
     return hasNoEarlierChanges() && session.batch.isLastStatement();
   }
 
   /** The statement needs the implicit transaction also if an earlier write id covers it. */
   private boolean hasNoEarlierChanges() {
     return !transaction.hasImplicitChanges()
-        && (writeId != null || !transaction.isCoveredByWriteId());
+        && (writeId == null ? !transaction.isCoveredByWriteId() : !transaction.isRetry());
   }
 
   private void runEarlyCommit(Runnable commit) {
@@ -350,33 +358,44 @@ final class WriteExecutor {
    * Passes the transaction's writes to {@code statement}. An implicit transaction that reaches a
    * limit commits, and another one starts.
    */
-  private Result bufferWrite(Relation.Table table, Function<PendingWrites, Result> statement) {
-    Function<PendingWrites, Result> addition =
-        writes -> {
-          if (digest == null) {
-            return statement.apply(writes);
+  private Result bufferWrite(
+      String tag,
+      Relation.Table table,
+      boolean isMutation,
+      Function<PendingWrites, Result> statement) {
+    boolean hasReturning = !execution.plan.binding().statement().returning().isEmpty();
+    List<Relation> inputs = hasQueryInput() ? listInputs() : List.of();
+    Long requestDigest = digest == null ? null : digest.getValue();
+    Supplier<Result> addition =
+        () -> {
+          if (requestDigest != null
+              && transaction.tryRepeatWrite(table, writeId, requestDigest, inputs)
+                  instanceof Long rowCount) {
+            if (hasReturning) {
+              throw TermflowException.createUnsupported(
+                  "RETURNING in the repeat of a query or pipeline with termflow.write_id");
+            }
+            return Result.fromTag(tag + " " + rowCount);
           }
-          if (writes.getWriteId() != null
-              && !execution.plan.binding().statement().returning().isEmpty()) {
-            writes.prepareReturning();
+          PendingWrites writes = transaction.beginWrite(table, writeId);
+          if (hasReturning) {
+            writes.markExclusive();
           }
           Result result = statement.apply(writes);
-          transaction.recordRequest(writes, table, digest.getValue());
-          transaction.recordInputs(writes, listInputs());
+          transaction.finishWrite(writes, requestDigest, inputs, isMutation);
           return result;
         };
     execution.cancellation.throwIfCanceled();
     execution.memory.releaseAll();
     boolean hasEarlierWrites = block == null && transaction.hasWrites();
     try {
-      return addition.apply(transaction.beginWrite(table, writeId));
+      return addition.get();
     } catch (TransactionLimitException excess) {
       if (!hasEarlierWrites) {
         throw excess;
       }
-      transaction.markIncomplete();
       runEarlyCommit(transaction::commitWritesEarly);
-      return addition.apply(transaction.beginWrite(table, writeId));
+      return addition.get();
     }
   }
 
@@ -404,7 +423,8 @@ final class WriteExecutor {
           .checkWrite(session.services.catalogCache().getCached(), table, id);
     }
     WriteResult result =
-        WriteCommitter.commitWrite(session.services, table, table.name(), mutation, id);
+        WriteCommitter.commitWrite(
+            session.services, table, table.name(), mutation, id, execution.cancellation);
     session.getSettings().setLastWrite(result);
     return result.rowCount();
   }

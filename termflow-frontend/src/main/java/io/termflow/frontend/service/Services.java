@@ -7,6 +7,7 @@ import io.termflow.frontend.activity.SessionRegistry;
 import io.termflow.frontend.changefeed.EpochCache;
 import io.termflow.frontend.cluster.CatalogCache;
 import io.termflow.frontend.cluster.ClusterGateway;
+import io.termflow.frontend.cluster.FenceWaiter;
 import io.termflow.frontend.cluster.RenamedTableWrites;
 import io.termflow.frontend.memory.MemoryPool;
 import io.termflow.frontend.read.ResultCache;
@@ -26,6 +27,7 @@ public record Services(
     AccessControl accessControl,
     DefectiveViews defectiveViews,
     RenamedTableWrites renamedTableWrites,
+    FenceWaiter fenceWaiter,
     SessionRegistry sessions,
     EpochCache epochCache) {
   private static final long MAX_CACHE_BYTES = 256 << 20;
@@ -54,6 +56,7 @@ public record Services(
         new AccessControl(catalogCache, security),
         new DefectiveViews(),
         new RenamedTableWrites(cluster),
+        new FenceWaiter(cluster, catalogCache),
         new SessionRegistry(cluster, budget, security != null),
         new EpochCache(cluster, catalogCache, memoryPool, budget));
   }

@@ -7,6 +7,7 @@ import io.termflow.core.TermflowException;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.cluster.ProvisionalIds;
 import io.termflow.frontend.cluster.ViewWaiter;
+import io.termflow.frontend.definition.RestrictedViews;
 import io.termflow.frontend.definition.StagedDefinitions;
 import io.termflow.frontend.definition.ViewBuilder;
 import io.termflow.frontend.statement.StatementPlan;
@@ -69,7 +70,7 @@ final class CommitPoints {
               show.name().equals("termflow.last_write")
                   && transaction.hasWrites()
                   && !session.batch.isLastStatement()
-                  && speculation.trySkipPublication();
+                  && speculation.trySkipCommit();
       default -> {}
     }
   }
@@ -94,7 +95,8 @@ final class CommitPoints {
   /** The views must then contain every write that used the old name of a renamed input. */
   private void commitForFlush() {
     commitWithoutDrops();
-    if (definitions.findRenamedTable(definitions.listViewInputs()) != null) {
+    if (definitions.findRenamedTable(definitions.listViewInputs()) != null
+        && !transaction.getWriteIds().withholdsDefinitions()) {
       publishRenames(definitions.listViewInputs());
     }
   }
@@ -103,23 +105,49 @@ final class CommitPoints {
   NextStep prepareStatement(Execution execution, boolean allowsEvaluation) {
     BoundStatement statement = execution.plan.binding().statement();
     boolean hadDefinitions = !definitions.isEmpty();
+    if (execution.plan.query() != null
+        && !session.isInBlock()
+        && !(statement instanceof BoundStatement.Explain)
+        && !(statement instanceof BoundStatement.CreateView)
+        && session.getSettings().getValue("transaction_isolation").equals("repeatable read")) {
+      transaction
+          .getRepeatableReads()
+          .recordStatement(execution, statement instanceof BoundStatement.Insert);
+    }
     if (session.isInBlock()) {
       prepareInBlock(statement, execution);
     } else if (hasImmediateEffect(statement) || statement instanceof BoundStatement.Subscribe) {
       commitWithoutDrops();
+    } else if (closesCycle(statement) && !speculation.trySkipCommit()) {
+      transaction.commitWritesEarly();
     }
     NextStep step =
         definitions.isEmpty() || statement instanceof BoundStatement.Explain
             ? NextStep.EXECUTE
-            : transaction.runWithUnrepeatableCommits(
-                () -> prepareForStagedDefinitions(execution, allowsEvaluation));
+            : prepareForStagedDefinitions(execution, allowsEvaluation);
     return hadDefinitions && definitions.isEmpty() ? NextStep.BIND_AGAIN : step;
+  }
+
+  private boolean closesCycle(BoundStatement statement) {
+    return switch (statement) {
+      case BoundStatement.Insert insert ->
+          transaction.closesCycle(insert.table(), insert.onConflict() != null);
+      case BoundStatement.CopyFrom copy -> transaction.closesCycle(copy.table(), false);
+      case BoundStatement.Update update -> transaction.closesCycle(update.table(), true);
+      case BoundStatement.Delete delete -> transaction.closesCycle(delete.table(), true);
+      default -> false;
+    };
   }
 
   /** Follows a statement that has succeeded. */
   void finishStatement(Execution execution) {
-    if (hasImmediateEffect(execution.plan.binding().statement())) {
+    BoundStatement statement = execution.plan.binding().statement();
+    if (hasImmediateEffect(statement)) {
       transaction.recordEarlyCommit();
+    } else if (statement instanceof BoundStatement.Query
+        || statement instanceof BoundStatement.CopyTo) {
+      RestrictedViews.checkViewsAreCurrent(
+          execution.plan, session.services.catalogCache(), execution.cancellation);
     }
   }
 
@@ -147,9 +175,14 @@ final class CommitPoints {
    * The new views then run under reserved names, and only the runtime changes are published.
    */
   private void commitWithoutDrops() {
-    boolean keepsDefinitions = definitions.hasDestructiveChange();
-    transaction.commitEarly(/* publishesDefinitions= */ !keepsDefinitions);
-    if (keepsDefinitions) {
+    transaction.getWriteIds().loadRenamedTables();
+    if (transaction.getWriteIds().withholdsDefinitions()) {
+      transaction.commitWritesEarly();
+      transaction.buildViews();
+    } else if (!definitions.hasDestructiveChange() || transaction.hasLateWrites()) {
+      transaction.publishWithoutDrops();
+    } else {
+      transaction.commitWritesEarly();
       transaction.buildViews();
       transaction.publishRuntimeChanges();
     }

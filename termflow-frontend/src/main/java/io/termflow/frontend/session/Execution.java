@@ -105,7 +105,13 @@ public final class Execution {
   /** Returns whether this definition is staged, because its transaction has other statements. */
   public boolean isStaged() {
     if (isStaged == null) {
-      isStaged = !session.getTransaction().isSingleStatement();
+      BoundStatement bound = plan.binding().statement();
+      // Only a staged drop waits for the writers of a table that the batch has copied.
+      isStaged =
+          !session.getTransaction().isSingleStatement()
+              || (session.getTransaction().getFences().hasObservations()
+                  && (bound instanceof BoundStatement.DropRelations
+                      || bound instanceof BoundStatement.AlterSchema));
     }
     return isStaged;
   }

@@ -234,7 +234,7 @@ public final class Session implements AutoCloseable {
    */
   public @Nullable PendingWrites findPendingWrites(Relation.Table table) {
     PendingWrites writes = transaction.findWrites(table.id());
-    if (writes == null || writes.isReadAsRepeat()) {
+    if (writes == null) {
       return null;
     }
     writes.updateDefinition(table);
@@ -478,6 +478,7 @@ public final class Session implements AutoCloseable {
   @Override
   public void close() {
     transaction.discardChanges();
+    transaction.getFences().releaseFences();
     preparedStatements.removeAll();
   }
 

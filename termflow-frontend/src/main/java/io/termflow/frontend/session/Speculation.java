@@ -69,8 +69,12 @@ final class Speculation {
         throw failure;
       }
     }
+    transaction.getWriteIds().loadRenamedTables();
     try {
-      if (!hasSkippedFlush) {
+      if (hasSkippedFlush) {
+        // The replay commits its copies at the FLUSH, before it reaches the drops.
+        transaction.fenceTables();
+      } else {
         transaction.buildViews();
       }
     } catch (TermflowException failure) {
@@ -82,6 +86,11 @@ final class Speculation {
 
   /** Returns false if the running statement needs the earlier changes to be published now. */
   boolean trySkipPublication() {
+    return session.getTransaction().getWriteIds().withholdsDefinitions() || trySkipCommit();
+  }
+
+  /** Returns false if the running statement needs the earlier writes to commit now. */
+  boolean trySkipCommit() {
     return session.batch.isSpeculating() || tryStart();
   }
 

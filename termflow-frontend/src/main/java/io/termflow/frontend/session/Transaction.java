@@ -15,16 +15,15 @@ import io.termflow.frontend.statement.RequestDigest;
 import io.termflow.frontend.write.PendingWrites;
 import io.termflow.frontend.write.TransactionLimitException;
 import io.termflow.frontend.write.UnknownOutcomes;
+import io.termflow.frontend.write.WriteFences;
 import io.termflow.frontend.write.WriteIdScope;
 import io.termflow.protocol.message.CatalogMessage.CatalogChange;
 import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.model.Relation;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntConsumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +35,10 @@ import org.jspecify.annotations.Nullable;
 public final class Transaction {
   /** The session's state at the first change. */
   private record Start(
-      Settings.Savepoint settings, @Nullable WriteId writeId, @Nullable WriteIdScope scope) {}
+      Settings.Savepoint settings,
+      @Nullable WriteId writeId,
+      List<WriteIdScope> scopes,
+      long otherDigest) {}
 
   /** Ends the retries of a commit, which would not repeat the running statement. */
   private static final class StaleInputException extends RuntimeException {
@@ -46,25 +48,20 @@ public final class Transaction {
   private final Session session;
   private final StagedDefinitions definitions;
   private final TransactionWrites writes;
+  private final BatchWriteIds writeIds;
+  private final WriteFences fences;
 
   /** The relations and columns that an early publication has renamed instead of dropping them. */
   private final List<String> retainedNames = new ArrayList<>();
 
-  /** The committed tables that the batch's writes with an id have read. */
-  private final Set<Relation.Table> readTables = new LinkedHashSet<>();
-
-  /** Those of {@link #readTables} whose rows can have gone into a repeated write. */
-  private final Set<Relation.Table> uncopiedTables = new LinkedHashSet<>();
-
+  private final RepeatableReads repeatableReads = new RepeatableReads();
   private final CommitPrivileges commitPrivileges = new CommitPrivileges();
   private @Nullable TransactionBlock block;
   private @Nullable Start start;
-  private @Nullable WriteIdScope scope;
   private @Nullable Long startMicros;
 
   /**
-   * Covers the definitions and the writes without an id of their own, all of which the repeat of a
-   * block skips. It is 0 without any.
+   * Covers the definitions, and a block's writes to any table but the first. It is 0 without any.
    */
   private long otherDigest;
 
@@ -74,12 +71,36 @@ public final class Transaction {
   private boolean hasCommittedEarly;
   private boolean hasDeferredDrops;
   private boolean hasDependentStatement;
-  private boolean isCommitUnrepeatable;
+
+  /** Whether the block has a change that only its repeat can have, so COMMIT must store nothing. */
+  private boolean isBlockRepeat;
 
   Transaction(Session session) {
     this.session = session;
     definitions = new StagedDefinitions(session.services);
-    writes = new TransactionWrites(session, definitions);
+    fences = new WriteFences(session.services);
+    writes = new TransactionWrites(session, definitions, fences);
+    writeIds = new BatchWriteIds(session.services, definitions);
+  }
+
+  public WriteFences getFences() {
+    return fences;
+  }
+
+  public RepeatableReads getRepeatableReads() {
+    return repeatableReads;
+  }
+
+  BatchWriteIds getWriteIds() {
+    return writeIds;
+  }
+
+  long getOtherDigest() {
+    return otherDigest;
+  }
+
+  boolean isBlockRepeat() {
+    return isBlockRepeat;
   }
 
   public @Nullable TransactionBlock findBlock() {
@@ -151,15 +172,26 @@ public final class Transaction {
   public boolean isSingleStatement() {
     return block == null
         && !hasChanges()
-        && uncopiedTables.isEmpty()
+        && writeIds.findScope() == null
         && session.batch.isLastStatement();
   }
 
   /** Returns whether an earlier statement's write id covers the next write. */
   public boolean isCoveredByWriteId() {
-    return block == null
-        ? scope != null
-        : writes.listWrites().stream().anyMatch(pending -> pending.getWriteId() != null);
+    return block == null ? writeIds.findScope() != null : findIdentifiedWrites() != null;
+  }
+
+  /** Returns whether an earlier attempt has applied a statement of the batch. */
+  public boolean isRetry() {
+    return writeIds.isRetry();
+  }
+
+  /** Returns the writes of the statement that has consumed the block's write id. */
+  @Nullable PendingWrites findIdentifiedWrites() {
+    return writes.listWrites().stream()
+        .filter(pending -> pending.getWriteId() != null)
+        .findFirst()
+        .orElse(null);
   }
 
   /** Returns null if no statement of the transaction has written to the table. */
@@ -174,97 +206,198 @@ public final class Transaction {
 
   /** Returns the provisional id of a relation that {@code change} creates. */
   public long stageChange(String command, CatalogChange change, List<Relation> boundRelations) {
-
-    if (block != null) {
-      block.beginDefinition(command, change, boundRelations);
+    if (block instanceof TransactionBlock open) {
+      checkUnlessRepeat(() -> open.checkDefinition(command), /* newWrites= */ null);
+      open.beginDefinition(change, boundRelations);
     }
     recordStart(session.getPendingWriteId().peekId());
     commitPrivileges.addDefinition(
         session.getSettings().getCurrentRoleName(),
         boundRelations,
         session.services.catalogCache().getCached());
-    long relationId = definitions.addChange(change, boundRelations);
-    for (Relation.Table table : uncopiedTables) {
-      if (definitions.isDropped(table)) {
-        throw new TermflowException(
-            SqlState.INVALID_PARAMETER_VALUE,
-            "table \""
-                + table.name()
-                + "\" cannot be dropped, because the write that reads it repeats an earlier termflow.write_id and has stored none of its current rows");
-      }
-    }
-    return relationId;
+    return definitions.addChange(change, boundRelations);
   }
 
-  /** Follows a write with an id, whose query reads {@code inputs}. */
-  public void recordInputs(PendingWrites pending, List<Relation> inputs) {
-    List<Relation.Table> tables =
-        inputs.stream()
-            .filter(
-                input ->
-                    input instanceof Relation.Table
-                        && input.id() > 0
-                        && !ProvisionalIds.isProvisional(input))
-            .map(Relation.Table.class::cast)
-            .toList();
-    readTables.addAll(tables);
-    // The rows can have passed through a table that the batch has created.
-    if (!inputs.isEmpty() && !readTables.isEmpty() && pending.findOriginal() != null) {
-      uncopiedTables.addAll(readTables);
+  /**
+   * Runs a block's {@code check} of atomicity. The original of a repeat has passed it, because the
+   * tables that exist now were new then.
+   */
+  private void checkUnlessRepeat(Runnable check, @Nullable PendingWrites newWrites) {
+    try {
+      check.run();
+    } catch (TermflowException refusal) {
+      PendingWrites identified = newWrites != null ? newWrites : findIdentifiedWrites();
+      if (!isBlockRepeat && (identified == null || identified.findOriginal() == null)) {
+        throw refusal;
+      }
+      isBlockRepeat = true;
     }
+  }
+
+  /** Precedes an UPDATE, DELETE or upsert. */
+  public void checkMutation(String command, Relation.Table table) {
+    if (block instanceof TransactionBlock open) {
+      checkUnlessRepeat(() -> open.checkMutation(command, table), /* newWrites= */ null);
+      open.checkIsolation(command, table);
+    } else {
+      repeatableReads.checkMutation(command, table);
+    }
+  }
+
+  /** Precedes the query of a write to {@code target}, which a later drop must not outrun. */
+  public void recordInputs(Relation.Table target, List<Relation> inputs) {
+    if (block == null
+        ? session.batch.isKnownLastStatement() && definitions.isEmpty()
+        : !ProvisionalIds.isProvisional(target)) {
+      return;
+    }
+    for (Relation input : inputs) {
+      if (input instanceof Relation.Table
+          && session.services.catalogCache().getCached().findRelation(input.id())
+              instanceof Relation.Table table
+          && table.kafka() == null
+          && table.source() == null) {
+        fences.recordRead(
+            table,
+            block == null ? null : block.getPinnedTables().get(table.id()),
+            session.getCancellation());
+      }
+    }
+  }
+
+  /** Fences and returns the tables whose copied values the definitions drop or rename. */
+  List<Relation.Table> fenceTables() {
+    List<Relation.Table> tables = new ArrayList<>();
+    if (!definitions.hasUnrepeatableChange() || writeIds.withholdsDefinitions()) {
+      return tables;
+    }
+    for (Relation relation : session.services.catalogCache().getCached().getRelations()) {
+      boolean isDerived =
+          fences.isObserved(relation.id())
+              || (findWrites(relation.id()) instanceof PendingWrites pending
+                  && pending.hasChangedRows());
+      if (isDerived
+          && relation instanceof Relation.Table table
+          && (definitions.isDropped(table)
+              ? fences.isRead(table.id())
+              : definitions.removesColumnName(table))) {
+        fences.fenceTable(table);
+        tables.add(table);
+      }
+    }
+    return tables;
   }
 
   private void recordStart(@Nullable WriteId writeId) {
     if (!hasChanges()) {
-      start = new Start(session.getSettings().createSavepoint(), writeId, scope);
+      start =
+          new Start(
+              session.getSettings().createSavepoint(), writeId, writeIds.copyScopes(), otherDigest);
     }
+  }
+
+  /** Returns whether {@code statement} on {@code table} cannot commit with the earlier writes. */
+  boolean closesCycle(Relation.Table table, boolean isMutation) {
+    return block == null
+        && (isMutation || isCoveredByWriteId())
+        && writes.getOrder().closesCycle(table.id());
   }
 
   /**
    * Commits the earlier writes if a statement on {@code table} cannot be part of the same write.
    */
-  public void prepareWrite(Relation.Table table, @Nullable WriteId writeId, boolean hasReturning) {
+  public void prepareWrite(Relation.Table table, @Nullable WriteId writeId) {
     PendingWrites pending = writes.findWrites(table.id());
-    if (pending != null && (writeId != null || (pending.hasClientWriteId() && hasReturning))) {
+    if (pending != null
+        && (writeId != null
+            || (pending.getScope() != null && pending.getScope() != writeIds.findScope()))) {
       commitWritesEarly();
     }
   }
 
-  public PendingWrites beginWrite(Relation.Table table, @Nullable WriteId writeId) {
+  /**
+   * Precedes {@link #beginWrite} if a write id covers the statement. Returns the row count of its
+   * original, or null if the statement must run.
+   */
+  public @Nullable Long tryRepeatWrite(
+      Relation.Table table, @Nullable WriteId writeId, long requestDigest, List<Relation> inputs) {
     if (block != null) {
-      block.beginWrite(table, writeId);
+      return null;
     }
     recordStart(writeId);
-    PendingWrites pending = writes.openWrites(table, block == null);
-    if (block == null && writeId == null && scope != null && pending.getTable() == null) {
-      long tableId = definitions.prepareWrite(table).id();
-      pending.beginWithDerivedId(table, scope.deriveId(tableId));
-      scope = scope.countPart(tableId);
-    } else {
-      pending.beginStatement(table, writeId);
+    if (writeId != null) {
+      writeIds.beginScope(writeId, writes.listWrites());
     }
-    if (block == null && writeId != null) {
-      scope =
-          session.getCreatedTables().hasStatement(table.name())
-              ? WriteIdScope.fromTableName(writeId, table.name())
-              : WriteIdScope.fromTableId(writeId, definitions.prepareWrite(table).id());
+    if (findWrites(table.id()) instanceof PendingWrites pending && pending.getScope() == null) {
+      return null;
+    }
+    WriteIdScope.Repeat repeat =
+        writeIds.tryRepeatStatement(table, requestDigest, expandInputs(inputs));
+    if (repeat == null) {
+      return null;
+    }
+    writes.recordRepeat();
+    session.getSettings().setLastWrite(repeat.position());
+    return repeat.rowCount();
+  }
+
+  private Set<Long> expandInputs(List<Relation> inputs) {
+    return inputs.isEmpty()
+        ? Set.of()
+        : writes.getOrder().expandInputs(inputs.stream().map(Relation::id).toList());
+  }
+
+  public PendingWrites beginWrite(Relation.Table table, @Nullable WriteId writeId) {
+    if (block instanceof TransactionBlock open) {
+      return beginBlockWrite(open, table, writeId);
+    }
+    WriteIdScope scope = writeIds.findScope();
+    if (scope == null) {
+      recordStart(writeId);
+    }
+    PendingWrites pending = writes.openWrites(table, /* isImplicit= */ true);
+    if (scope == null) {
+      pending.beginStatement(table, null);
+    } else {
+      pending.beginInScope(table, scope);
     }
     return pending;
   }
 
-  /** Follows a write statement that a write id covers. */
-  public void recordRequest(PendingWrites pending, Relation.Table table, long requestDigest) {
-    if (pending.getWriteId() == null) {
-      otherDigest = RequestDigest.combineValues(otherDigest, requestDigest);
+  /** The block's id covers every table that it writes, unless that has inherited writes. */
+  private PendingWrites beginBlockWrite(
+      TransactionBlock open, Relation.Table table, @Nullable WriteId writeId) {
+    open.checkWriteId(table, writeId);
+    WriteId id =
+        findIdentifiedWrites() instanceof PendingWrites first ? first.getWriteId() : writeId;
+    PendingWrites pending = writes.openWrites(table, /* isImplicit= */ false);
+    pending.beginStatement(table, id);
+    checkUnlessRepeat(() -> open.checkWrite(table), writeId == null ? null : pending);
+    return pending;
+  }
+
+  /**
+   * Follows a write statement.
+   *
+   * @param requestDigest null unless a write id covers it
+   * @param inputs the relations that its query reads
+   */
+  public void finishWrite(
+      PendingWrites pending,
+      @Nullable Long requestDigest,
+      List<Relation> inputs,
+      boolean isMutation) {
+    Relation.Table table = requireNonNull(pending.getTable());
+    writes
+        .getOrder()
+        .addStatement(table.id(), expandInputs(inputs), isMutation || pending.getScope() != null);
+    if (requestDigest == null) {
       return;
     }
-    long digest = requestDigest;
-    if (scope != null && session.getCreatedTables().hasStatement(table.name())) {
-      scope = scope.addInput(requestDigest);
-    } else if (scope != null) {
-      digest = scope.extendDigest(requestDigest);
+    if (block != null && pending != findIdentifiedWrites()) {
+      otherDigest = RequestDigest.combineValues(otherDigest, requestDigest);
     }
-    pending.recordRequest(digest, session.getCreatedTables().containsTable(table));
+    pending.recordRequest(requestDigest, session.getCreatedTables().containsTable(table));
   }
 
   /** Follows a definition, also one that IF EXISTS has skipped. */
@@ -283,44 +416,25 @@ public final class Transaction {
     try {
       writes.listWrites().forEach(PendingWrites::resolveOutcomes);
     } catch (TransactionLimitException excess) {
-      markIncomplete();
-      hasCommittedEarly |= commitChanges(/* publishesDefinitions= */ false);
-    }
-  }
-
-  /** Precedes a commit that a limit forces, and that a retry can reach at another statement. */
-  public void markIncomplete() {
-    writes.listWrites().forEach(PendingWrites::markIncomplete);
-  }
-
-  /**
-   * Runs {@code action}, whose commits depend on the catalog. A retry of the batch can lack them,
-   * and would then divide a table's writes differently, so the log must refuse it.
-   */
-  <T> T runWithUnrepeatableCommits(Supplier<T> action) {
-    isCommitUnrepeatable = true;
-    try {
-      return action.get();
-    } finally {
-      isCommitUnrepeatable = false;
+      hasCommittedEarly |= commitChanges(/* publishesDefinitions= */ false, /* isFinal= */ false);
     }
   }
 
   public void prepareRead(List<Relation> relations) {
     for (Relation relation : relations) {
       if (block == null && findWrites(relation.id()) instanceof PendingWrites pending) {
-        pending.markRead();
+        pending.markExclusive();
       }
     }
   }
 
   /**
    * Lets a new view start on the rows that precede it in staged tables, so that it has a result
-   * even if a later row suspends it. A savepoint could not undo those writes, and the retry of a
-   * write id would not separate them.
+   * even if a later row suspends it. A savepoint could not undo those writes.
    */
   public void storeViewInput(List<Relation> inputs) {
-    if (block == null && scope == null) {
+    if (block == null) {
+      writes.listWrites().forEach(pending -> pending.setProgress(0, /* isFinal= */ false));
       writes.storeStagedWrites(inputs);
     }
   }
@@ -336,7 +450,8 @@ public final class Transaction {
 
   /** Commits the changes so far, although more statements follow. */
   void commitEarly(boolean publishesDefinitions) {
-    runEarlyCommit(() -> hasCommittedEarly |= commitChanges(publishesDefinitions));
+    runEarlyCommit(
+        () -> hasCommittedEarly |= commitChanges(publishesDefinitions, /* isFinal= */ false));
   }
 
   /** Commits the changes so far, except that those which destroy data remain staged. */
@@ -345,19 +460,24 @@ public final class Transaction {
       commitEarly(/* publishesDefinitions= */ true);
       return;
     }
-    runEarlyCommit(
-        () -> {
-          DeferredDrops drops = new DeferredDrops(definitions);
-          hasCommittedEarly |= commitChanges(/* publishesDefinitions= */ true, drops);
-          hasDeferredDrops = true;
-          retainedNames.addAll(drops.listDescriptions());
-          recordStart(session.getPendingWriteId().peekId());
-          try {
-            drops.stageDrops(session.services.catalogCache().getCached());
-          } catch (TermflowException failure) {
-            throw UnknownOutcomes.createError("the definitions were applied in part", failure);
-          }
-        });
+    runEarlyCommit(() -> commitAndDeferDrops(/* isFinal= */ false));
+  }
+
+  private void commitAndDeferDrops(boolean isFinal) {
+    DeferredDrops drops = new DeferredDrops(definitions);
+    hasCommittedEarly |= commitChanges(/* publishesDefinitions= */ true, isFinal, drops);
+    hasDeferredDrops = true;
+    retainedNames.addAll(drops.listDescriptions());
+    recordStart(session.getPendingWriteId().peekId());
+    try {
+      drops.stageDrops(session.services.catalogCache().getCached());
+    } catch (TermflowException failure) {
+      throw UnknownOutcomes.createError("the definitions were applied in part", failure);
+    }
+  }
+
+  boolean hasLateWrites() {
+    return !writes.listLateWrites().isEmpty();
   }
 
   /** Follows the start of a subscription, after which the batch can only end with an error. */
@@ -410,30 +530,66 @@ public final class Transaction {
         session,
         () -> {
           if (block == null) {
-            commitChanges(/* publishesDefinitions= */ true);
+            commitAll();
           }
         });
   }
 
+  /**
+   * Commits a pipeline at a Sync that its driver has inserted into a longer batch. Its write id
+   * also covers the next pipeline, unless {@link #endWriteId} precedes that.
+   */
+  public void commitBatchPart() {
+    if (block != null || writeIds.findScope() == null || !definitions.isEmpty()) {
+      commitBatch();
+      return;
+    }
+    session.batch.commitChanges(
+        session,
+        () -> {
+          writeIds.checkNoRecordIsDivided();
+          commitChanges(/* publishesDefinitions= */ true, /* isFinal= */ false);
+        });
+    writeIds.retainScope();
+  }
+
+  public void endWriteId() {
+    writeIds.clear();
+  }
+
+  /** No drop precedes a write, so writes that must follow the publication divide it in two. */
+  private void commitAll() {
+    if (!definitions.hasDestructiveChange() || !hasLateWrites()) {
+      commitChanges(/* publishesDefinitions= */ true, /* isFinal= */ true);
+      return;
+    }
+    commitAndDeferDrops(/* isFinal= */ true);
+    try {
+      commitChanges(/* publishesDefinitions= */ true, /* isFinal= */ true);
+    } catch (TermflowException failure) {
+      throw UnknownOutcomes.createError("the writes were applied, and then a drop failed", failure);
+    }
+  }
+
   /** Returns whether other sessions can see a change. */
-  private boolean commitChanges(boolean publishesDefinitions) {
-    return commitChanges(publishesDefinitions, /* deferredDrops= */ null);
+  private boolean commitChanges(boolean publishesDefinitions, boolean isFinal) {
+    return commitChanges(publishesDefinitions, isFinal, /* deferredDrops= */ null);
   }
 
   private boolean commitChanges(
-      boolean publishesDefinitions, @Nullable DeferredDrops deferredDrops) {
-    if (isCommitUnrepeatable) {
-      markIncomplete();
-    }
+      boolean publishesDefinitions, boolean isFinal, @Nullable DeferredDrops deferredDrops) {
     boolean hasWrites = !writes.listWrites().isEmpty();
     boolean hasVisibleEffect = false;
     if (hasWrites || (publishesDefinitions && !definitions.isEmpty())) {
       TransactionCommit commit = new TransactionCommit(session, writes, definitions, deferredDrops);
-      commit.commitChanges(publishesDefinitions);
+      commit.commitChanges(publishesDefinitions, isFinal);
       hasVisibleEffect = commit.hasVisibleEffect();
+    } else if (isFinal) {
+      writeIds.checkCommit(List.of(), otherDigest, publishesDefinitions, /* isFinal= */ true);
     }
+    fences.markCommitted();
     if (publishesDefinitions) {
-      definitions.clear();
+      clearDefinitions();
       if (deferredDrops == null) {
         hasDeferredDrops = false;
         retainedNames.clear();
@@ -448,6 +604,13 @@ public final class Transaction {
       }
     }
     return hasVisibleEffect;
+  }
+
+  /** Follows a publication or a rollback. */
+  void clearDefinitions() {
+    definitions.clear();
+    writeIds.forgetStagedTables();
+    writes.getOrder().clear();
   }
 
   /**
@@ -468,9 +631,13 @@ public final class Transaction {
 
   /** Runs BEGIN. The block includes the earlier changes, except writes with a write id. */
   public void beginBlock() {
-    if (writes.listWrites().stream().anyMatch(pending -> pending.getWriteId() != null)) {
-      commitWritesEarly();
+    if (findIdentifiedWrites() != null || writeIds.isRetry()) {
+      runEarlyCommit(
+          () ->
+              hasCommittedEarly |=
+                  commitChanges(/* publishesDefinitions= */ false, /* isFinal= */ true));
     }
+    writeIds.clear();
     session.batch.releaseResponses();
     writes.listWrites().forEach(PendingWrites::convertToBlock);
     getStartMicros(session.services.cluster().getWallMicros());
@@ -484,22 +651,20 @@ public final class Transaction {
   public void finishExplicitly(boolean isCommit) {
     try {
       if (isCommit && block != null) {
-        for (PendingWrites pending : writes.listWrites()) {
-          if (pending.getWriteId() != null && TransactionWrites.isStaged(pending)) {
-            pending.coverStatements(otherDigest);
-          }
-        }
-        commitChanges(/* publishesDefinitions= */ true);
+        commitAll();
       }
     } finally {
       block = null;
       startMicros = null;
+      isBlockRepeat = false;
       commitPrivileges.clear();
       discardChanges();
+      fences.forgetTables();
+      repeatableReads.clear();
     }
     if (isCommit) {
       // The client now expects all earlier changes to be stored.
-      scope = null;
+      writeIds.clear();
       hasCommittedEarly = false;
     }
   }
@@ -525,7 +690,9 @@ public final class Transaction {
     discardChanges();
     session.getSettings().restoreSavepoint(first.settings());
     session.getPendingWriteId().restoreId(first.writeId());
-    scope = first.scope();
+    writeIds.restoreScopes(first.scopes());
+    repeatableReads.clear();
+    otherDigest = first.otherDigest();
   }
 
   /** Returns the error for the client. Any error but 40003 would mean that nothing has changed. */
@@ -556,12 +723,13 @@ public final class Transaction {
   }
 
   void finishBatch() {
-    scope = null;
+    writeIds.finishBatch();
+    repeatableReads.clear();
     hasCommittedEarly = false;
     retainedNames.clear();
-    readTables.clear();
-    uncopiedTables.clear();
+    fences.releaseFences();
     if (block == null) {
+      fences.forgetTables();
       startMicros = null;
       otherDigest = 0;
       commitPrivileges.clear();
@@ -571,7 +739,8 @@ public final class Transaction {
 
   void discardChanges() {
     writes.close();
-    definitions.clear();
+    clearDefinitions();
+    fences.discardUncommitted();
     hasDeferredDrops = false;
     otherDigest = 0;
   }

@@ -125,11 +125,13 @@ public final class TransactionBlock {
     }
   }
 
-  void beginDefinition(
-      String command, CatalogMessage.CatalogChange change, List<Relation> boundRelations) {
+  void checkDefinition(String command) {
     if (!listOwnWrites().stream().allMatch(TransactionWrites::isStaged)) {
       throw createNotAtomicError(command);
     }
+  }
+
+  void beginDefinition(CatalogMessage.CatalogChange change, List<Relation> boundRelations) {
     if (!(change instanceof CatalogMessage.AlterSchema alter)) {
       return;
     }
@@ -151,7 +153,8 @@ public final class TransactionBlock {
     }
   }
 
-  void beginWrite(Relation.Table table, @Nullable WriteId writeId) {
+  /** Throws if a write to {@code table} cannot commit atomically with the earlier changes. */
+  void checkWrite(Relation.Table table) {
     if (hasOwnDefinitions() && !ProvisionalIds.isProvisional(table)) {
       throw createNotAtomicError("a write to the existing table \"" + table.name() + "\"");
     }
@@ -164,6 +167,9 @@ public final class TransactionBlock {
               + table.name()
               + "\" atomically; commit between the writes");
     }
+  }
+
+  void checkWriteId(Relation.Table table, @Nullable WriteId writeId) {
     if (writeId != null
         && (hasOwnWrites()
             || (writes.findWrites(table.id()) instanceof PendingWrites pending
@@ -189,14 +195,15 @@ public final class TransactionBlock {
     return null;
   }
 
-  /**
-   * Refuses an UPDATE, DELETE or upsert unless running it on {@code table} at COMMIT keeps the
-   * block atomic and isolated.
-   */
-  public void checkMutation(String command, Relation.Table table) {
+  /** Refuses an UPDATE, DELETE or upsert that cannot commit atomically with the earlier writes. */
+  void checkMutation(String command, Relation.Table table) {
     if (findSeparateTable(table) != null) {
       throw createNotAtomicError(command);
     }
+  }
+
+  /** Refuses an UPDATE, DELETE or upsert unless running it at COMMIT keeps the block isolated. */
+  void checkIsolation(String command, Relation.Table table) {
     if (isRepeatableRead()
         && !ProvisionalIds.isProvisional(table)
         && !(pinnedViews.isEmpty() && pinnedTables.isEmpty())) {
@@ -213,8 +220,8 @@ public final class TransactionBlock {
 
   /** The dry run that reads the block's changes sees the latest rows, and a repeat's original. */
   public void checkChangesAreReadable(Relation.Table table, PendingWrites pending) {
-    if (pending.getWriteId() != null
-        || (isRepeatableRead() && !ProvisionalIds.isProvisional(table))) {
+    if ((pending.getWriteId() != null || isRepeatableRead())
+        && !ProvisionalIds.isProvisional(table)) {
       throw new TermflowException(
           SqlState.ACTIVE_SQL_TRANSACTION,
           "with REPEATABLE READ or termflow.write_id, a transaction block cannot read \""

@@ -24,6 +24,9 @@ final class QueryProtocol implements AutoCloseable {
 
   private static final int MIN_RESERVED_MESSAGE_BYTES = 1024;
 
+  /** pgJDBC sends a Sync after this many entries of a batch. Later parts can have one more. */
+  private static final int JDBC_PART_LENGTH = 255;
+
   private final MessageReader reader;
   private final MessageWriter writer;
   private final Session session;
@@ -35,6 +38,12 @@ final class QueryProtocol implements AutoCloseable {
 
   /** Whether the next skipped Execute belongs to the statement that failed. */
   private boolean isFailedExecutePending;
+
+  /** The number of Execute messages since the last Sync. */
+  private int executionCount;
+
+  /** Whether the pipeline continues a batch that its driver has divided. */
+  private boolean continuesBatch;
 
   QueryProtocol(
       MessageReader reader, MessageWriter writer, Session session, WithheldResponses responses) {
@@ -56,9 +65,12 @@ final class QueryProtocol implements AutoCloseable {
 
   private void serveUntilTerminate() {
     sendReadyForQuery();
+    char type = 'S';
     while (true) {
-      throwIfTerminated(null);
-      char type = reader.readMessageType();
+      if (!awaitsAcknowledgment(type)) {
+        throwIfTerminated(null);
+      }
+      type = reader.readMessageType();
       if (type == 'X') {
         return;
       } else if (type == 'S' || !isSkippingToSync) {
@@ -72,6 +84,15 @@ final class QueryProtocol implements AutoCloseable {
         isFailedExecutePending = false;
       }
     }
+  }
+
+  /** A statement that a Sync follows can have committed, which only that Sync acknowledges. */
+  private boolean awaitsAcknowledgment(char previousType) {
+    return (previousType == 'E' || previousType == 'H')
+        && executionCount > 0
+        && !session.getTransaction().hasImplicitChanges()
+        && reader.hasBufferedMessage()
+        && reader.isSyncNext();
   }
 
   /** 57P01 tells the client that nothing has changed, so an unknown outcome takes precedence. */
@@ -95,7 +116,7 @@ final class QueryProtocol implements AutoCloseable {
       handleMessage(type);
       if (endsBatch) {
         responses.prepareStep(session, /* canSpeculate= */ false);
-        session.getTransaction().commitBatch();
+        commitBatch(type);
       }
     } catch (FatalException fatal) {
       throw fatal;
@@ -103,9 +124,32 @@ final class QueryProtocol implements AutoCloseable {
       reportError(responses.handleFailure(session, failure));
       isSkippingToSync = !endsBatch;
       isFailedExecutePending = type != 'E';
+      continuesBatch = false;
+      executionCount = 0;
     }
     if (endsBatch) {
+      executionCount = 0;
       sendReadyForQuery();
+    }
+  }
+
+  private void commitBatch(char type) {
+    continuesBatch =
+        type == 'S'
+            && (executionCount == JDBC_PART_LENGTH
+                || (continuesBatch && executionCount == JDBC_PART_LENGTH + 1));
+    if (continuesBatch) {
+      session.getTransaction().commitBatchPart();
+    } else {
+      session.getTransaction().commitBatch();
+    }
+  }
+
+  /** Precedes the first statement after a Sync, which then was the end of its batch. */
+  private void endContinuation() {
+    if (continuesBatch) {
+      continuesBatch = false;
+      session.getTransaction().endWriteId();
     }
   }
 
@@ -143,11 +187,13 @@ final class QueryProtocol implements AutoCloseable {
   /** A Sync that was received with the Flush sends the output, after it has committed. */
   private void handleFlush() {
     if (!reader.hasBufferedMessage() || !reader.isSyncNext()) {
+      session.getTransaction().getRepeatableReads().markResultsSent();
       writer.flush();
     }
   }
 
   private void handleQuery(String sql) {
+    endContinuation();
     List<PreparedStatement> statements = session.parseScript(sql);
     for (int index = 0; index < statements.size(); index++) {
       if (index > 0) {
@@ -237,6 +283,9 @@ final class QueryProtocol implements AutoCloseable {
   private void handleExecute(MessageBody body) {
     String name = body.readString();
     Portal portal = getPortal(name);
+    if (executionCount++ == 0 && !portal.isWrite()) {
+      endContinuation();
+    }
     try {
       executePortal(portal, body.readInt());
     } catch (RuntimeException | Error failure) {

@@ -66,9 +66,6 @@ final class DeferredOutcomes {
 
   private @Nullable TermflowException firstFailure;
 
-  /** The last step whose outcome was taken from the original of a repeat, or -1. */
-  private int lastRepeatedStep = -1;
-
   DeferredOutcomes(PendingWrites writes) {
     this.writes = writes;
   }
@@ -90,10 +87,6 @@ final class DeferredOutcomes {
 
   List<StatementOutcome> getRecorded() {
     return List.copyOf(recorded);
-  }
-
-  int getLastRepeatedStep() {
-    return lastRepeatedStep;
   }
 
   boolean hasUnknownCounts() {
@@ -132,8 +125,11 @@ final class DeferredOutcomes {
     if (unresolved.stream().anyMatch(outcome -> outcome.needsDryRun)) {
       predictOutcomes();
     }
-    // The id is looked up last, so that an original which commits meanwhile is found too.
-    ProducerPosition original = writes.findOriginal();
+    if (unresolved.stream().anyMatch(outcome -> outcome.failure != null)) {
+      writes.checkNoConcurrentAttempt();
+    }
+    // A block's id is looked up last, so that an original which commits meanwhile is found too.
+    ProducerPosition original = writes.getScope() == null ? writes.findOriginal() : null;
     for (Outcome outcome : unresolved) {
       if (firstFailure == null) {
         if (writes.getWriteId() != null) {
@@ -199,7 +195,6 @@ final class DeferredOutcomes {
   private void recordOutcome(Outcome outcome, @Nullable ProducerPosition original) {
     long number = outcome.isRecorded ? 0 : ++unrecordedCount;
     if (original != null) {
-      lastRepeatedStep = outcome.stepIndex;
       StatementOutcome reported = original.getOutcome(recorded.size());
       SqlState error =
           outcome.isRecorded || reported.rowCount() == number ? reported.error() : null;

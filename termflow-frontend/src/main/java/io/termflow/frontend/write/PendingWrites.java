@@ -70,13 +70,21 @@ public final class PendingWrites {
 
   private final Services services;
   private final TableResolver tables;
+  private final WriteFences fences;
   private final Cancellation cancellation;
   private final MemoryPool.Reservation memory;
   private final RowBuffer rows = new RowBuffer();
   private final DeferredOutcomes outcomes = new DeferredOutcomes(this);
   private Relation.@Nullable Table table;
   private String boundName = "";
+  private long boundRenameCount;
   private @Nullable WriteId writeId;
+
+  /** Null in a block, and without {@link #writeId}. */
+  private @Nullable WriteIdScope scope;
+
+  /** The digest of {@link #scope} after each statement, if the table has a primary key. */
+  private final List<Long> scopeDigests = new ArrayList<>();
 
   /** One for each statement; null unless the table has a primary key. */
   private @Nullable KeySteps steps;
@@ -84,20 +92,17 @@ public final class PendingWrites {
   /** An implicit transaction records the outcome of every statement with its write id. */
   private boolean isImplicit;
 
-  /** Whether a query has read the writes. Its result is wrong if they turn out to be a repeat. */
-  private boolean isRead;
+  /** Whether a result or another change depends on these writes, so they must be no repeat. */
+  private boolean isExclusive;
 
-  /** Whether {@link #writeId} comes from a {@link WriteIdScope}. */
-  private boolean isIdDerived;
-
-  private boolean isReadAsRepeat;
-  private boolean isIncomplete;
   private boolean isTableCreatedBySession;
 
-  /** The {@link RequestDigest} of all statements. */
+  /** The {@link RequestDigest} of all statements of a block. */
   private long digest;
 
-  private Position firstStatementEnd = START;
+  /** The digest to store, if it covers more than the statements of a block on this table. */
+  private @Nullable WriteDigest commitDigest;
+
   private int statementCount;
   private int committedCount;
   private long byteCount;
@@ -107,10 +112,12 @@ public final class PendingWrites {
   public PendingWrites(
       Services services,
       TableResolver tables,
+      WriteFences fences,
       MemoryPool.Reservation memory,
       Cancellation cancellation,
       boolean isImplicit) {
     this.tables = tables;
+    this.fences = fences;
     this.cancellation = cancellation;
     this.services = services;
     this.memory = memory;
@@ -125,22 +132,30 @@ public final class PendingWrites {
     return writeId;
   }
 
-  public boolean hasClientWriteId() {
-    return writeId != null && !isIdDerived;
+  public @Nullable WriteIdScope getScope() {
+    return scope;
   }
 
   /** Returns the id to commit with, which identifies the statements so far. */
   public @Nullable WriteId getWriteIdWithDigest() {
-    return writeId == null ? null : writeId.withDigest(getDigest());
+    WriteId id = findStoredId();
+    return id == null
+        ? null
+        : id.withDigest(commitDigest != null ? commitDigest : getBlockDigest(0));
   }
 
-  private WriteDigest getDigest() {
+  private @Nullable WriteId findStoredId() {
+    return scope == null
+        ? writeId
+        : scope.getNextId(tables.getStoredTable(requireNonNull(table)).id());
+  }
+
+  /** {@code otherDigest} covers the block's other statements, or is 0. */
+  public WriteDigest getBlockDigest(long otherDigest) {
+    long value = otherDigest == 0 ? digest : RequestDigest.combineValues(digest, otherDigest);
     // A block stores its outcomes in another layout, so it never repeats several implicit
     // statements.
-    return new WriteDigest(
-        isImplicit || statementCount == 1 ? digest : ~digest,
-        firstStatementEnd.digest(),
-        isImplicit && !isIncomplete);
+    return WriteDigest.fromStatement(statementCount == 1 ? value : ~value);
   }
 
   /** Follows the addition of each statement, if the transaction has a write id. */
@@ -148,19 +163,24 @@ public final class PendingWrites {
     isTableCreatedBySession = isCreatedBySession;
     digest =
         statementCount == 1 ? requestDigest : RequestDigest.combineValues(digest, requestDigest);
-    if (statementCount == 1) {
-      firstStatementEnd = getPosition();
+    if (scope != null) {
+      scope.addStatement(requestDigest);
+      if (steps != null) {
+        scopeDigests.add(scope.getDigest());
+      }
     }
   }
 
-  /** Precedes the commit of a block, whose other statements have {@code otherDigest}. */
-  public void coverStatements(long otherDigest) {
-    digest = RequestDigest.combineValues(digest, otherDigest);
+  /** Precedes the commit of a block that creates tables. */
+  public void setCommitDigest(WriteDigest blockDigest) {
+    commitDigest = blockDigest;
   }
 
-  /** Records that the batch has more writes to the table, which a limit separates from these. */
-  public void markIncomplete() {
-    isIncomplete = true;
+  /** Precedes the commit outside a block; see {@link WriteDigest#create}. */
+  public void setProgress(long definitionDigest, boolean isFinal) {
+    if (scope != null) {
+      commitDigest = WriteDigest.create(scope.getDigest(), definitionDigest, isFinal);
+    }
   }
 
   public int getStatementCount() {
@@ -171,30 +191,16 @@ public final class PendingWrites {
     isImplicit = false;
   }
 
-  public void markRead() {
-    if (!isRead) {
-      isReadAsRepeat = findOriginal() != null;
+  /** Makes the commit fail with a write conflict if a concurrent attempt has stored the writes. */
+  public void markExclusive() {
+    isExclusive = true;
+  }
+
+  public void beginInScope(Relation.Table target, WriteIdScope statementScope) {
+    if (table == null) {
+      scope = statementScope;
     }
-    isRead = true;
-  }
-
-  /** The rows of a repeat are already stored, so a query must not add them to the table's. */
-  public boolean isReadAsRepeat() {
-    return isReadAsRepeat;
-  }
-
-  /** Precedes a statement with RETURNING, whose values a repeat would not store. */
-  public void prepareReturning() {
-    markRead();
-    if (isReadAsRepeat) {
-      throw TermflowException.createUnsupported(
-          "RETURNING in the repeat of a query or pipeline with termflow.write_id");
-    }
-  }
-
-  public void beginWithDerivedId(Relation.Table target, WriteId derivedId) {
-    beginStatement(target, derivedId);
-    isIdDerived = true;
+    beginStatement(target, statementScope.getId());
   }
 
   /** Starts a write statement. The first one's id covers the transaction. */
@@ -202,6 +208,7 @@ public final class PendingWrites {
     if (table == null) {
       table = target;
       boundName = tables.getCommittedName(target);
+      boundRenameCount = target.renameCount();
       writeId = statementWriteId;
       steps = target.primaryKey().isEmpty() ? null : new KeySteps(target, rows, memory);
     }
@@ -211,8 +218,25 @@ public final class PendingWrites {
   /** Follows a published change of the transaction itself, which can have renamed the table. */
   public void followRename(String oldName) {
     if (oldName.equals(boundName)) {
-      boundName = tables.getCommittedName(requireNonNull(table));
+      bindName(tables.getCommittedName(requireNonNull(table)));
     }
+  }
+
+  /** Follows the publication of the transaction's definitions, which {@code catalog} contains. */
+  public void followPublication(CatalogVersion catalog) {
+    bindName(requireNonNull(table).name());
+    updateDefinition(catalog);
+  }
+
+  private void bindName(String name) {
+    boundRenameCount += name.equals(boundName) ? 0 : 1;
+    boundName = name;
+  }
+
+  /** The statements are invalid after a rename or a fence that they have not seen. */
+  private Relation.Table applyRenameCount(Relation.Table stored) {
+    return stored.withSchema(
+        stored.name(), stored.columns(), fences.getWriteCount(stored.id(), boundRenameCount));
   }
 
   /**
@@ -313,31 +337,9 @@ public final class PendingWrites {
 
   /** Throws the error that a commit would report now, without determining any outcome. */
   public void checkCommit() {
-    WriteCommitter.checkName(services.catalogCache().getCached(), requireNonNull(table), boundName);
-    long latestSequence =
-        writeId == null
-            ? -1
-            : services
-                .cluster()
-                .getSequences(tables.getStoredTable(table))
-                .getOrDefault(writeId.producer(), -1L);
-    if (writeId != null && latestSequence > writeId.sequence()) {
-      throw new TermflowException(
-          SqlState.INVALID_PARAMETER_VALUE,
-          "write_id \""
-              + writeId.producer()
-              + ":"
-              + writeId.sequence()
-              + "\" is older than the producer's latest sequence "
-              + latestSequence
-              + " for table \""
-              + table.name()
-              + "\"");
-    }
+    WriteCommitter.checkName(
+        services.catalogCache().getCached(), applyRenameCount(requireNonNull(table)), boundName);
     checkRenamedTables();
-    if (findOriginal() instanceof ProducerPosition original) {
-      var _ = countRepeatedStatements(original);
-    }
     if (steps != null) {
       try {
         executeDryRun(0, statementCount, StepReport.NONE, false);
@@ -350,12 +352,10 @@ public final class PendingWrites {
   }
 
   public WriteResult commitWrites(String timeZone) {
-    boolean isSingle = isImplicit && statementCount == 1 && !(isRead && writeId != null);
+    boolean isVisible = !ProvisionalIds.isProvisional(requireNonNull(table));
+    boolean hasNonce = scope != null && isVisible && isExclusive;
+    boolean isSingle = isImplicit && statementCount == 1 && !hasNonce;
     checkRenamedTables();
-    boolean comparesStatements = isImplicit && writeId != null && (!isSingle || isIdDerived);
-    if (comparesStatements && findOriginal() instanceof ProducerPosition original) {
-      return commitRepeat(original, timeZone);
-    }
     if (steps == null && !isSingle) {
       checkOutcomes();
     }
@@ -366,13 +366,12 @@ public final class PendingWrites {
             && (writeId != null || outcomes.hasUnknownCounts());
     List<StatementOutcome> recorded =
         new ArrayList<>(isSingle || reportsCounts ? List.of() : outcomes.getRecorded());
-    boolean hasNonce = isImplicit && !isSingle && writeId != null;
     if (hasNonce) {
       recorded.add(
           new StatementOutcome(ThreadLocalRandom.current().nextLong(Long.MAX_VALUE), null));
     }
     KeySteps.Selection selection =
-        steps == null ? null : steps.selectAll(statementCount, !hasNonce);
+        steps == null ? null : steps.selectAll(statementCount, scope == null);
     Mutation mutation;
     if (!reportsCounts && recorded.isEmpty() && !hasChangedRows()) {
       mutation = new InsertRows(rows.listAllRows(), null, timeZone);
@@ -390,23 +389,23 @@ public final class PendingWrites {
               recorded,
               reportsCounts ? StepReport.ROW_COUNTS : StepReport.NONE);
     }
+    WriteId id = getWriteIdWithDigest();
     WriteResult result;
     try {
-      result = writeMutation(mutation, getWriteIdWithDigest());
+      result = writeMutation(mutation, id);
     } catch (TermflowException failure) {
-      if (comparesStatements
-          && failure.getSqlState() == SqlState.INVALID_PARAMETER_VALUE
-          && findOriginal() != null) {
-        throw createConcurrentRepeatError();
+      if (failure.getSqlState() == SqlState.INVALID_PARAMETER_VALUE) {
+        checkNoConcurrentAttempt();
       }
       if (!exceedsLogMemory(failure)) {
         throw failure;
       }
-      return commitInParts(statementCount / 2, new HashMap<>());
+      return commitInParts();
     }
     if (hasNonce) {
-      checkIsNotRepeat(recorded.getLast());
+      checkIsNotRepeat(requireNonNull(id), recorded.getLast());
     }
+    countCommit(id, result);
     outcomes.completeOutcomes(
         reportsCounts
             ? parseRowCounts(requireNonNull(selection), requireNonNull(result.returned()).rows())
@@ -416,9 +415,24 @@ public final class PendingWrites {
 
   private WriteResult writeMutation(Mutation mutation, @Nullable WriteId id) {
     Relation.Table stored = tables.prepareWrite(requireNonNull(table));
+    if (scope != null) {
+      scope.blockLegacyRetry(applyRenameCount(stored));
+    }
     return ProvisionalIds.isProvisional(table)
         ? services.cluster().write(stored, mutation, id)
-        : WriteCommitter.commitWrite(services, stored, boundName, mutation, id);
+        : WriteCommitter.commitWrite(
+            services, applyRenameCount(stored), boundName, mutation, id, cancellation);
+  }
+
+  private void countCommit(@Nullable WriteId id, WriteResult result) {
+    boolean isVisible = !ProvisionalIds.isProvisional(requireNonNull(table));
+    if (scope != null) {
+      scope.countRecord(
+          tables.getStoredTable(table), requireNonNull(requireNonNull(id).digest()), isVisible);
+    }
+    if (isVisible && hasChangedRows()) {
+      fences.recordMutation(table.id(), result.endOffset());
+    }
   }
 
   private void checkRenamedTables() {
@@ -430,55 +444,11 @@ public final class PendingWrites {
     }
   }
 
-  /**
-   * Returns how many of the first statements {@code original} has applied: all, or only the one
-   * that consumed the client's id. Throws if the others cannot be applied as a new write.
-   */
-  private int countRepeatedStatements(ProducerPosition original) {
-    WriteDigest own = getDigest();
-    WriteDigest stored = original.digest();
-    if (stored == null
-        ? !isImplicit || statementCount == 1
-        : isIdDerived ? own.value() == stored.value() : own.isRepeatOf(stored)) {
-      return statementCount;
-    }
-    int repeatedCount = isIdDerived ? 0 : 1;
-    boolean isOriginalCompatible =
-        stored != null
-            && stored.isDivisible()
-            && (isIdDerived || stored.firstValue() == own.firstValue());
-    if (!isOriginalCompatible
-        || !own.isDivisible()
-        || isRead
-        || outcomes.getLastRepeatedStep() >= repeatedCount) {
-      throw requireNonNull(writeId).createReuseError(boundName);
-    }
-    return repeatedCount;
-  }
-
-  /** Commits the statements of an implicit transaction that {@code original} has not applied. */
-  private WriteResult commitRepeat(ProducerPosition original, String timeZone) {
-    if (isRead && !isReadAsRepeat) {
+  /** Follows an error that the rows or the record of a concurrent attempt can have caused. */
+  void checkNoConcurrentAttempt() {
+    if (scope != null && findOriginal() != null) {
       throw createConcurrentRepeatError();
     }
-    int repeatedCount = countRepeatedStatements(original);
-    Map<Integer, Long> rowCounts = new HashMap<>();
-    for (int index = 0; index < repeatedCount; index++) {
-      rowCounts.put(index, original.getOutcome(index).rowCount());
-    }
-    Mutation mutation = new RecordWriteId(0, List.of());
-    if (repeatedCount < statementCount) {
-      writeId = null;
-      if (steps != null) {
-        committedCount = repeatedCount;
-        return commitInParts(statementCount, rowCounts);
-      }
-      long startOffset = repeatedCount == 0 ? 0 : firstStatementEnd.rowCount();
-      mutation = new InsertRows(rows.listRows(startOffset, rows.getRowCount()), null, timeZone);
-    }
-    WriteResult result = writeMutation(mutation, writeId);
-    outcomes.completeOutcomes(rowCounts);
-    return result;
   }
 
   private TermflowException createConcurrentRepeatError() {
@@ -498,19 +468,16 @@ public final class PendingWrites {
         && failure.getSqlState() == SqlState.OUT_OF_MEMORY;
   }
 
-  /**
-   * Commits consecutive statements together, and halves their number until they fit. The write id
-   * goes with the first statement, and a retry cannot know how many followed it. It is therefore
-   * stored with a digest that no retry has.
-   */
-  private WriteResult commitInParts(int maxPartLength, Map<Integer, Long> rowCounts) {
-    int partLength = maxPartLength;
+  /** Commits consecutive statements together, and halves their number until they fit. */
+  private WriteResult commitInParts() {
+    Map<Integer, Long> rowCounts = new HashMap<>();
+    int partLength = statementCount / 2;
     while (true) {
-      WriteId partId =
-          committedCount == 0 && writeId != null
-              ? writeId.withDigest(new WriteDigest(digest + 1, 0, false))
-              : null;
-      int end = partId != null ? 1 : Math.min(statementCount, committedCount + partLength);
+      int end = Math.min(statementCount, committedCount + partLength);
+      WriteId partId = getWriteIdWithDigest();
+      if (partId != null && end < statementCount) {
+        partId = partId.withDigest(WriteDigest.create(scopeDigests.get(end - 1), 0, false));
+      }
       KeySteps.Selection part = requireNonNull(steps).selectRange(committedCount, end);
       try {
         WriteResult result =
@@ -519,6 +486,7 @@ public final class PendingWrites {
                     part.rows(), part.requests(), List.of(), StepReport.ROW_COUNTS),
                 partId);
         rowCounts.putAll(parseRowCounts(part, requireNonNull(result.returned()).rows()));
+        countCommit(partId, result);
         committedCount = end;
         if (end == statementCount) {
           outcomes.completeOutcomes(rowCounts);
@@ -542,14 +510,13 @@ public final class PendingWrites {
   }
 
   /**
-   * A query of this transaction can have read the rows of a concurrent original, besides its own.
    * If another write with the id has committed since it was looked up, the stored outcomes lack
    * {@code nonce}.
    */
-  private void checkIsNotRepeat(StatementOutcome nonce) {
+  private void checkIsNotRepeat(WriteId id, StatementOutcome nonce) {
     ProducerPosition stored;
     try {
-      stored = findOriginal();
+      stored = findRecord(tables.getStoredTable(requireNonNull(table)), id);
       if (stored == null) {
         throw new TermflowException(SqlState.WRITE_CONFLICT, "its producer has continued");
       }
@@ -560,6 +527,28 @@ public final class PendingWrites {
     if (!stored.outcomes().contains(nonce)) {
       throw createConcurrentRepeatError();
     }
+  }
+
+  /** Returns whether it assigns both to a column that {@code catalog} stages, and to an old one. */
+  public boolean movesValuesToNewColumn(CatalogVersion catalog) {
+    long tableId = requireNonNull(table).id();
+    if (!hasChangedRows()
+        || !(catalog.findRelation(tableId) instanceof Relation.Table staged)
+        || !(catalog.getCommitted().findRelation(tableId) instanceof Relation.Table committed)) {
+      return false;
+    }
+    List<Integer> oldPositions = committed.listVisiblePositions();
+    return staged.listVisiblePositions().stream()
+            .filter(
+                position ->
+                    IntStream.range(0, statementCount)
+                        .anyMatch(
+                            index ->
+                                requireNonNull(steps).getStep(index).canChangeColumn(position)))
+            .map(oldPositions::contains)
+            .distinct()
+            .count()
+        == 2;
   }
 
   /** Returns whether an UPDATE, DELETE or upsert is pending. */
@@ -674,6 +663,7 @@ public final class PendingWrites {
       }
       table = null;
       writeId = null;
+      scope = null;
       steps = null;
     } else if (steps != null) {
       steps.truncateSteps(statementCount);
@@ -682,12 +672,15 @@ public final class PendingWrites {
   }
 
   /**
-   * Returns whether this repeats a write to a table without a primary key, whose rows {@code
+   * Returns whether a block repeats a write to a table without a primary key, whose rows {@code
    * ranges} already contain.
    */
   public boolean isOriginalWithin(List<PartitionRange> ranges) {
     Relation.Table target = requireNonNull(table);
-    if (steps != null || ProvisionalIds.isProvisional(target) || findOriginal() == null) {
+    if (steps != null
+        || scope != null
+        || ProvisionalIds.isProvisional(target)
+        || findOriginal() == null) {
       return false;
     }
     // A repeat changes nothing, and reports the original's position.
@@ -701,28 +694,25 @@ public final class PendingWrites {
 
   /** Returns the write that has the same write id, or null. */
   public @Nullable ProducerPosition findOriginal() {
-    WriteId id = writeId;
+    WriteId id = findStoredId();
     if (id == null) {
       return null;
     }
     // The original of a block that creates the table has created the one with that name.
     Relation stored =
-        ProvisionalIds.isProvisional(requireNonNull(table)) && !isImplicit
-            ? services.catalogCache().getCached().findRelation(table.name())
-            : tables.isStored(table) ? tables.getStoredTable(table) : null;
-    return stored instanceof Relation.Table storedTable
-        ? services
-            .cluster()
-            .getPositions(List.of(storedTable), new Cancellation())
-            .producers()
-            .stream()
-            .filter(
-                position ->
-                    position.producer().equals(id.producer())
-                        && position.sequence() == id.sequence())
-            .findFirst()
-            .orElse(null)
-        : null;
+        !ProvisionalIds.isProvisional(requireNonNull(table))
+            ? tables.getStoredTable(table)
+            : isImplicit ? null : services.catalogCache().getCached().findRelation(table.name());
+    return stored instanceof Relation.Table storedTable ? findRecord(storedTable, id) : null;
+  }
+
+  private @Nullable ProducerPosition findRecord(Relation.Table stored, WriteId id) {
+    return services.cluster().getPositions(List.of(stored), new Cancellation()).producers().stream()
+        .filter(
+            position ->
+                position.producer().equals(id.producer()) && position.sequence() == id.sequence())
+        .findFirst()
+        .orElse(null);
   }
 
   /**

@@ -2,6 +2,7 @@ package io.termflow.frontend.write;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.limits.Limits;
 import io.termflow.frontend.service.Services;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Orders a write with the renames of its table. The first use of a new name fences the writes with
  * the old one in the log, so a session that renames a table, reads it and drops it has seen every
- * row that the log applies.
+ * row that the log applies. {@link WriteFences} use the same fence.
  */
 public final class WriteCommitter {
   private WriteCommitter() {}
@@ -28,9 +29,18 @@ public final class WriteCommitter {
       Relation.Table table,
       String boundName,
       Mutation mutation,
-      @Nullable WriteId writeId) {
+      @Nullable WriteId writeId,
+      Cancellation cancellation) {
     checkName(services.catalogCache().getCached(), table, boundName);
-    WriteResult result = services.cluster().write(table, mutation, writeId);
+    WriteResult result;
+    try {
+      result = services.cluster().write(table, mutation, writeId);
+    } catch (TermflowException failure) {
+      if (failure.getSqlState() == SqlState.STALE_CATALOG) {
+        services.fenceWaiter().awaitRelease(table, cancellation);
+      }
+      throw failure;
+    }
     try {
       services.catalogCache().refreshIfReachable();
       // The log learns of a drop late. Only a fence proves that the write preceded it.
@@ -55,10 +65,12 @@ public final class WriteCommitter {
     if (named == null && catalog.findRelation(table.id()) == null) {
       throw createMissingTableError(boundName);
     }
-    if (named == null || named.id() != table.id()) {
+    if (!(named instanceof Relation.Table current)
+        || current.id() != table.id()
+        || current.renameCount() > table.renameCount()) {
       throw new TermflowException(
           SqlState.STALE_CATALOG,
-          "table \"" + boundName + "\" was renamed or replaced during the write");
+          "table \"" + boundName + "\" was renamed, replaced or migrated during the write");
     }
   }
 

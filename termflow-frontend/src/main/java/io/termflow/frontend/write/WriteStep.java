@@ -40,6 +40,11 @@ public record WriteStep(MutationStep request, long rowOffset) {
   }
 
   boolean canChangeKey(Relation.Table table) {
+    return table.primaryKey().stream().anyMatch(this::canChangeColumn);
+  }
+
+  /** Returns whether it assigns to the column at {@code position} of an existing row. */
+  boolean canChangeColumn(int position) {
     List<Expression> newValues =
         switch (getMutation()) {
           case UpdateRows update -> update.newValues();
@@ -47,12 +52,9 @@ public record WriteStep(MutationStep request, long rowOffset) {
               insert.onConflict().newValues();
           default -> List.of();
         };
-    return !newValues.isEmpty()
-        && !table.primaryKey().stream()
-            .allMatch(
-                position ->
-                    newValues.get(position) instanceof Expression.Column column
-                        && column.index() == position);
+    return position < newValues.size()
+        && !(newValues.get(position) instanceof Expression.Column column
+            && column.index() == position);
   }
 
   /**

@@ -246,17 +246,7 @@ final class StatementWriter {
     WriteId writeId = statement.request().writeId();
     ProducerTable.LastWrite last = state.getProducers().getLastWrite(statement.getProducer());
     if (last != null && writeId.sequence() < last.sequence()) {
-      throw new TermflowException(
-          SqlState.INVALID_PARAMETER_VALUE,
-          "write_id \""
-              + writeId.producer()
-              + ":"
-              + writeId.sequence()
-              + "\" is older than the producer's latest sequence "
-              + last.sequence()
-              + " for table \""
-              + table.name()
-              + "\"");
+      throw writeId.createOlderError(last.sequence(), table.name());
     }
     if (last == null || writeId.sequence() > last.sequence()) {
       return null;
@@ -282,7 +272,7 @@ final class StatementWriter {
                   .map(outcome -> List.of(Value.of(outcome.rowCount())))
                   .toList()));
     }
-    // A single statement repeats only the first one of a write with several.
+    // A single statement can repeat a block, which has stored its row count as an outcome.
     return mutation.listOutcomes().isEmpty()
             && !last.outcomes().isEmpty()
             && last.outcomes().getFirst().error() == null

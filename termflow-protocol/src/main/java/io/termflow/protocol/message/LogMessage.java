@@ -37,6 +37,8 @@ public sealed interface LogMessage extends Message {
       long sequence,
       @Nullable Continuation continuation,
       @Nullable WriteDigest digest) {
+    private static final String PART_PREFIX = " (write_id part ";
+
     public WriteId(String producer, long sequence, @Nullable Continuation continuation) {
       this(producer, sequence, continuation, null);
     }
@@ -51,6 +53,29 @@ public sealed interface LogMessage extends Message {
 
     public String formatValue() {
       return producer + ":" + sequence;
+    }
+
+    /** Returns the id of a batch's commit to a table, after {@code index} earlier ones to it. */
+    public WriteId getPart(int index) {
+      return index == 0 ? this : new WriteId(producer + PART_PREFIX + index + ")", sequence);
+    }
+
+    /** Selects the partition. All parts have the same one, which keeps the producer's order. */
+    public int getProducerHash() {
+      int end = producer.lastIndexOf(PART_PREFIX);
+      return (end < 0 ? producer : producer.substring(0, end)).hashCode();
+    }
+
+    public TermflowException createOlderError(long latestSequence, String tableName) {
+      return new TermflowException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "write_id \""
+              + formatValue()
+              + "\" is older than the producer's latest sequence "
+              + latestSequence
+              + " for table \""
+              + tableName
+              + "\"");
     }
 
     public TermflowException createReuseError(String tableName) {
