@@ -1,4 +1,4 @@
-# LOSS-862: a Kafka table skips records after an unclean election (open)
+# LOSS-862: a Kafka table skips records after an unclean election
 
 Found by a tester.
 
@@ -8,5 +8,7 @@ If its tail extends beyond the table's position, the table keeps the lost record
 **Cause.** The reader leaves the validation of its position to Kafka's consumer. Asked for the end of epoch 1, the broker answers with epoch 0 and that epoch's end.
 The consumer compares only that offset with the position, and ignores that the broker lacks epoch 1. `ReadPosition.findFirstLostOffset` handles a lower epoch,
 but runs only after the consumer has reported a truncation.
+
+**Fix.** The reader compares its [last record](kafka-evidence.md) after each new connection. A position without one stops at a record whose epoch is lower than that of the records before it.
 
 **Test.** `reproductions/clients/kafka_unclean_election_with_longer_log_skips_records.py`.

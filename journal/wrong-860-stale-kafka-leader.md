@@ -1,4 +1,4 @@
-# WRONG-860: a former Kafka leader makes a table store records twice (open)
+# WRONG-860: a former Kafka leader makes a table store records twice
 
 Found by a tester.
 
@@ -9,5 +9,9 @@ again: 31 rows for 21 records. This breaks "every committed record counts exactl
 **Cause.** `ReaderSession.seekPartitions` discards the stored leader epoch if the answering broker has a lower one, in order to follow a restored broker.
 That epoch is what makes the consumer ignore a stale leader. Without it, the fetch is out of range, which `handleMissingOffsets` takes for a truncation.
 One broker's answer cannot distinguish a restored broker from a stale one.
+
+**Fix.** Before any truncation counts, the reader asks each replica that the answering broker lists as alive. A successor is among those, and has a higher epoch. If one has, or does not answer, the session fails and is retried.
+
+**Limit.** A reader that has never reached the successor keeps polling the former leader, as Kafka's consumer does, and is `RUNNING` without new records until its metadata changes.
 
 **Test.** `reproductions/clients/kafka_stale_leader_duplicates_records.py`.

@@ -1,4 +1,3 @@
-# Expected failure: WRONG-860
 """A former partition leader that is cut off from Kafka's controller makes a table store records twice (KAFKA-1).
 
 Broker 2 leads the partition and loses its connection to the controller, which elects the in-sync broker 1. Kafka loses

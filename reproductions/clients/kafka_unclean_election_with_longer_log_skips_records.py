@@ -1,4 +1,3 @@
-# Expected failure: LOSS-862
 """A table skips records after an unclean election of a broker whose diverged log is longer (KAFKA-1, KAFKA-2).
 
 Broker 2 leads in epoch 0, and is killed with 15 records that broker 3 lacks. Broker 3 takes over in epoch 1, and the

@@ -172,3 +172,17 @@ def test_events_of_a_replaced_source_that_resemble_a_repeat_are_applied(cluster,
     for row_id, lsn in ((1, 100), (2, 50), (3, 200)):
         topic.send_event("c", lsn, (row_id, 0, "a"))
     topic.assert_rows((1, 0, "a"), (2, 0, "a"), (3, 0, "a"))
+
+
+def test_upgrade_within_a_transaction_that_shares_a_key(start_cluster, third_release, kafka, create_topic):
+    cluster = start_cluster(workers=1, release=third_release)
+    topic = Topic(kafka, create_topic(), cluster)
+    topic.create_table(key="code")
+    topic.send_event("c", 10, (1, 1, "displaced"))
+    topic.send_event("c", 11, (2, 1, "shown"))
+    topic.assert_rows((2, 1, "shown"))
+    cluster.restart()
+    assert "several rows share a key" in wait_for_stop(cluster, "orders")
+    cluster.run_sql("ALTER TABLE orders RESUME")
+    topic.send_event("c", 12, (3, 3, "later"))
+    topic.assert_rows((2, 1, "shown"), (3, 3, "later"))

@@ -78,9 +78,11 @@ def test_postgres_values():
 @pytest.fixture(scope="module")
 def mysql_pipeline():
     with contextlib.ExitStack() as stack:
-        pipeline = Pipeline(
-            stack, MySqlSource, "CREATE TABLE ready (id int PRIMARY KEY); INSERT INTO ready VALUES (1)", 27200
-        )
+        columns = ", ".join(f"v{index} {case[0]}" for index, case in enumerate(MYSQL_VALUES))
+        setup = f"""CREATE TABLE ready (id int PRIMARY KEY); INSERT INTO ready VALUES (1);
+            CREATE TABLE copied (id int PRIMARY KEY, {columns});
+            INSERT INTO copied VALUES (1, {", ".join(case[2] for case in MYSQL_VALUES)})"""
+        pipeline = Pipeline(stack, MySqlSource, setup, 27200)
         pipeline.create_table("ready", "id int PRIMARY KEY")
         yield pipeline
 
@@ -100,3 +102,14 @@ def test_mysql_transaction_that_repeats_an_update(mysql_pipeline, compression):
 
 def test_mysql_values(mysql_pipeline):
     assert list_differences(mysql_pipeline, MYSQL_VALUES, mysql_pipeline.source.run_sql) == []
+
+
+def test_mysql_values_of_a_snapshot(mysql_pipeline):
+    columns = ", ".join(f"v{index} {case[1]}" for index, case in enumerate(MYSQL_VALUES))
+    mysql_pipeline.create_table("copied", f"id int PRIMARY KEY, {columns}")
+    wait_for_row_or_stop(mysql_pipeline, "copied")
+    query = f"SELECT {', '.join(f'v{index}::text' for index in range(len(MYSQL_VALUES)))} FROM copied"
+    assert mysql_pipeline.cluster.run_sql(query) == [tuple(case[3] for case in MYSQL_VALUES)]
+    # A change has the same types as the snapshot.
+    mysql_pipeline.source.run_sql("UPDATE copied SET id = 2")
+    mysql_pipeline.wait_until_equal("copied", "id")

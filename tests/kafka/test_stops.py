@@ -130,6 +130,30 @@ def test_late_schema_resumes_the_table(cluster, kafka, create_topic):
     assert list_errors(cluster) == []
 
 
+def test_old_record_waits_for_its_schema_although_the_table_skips_errors(cluster, kafka, create_topic):
+    requested = threading.Event()
+
+    class LaggingSchemas(dict):
+        """Has its schemas from the second request on."""
+
+        def get(self, schema_id):
+            was_requested = requested.is_set()
+            requested.set()
+            return self[schema_id] if was_requested else None
+
+    topic = create_topic()
+    kafka.run_command("timestamp", int(time.time() * 1000) - 60_000)
+    try:
+        kafka.send_records(topic, [encode_avro(1, 1)])
+    finally:
+        kafka.run_command("timestamp", "-")
+    schemas = LaggingSchemas({1: {"type": "record", "name": "Reading", "fields": [{"name": "id", "type": "int"}]}})
+    options = f"on_error = 'skip', schema_registry_url = '{SchemaRegistry(schemas).url}'"
+    create_table(cluster, kafka, topic, options=options, record_format="avro")
+    wait_for_offset(cluster, "t", 1)
+    assert cluster.run_sql("TABLE t") == [(1,)]
+
+
 def test_transactions_and_retention_behind_the_reader_do_not_stop(cluster, kafka, create_topic):
     topic = create_topic()
     kafka.send_records(topic, format_ids([-2, -1, 0]))

@@ -51,3 +51,27 @@ def test_equal_timestamps_are_not_guessed(cluster, kafka, create_topic, on_error
         cluster.run_sql("ALTER TABLE t RESUME PARTITION 0 AT OFFSET 3")
     wait_for_rows(cluster, "TABLE t ORDER BY id", [(1, "same"), (2, "first"), (3, "before"), (4, "after")])
     assert list_errors(cluster) == [("UNKNOWN_ORDER", 2, 3)]
+
+
+def test_earlier_timestamp_in_an_added_partition_stops_the_table(cluster, kafka, create_topic):
+    topic = create_topic()
+    send_rows(kafka, topic, 0, 20, {1: "first", 2: "first"})
+    create_table(cluster, kafka, topic, COLUMNS)
+    wait_for_rows(cluster, "SELECT count(*) FROM t", [(2,)])
+    kafka.run_command("grow", topic, 2)
+    send_rows(kafka, topic, 1, 30, {1: "second"})
+    send_rows(kafka, topic, 1, 10, {2: "second"})
+    assert "offset 1 (UNKNOWN_ORDER)" in wait_for_stop(cluster, "t")
+    assert cluster.run_sql("TABLE t ORDER BY id") == [(1, "second"), (2, "first")]
+
+
+@pytest.mark.open_bug("WRONG-803")
+def test_earlier_timestamp_in_a_topic_that_has_grown(cluster, kafka, create_topic):
+    topic = create_topic()
+    send_rows(kafka, topic, 0, 20, {1: "first"})
+    kafka.run_command("grow", topic, 2)
+    send_rows(kafka, topic, 1, 10, {1: "second"})
+    create_table(cluster, kafka, topic, COLUMNS)
+    wait_for_rows(cluster, "SELECT sum(next_offset) + count(stop_error) FROM termflow.kafka_partitions", [(2,)])
+    is_stopped = cluster.run_sql("SELECT 1 FROM termflow.kafka_readers WHERE state = 'STOPPED'")
+    assert is_stopped or cluster.run_sql("TABLE t") == [(1, "second")]

@@ -15,10 +15,12 @@ import io.termflow.protocol.message.MembershipMessage.NodeStatus;
 import io.termflow.protocol.message.MembershipMessage.ViewStatus;
 import io.termflow.protocol.message.StatusMessage.ClusterProgress;
 import io.termflow.protocol.model.Predecessor;
+import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.Role;
 import io.termflow.protocol.runtime.ConsensusGroup;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the responses of the requests that only read. */
@@ -88,7 +90,23 @@ final class StateQueries {
   }
 
   private long getFreshMicros(ViewRecord view) {
-    return Math.min(views.getFreshMicros(view.viewId()), sourceStaleness.getFreshMicros(view));
+    return Math.min(
+        Math.min(views.getFreshMicros(view.viewId()), sourceStaleness.getFreshMicros(view)),
+        getKafkaFreshMicros(view));
+  }
+
+  /** A view commits epochs also while a Kafka table is stopped or failing. */
+  private long getKafkaFreshMicros(ViewRecord view) {
+    if (!state.getCatalog().hasStoppedTable()) {
+      return Long.MAX_VALUE;
+    }
+    return ViewInputs.listBaseTables(state, view.viewId()).stream()
+        .map(Relation.Table::kafka)
+        .filter(Objects::nonNull)
+        .flatMapToLong(source -> source.findFreshMillis().stream())
+        .map(millis -> millis * 1000)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   private @Nullable String findError(ViewRecord view) {

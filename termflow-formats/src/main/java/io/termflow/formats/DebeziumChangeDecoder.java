@@ -86,9 +86,7 @@ public final class DebeziumChangeDecoder {
   }
 
   private SourceChange appendTombstone(long offset, @Nullable ByteBuffer key) {
-    if (key == null) {
-      throw RowSplitter.createFormatError("the tombstone has no key");
-    }
+
     RecordKey recordKey = parseKey(key);
     boolean hasKeyRow = recordKey.json != null;
     try {
@@ -148,7 +146,12 @@ public final class DebeziumChangeDecoder {
         List.copyOf(omittedColumns),
         operation == Operation.READ
             ? DebeziumPositions.parseSnapshotPart(event.payload())
-            : SnapshotPart.NONE);
+            : SnapshotPart.NONE,
+        false,
+        SourceChange.UntrackedOrder.AFTER,
+        position.log() == SourcePosition.Log.WAL
+            && DebeziumDecoder.estimateBytes(event.payload().path("after"))
+                >= SourceChange.WIDE_ROW_BYTES);
   }
 
   /** Returns whether the event has an old row. */

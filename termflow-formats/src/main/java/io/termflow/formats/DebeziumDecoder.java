@@ -14,6 +14,7 @@ import com.fasterxml.jackson.databind.util.RawValue;
 import io.termflow.core.TermflowException;
 import io.termflow.dataflow.value.Utf8;
 import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.SourceChange;
 import java.io.IOException;
 import java.time.DateTimeException;
 import java.util.ArrayList;
@@ -122,7 +123,7 @@ final class DebeziumDecoder {
     JsonNode source = event.payload().path("source");
     JsonNode schema = mapFields(event.schema()).getOrDefault(member, MissingNode.getInstance());
     if (member.equals("after") && !isKeyOnly) {
-      rows.getMemberHistory().recordDebeziumRow(row, schema, source);
+      rows.getMemberHistory().recordDebeziumRow(event.payload(), schema);
     }
     return convertRow(row, schema, source, isKeyOnly, unavailable);
   }
@@ -176,6 +177,20 @@ final class DebeziumDecoder {
       }
     }
     return Utf8.encode(converted.toString());
+  }
+
+  /** Returns the approximate size of the values in {@code node}. A placeholder counts as large. */
+  static long estimateBytes(JsonNode node) {
+    if (isUnavailable(node)) {
+      return SourceChange.WIDE_ROW_BYTES;
+    } else if (!node.isContainerNode()) {
+      return node.isTextual() ? node.asText().length() : node.isNull() ? 0 : Long.BYTES;
+    }
+    long byteCount = 0;
+    for (JsonNode child : node) {
+      byteCount += estimateBytes(child);
+    }
+    return byteCount;
   }
 
   private static boolean isUnavailable(JsonNode value) {

@@ -28,6 +28,7 @@ final class DebeziumValues {
   private static final Pattern DECIMAL =
       Pattern.compile("[+-]?(?:\\d++\\.?\\d*+|\\.\\d++)(?:[eE][+-]?\\d{1,9})?");
   private static final Pattern FRACTION = Pattern.compile("\\d\\.(\\d*[1-9])");
+  private static final Pattern JAVA_ARRAY = Pattern.compile("\\[+(L[\\w.$]+;|[A-Z])@\\p{XDigit}+");
   private static final Pattern HOURS = Pattern.compile("-?(\\d{3,12}):.*");
 
   /** PostgreSQL's numeric has at most 147,455 digits. */
@@ -43,10 +44,12 @@ final class DebeziumValues {
 
   private final boolean isJson;
   private final boolean allowsRounding;
+  private final boolean allowsMissingValues;
   private final boolean canHaveBase64Decimals;
 
   DebeziumValues(KafkaSource source) {
     allowsRounding = source.isEnabled(KafkaSource.ALLOW_ROUNDING);
+    allowsMissingValues = source.isEnabled(KafkaSource.ALLOW_MISSING_VALUES);
     isJson = source.format() == KafkaSource.Format.JSON;
     canHaveBase64Decimals = isJson && !source.settings().containsKey(KafkaSource.DECIMAL_MODE);
   }
@@ -58,6 +61,11 @@ final class DebeziumValues {
   JsonNode convertValue(JsonNode value, JsonNode schema, DataType type, JsonNode source) {
     if (value.isNull()) {
       return value;
+    }
+    if (value.isArray()
+        && !allowsMissingValues
+        && source.path("connector").asText().equals("postgresql")) {
+      checkDimensions(value);
     }
     if (value.isArray() && type.kind().isArray()) {
       ArrayNode elements = JsonNodeFactory.instance.arrayNode();
@@ -80,6 +88,18 @@ final class DebeziumValues {
       }
     }
     return converted;
+  }
+
+  /** Debezium sends each inner array as NULL, or as the name of its Java class. */
+  private static void checkDimensions(JsonNode array) {
+    if (!array.isEmpty()
+        && array
+            .valueStream()
+            .allMatch(
+                element -> element.isNull() || JAVA_ARRAY.matcher(element.asText()).matches())) {
+      throw RowSplitter.createFormatError(
+          "the array has no values, which is how Debezium sends one with several dimensions; drop the column, or set allow_missing_values = true");
+    }
   }
 
   /**

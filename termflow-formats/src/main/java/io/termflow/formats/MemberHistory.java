@@ -1,10 +1,15 @@
 package io.termflow.formats;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.core.schema.Added;
+import io.termflow.core.schema.Since;
+import io.termflow.core.type.TypeKind;
 import io.termflow.protocol.model.KafkaSource;
 import io.termflow.protocol.model.Relation;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -66,9 +71,10 @@ public final class MemberHistory {
       Map<String, Integer> filledColumns,
       List<String> retiredMembers,
       List<String> defaultMembers,
-      Map<String, TypeFamily> families) {
+      Map<String, TypeFamily> families,
+      @Added @Since(value = 2, isOptional = true) FieldHistory.@Nullable Snapshot fields) {
     public static final Snapshot EMPTY =
-        new Snapshot(List.of(), Map.of(), List.of(), List.of(), Map.of());
+        new Snapshot(List.of(), Map.of(), List.of(), List.of(), Map.of(), null);
   }
 
   private final Relation.Table table;
@@ -84,12 +90,17 @@ public final class MemberHistory {
   private final Map<String, Integer> filledColumns = new TreeMap<>();
   private final Set<String> defaultMembers = new TreeSet<>();
   private final Map<String, TypeFamily> families = new TreeMap<>();
+  private final FieldHistory fields;
   private Set<String> retiredMembers = Set.of();
 
-  /** The latest schema of a JSON row that has passed {@link #recordFamily}. */
+  /** The latest schema of a row that has passed {@link #recordTypes}. */
   private @Nullable JsonNode checkedSchema;
 
+  /** By member, the defaults of the nullable columns in {@link #checkedSchema}. */
+  private final Map<String, JsonNode> nullableDefaults = new HashMap<>();
+
   private Set<String> avroDefaultMembers = Set.of();
+  private JsonNode avroSchema = MissingNode.getInstance();
 
   /** Records the new members of the latest row. They do not count if the table stops there. */
   private @Nullable Runnable pendingUpdate;
@@ -101,6 +112,7 @@ public final class MemberHistory {
     fieldAliases = table.kafka() == null ? Map.of() : table.kafka().parseFieldAliases();
     allowsMissingValues =
         table.kafka() != null && table.kafka().isEnabled(KafkaSource.ALLOW_MISSING_VALUES);
+    fields = new FieldHistory(table, allowsMissingValues);
     table
         .listVisiblePositions()
         .forEach(column -> columnsByName.put(table.columns().get(column).name(), column));
@@ -128,22 +140,30 @@ public final class MemberHistory {
   }
 
   /**
-   * Precedes Debezium rows in Avro. {@code members} are those that have a default, or cannot be
-   * null.
+   * Precedes Debezium rows in Avro.
+   *
+   * @param schema that of the row, in the format of Kafka Connect's JSON converter
+   * @param membersWithDefault those that have a default, or cannot be null
    */
-  public void setAvroDefaultMembers(Set<String> members) {
-    avroDefaultMembers = members;
+  public void setAvroSchema(JsonNode schema, Set<String> membersWithDefault) {
+    avroSchema = schema;
+    avroDefaultMembers = membersWithDefault;
+  }
+
+  public FieldHistory getFields() {
+    return fields;
   }
 
   public Snapshot getSnapshot() {
-    if (snapshot == null) {
+    if (snapshot == null || !Objects.equals(snapshot.fields(), fields.getSnapshot())) {
       snapshot =
           new Snapshot(
               List.copyOf(appearances),
               new LinkedHashMap<>(filledColumns),
               retiredMembers.stream().sorted().toList(),
               List.copyOf(defaultMembers),
-              new LinkedHashMap<>(families));
+              new LinkedHashMap<>(families),
+              fields.getSnapshot());
     }
     return snapshot;
   }
@@ -152,6 +172,9 @@ public final class MemberHistory {
     stored.appearances().forEach(this::addAppearance);
     defaultMembers.addAll(stored.defaultMembers());
     stored.families().forEach(families::putIfAbsent);
+    if (stored.fields() != null) {
+      fields.addSnapshot(stored.fields());
+    }
     if (stored.filledColumns().size() > filledColumns.size()) {
       retiredMembers = Set.copyOf(stored.retiredMembers());
     }
@@ -175,7 +198,7 @@ public final class MemberHistory {
 
   /**
    * Returns why a column is NULL in all Debezium rows of the topic, or null. A column from ADD
-   * COLUMN is exempt, because it must precede the source's.
+   * COLUMN is exempt, because it must precede the source's, unless Debezium never sends its type.
    */
   public @Nullable String findAbsentColumn() {
     if (allowsMissingValues || !hasMembers()) {
@@ -184,10 +207,13 @@ public final class MemberHistory {
     BitSet seen = seenColumns.getOrDefault("", new BitSet());
     for (int position : table.listVisiblePositions()) {
       Relation.ColumnDefinition column = table.columns().get(position);
-      if (column.missingValue() == null && !seen.get(position)) {
+      boolean isIntervalArray =
+          column.type().kind().isArray()
+              && column.type().getElementType().kind() == TypeKind.INTERVAL;
+      if ((column.missingValue() == null || isIntervalArray) && !seen.get(position)) {
         return "no event has a field for column \""
             + column.name()
-            + "\", which is misspelled, generated or excluded by the connector; drop the column, or set allow_missing_values = true to accept NULL";
+            + "\", which is misspelled, generated, or excluded by the connector for its name or type; drop the column, or set allow_missing_values = true to accept NULL";
       }
     }
     return null;
@@ -195,9 +221,10 @@ public final class MemberHistory {
 
   /**
    * Fails if a column's {@code member} has had a type of another family. The source has then
-   * converted its values, or dropped and added it, and neither has an event.
+   * converted its values, or dropped and added it, and neither has an event. This is all that a
+   * position of feature version 1 can check.
    */
-  public void recordFamily(String member, TypeFamily family) {
+  private void recordFamily(String member, TypeFamily family) {
     int column = findColumn(member);
     if (column < 0 || families.size() >= MAX_MEMBER_COUNT) {
       return;
@@ -206,6 +233,7 @@ public final class MemberHistory {
     if (first == null) {
       snapshot = null;
     } else if (!allowsMissingValues
+        && !fields.hasType(column)
         && !first.canBecome(family, table.columns().get(column).type())) {
       throw RowSplitter.createFormatError(
           "the source has changed the type of column \""
@@ -256,26 +284,57 @@ public final class MemberHistory {
     }
   }
 
-  /**
-   * {@code row} and {@code source} are the members "after" and "source" of an event. {@code schema}
-   * is that of {@code row}, and is missing unless the record is JSON with its schema.
-   */
-  void recordDebeziumRow(JsonNode row, JsonNode schema, JsonNode source) {
-    pendingUpdate = null;
-    if (!schema.equals(checkedSchema)) {
-      for (JsonNode field : schema.path("fields")) {
-        recordFamily(
-            field.path("field").asText(),
-            TypeFamily.fromSchema(field.path("type").asText(), field.path("name").asText()));
+  private void recordTypes(JsonNode schema, JsonNode event) {
+    checkedSchema = null;
+    nullableDefaults.clear();
+    for (JsonNode field : schema.path("fields")) {
+      String member = field.path("field").asText();
+      int column = findColumn(member);
+      if (column < 0) {
+        continue;
       }
-      checkedSchema = schema;
+      recordFamily(
+          member, TypeFamily.fromSchema(field.path("type").asText(), field.path("name").asText()));
+      fields.recordType(
+          column, FieldType.fromSchema(field), DebeziumPositions.parsePosition(event));
+      if (field.hasNonNull("default")
+          && field.path("optional").asBoolean()
+          && !table.columns().get(column).isNotNull()) {
+        nullableDefaults.put(member, field.path("default"));
+      }
     }
+    checkedSchema = schema;
+  }
+
+  /**
+   * {@code event} has a new row. {@code schema} is that of the row, and is missing unless the
+   * record is JSON with its schema.
+   */
+  void recordDebeziumRow(JsonNode event, JsonNode schema) {
+    JsonNode row = event.path("after");
+    JsonNode source = event.path("source");
+    pendingUpdate = null;
+    JsonNode typeSchema = schema.isMissingNode() ? avroSchema : schema;
+    if (!typeSchema.equals(checkedSchema)) {
+      recordTypes(typeSchema, event);
+    }
+    List<Integer> defaultedColumns = new ArrayList<>();
+    nullableDefaults.forEach(
+        (member, value) -> {
+          if (value.equals(row.path(member))) {
+            defaultedColumns.add(findColumn(member));
+          }
+        });
+    fields.checkDefaults(defaultedColumns, source);
     BitSet columns = new BitSet();
     Map<String, Integer> newColumns = new HashMap<>();
     for (Map.Entry<String, JsonNode> member : row.properties()) {
       int column = findColumn(member.getKey());
       if (column >= 0) {
         columns.set(column);
+        if (typeSchema.isMissingNode()) {
+          fields.recordValue(column, member.getValue());
+        }
       }
       Integer filled = filledColumns.get(member.getKey());
       boolean isNull = member.getValue().isNull();

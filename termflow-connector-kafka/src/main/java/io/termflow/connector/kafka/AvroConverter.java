@@ -1,9 +1,10 @@
 package io.termflow.connector.kafka;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.termflow.core.type.DataType;
 import io.termflow.formats.JsonConverter;
 import io.termflow.formats.MemberHistory;
-import io.termflow.formats.TypeFamily;
 import io.termflow.protocol.model.Relation;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
@@ -14,11 +15,14 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.avro.JsonProperties;
+import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the keys and values of one table from Avro in Confluent's framing to JSON. */
 final class AvroConverter implements JsonConverter, AvroTranscoder.Columns {
+  private static final ObjectMapper JSON = new ObjectMapper();
+
   private final Relation.Table table;
   private final boolean isDebezium;
   private final Function<SchemaId, Schema> schemas;
@@ -43,8 +47,13 @@ final class AvroConverter implements JsonConverter, AvroTranscoder.Columns {
         AvroTranscoder.convertRecord(record, id.getPrefixLength(), schema, isDebezium, this);
     if (schema != checkedSchema) {
       if (isDebezium) {
-        memberHistory.setAvroDefaultMembers(listDefaultMembers(schema));
-        streamRowFields(schema).forEach(this::recordFamily);
+        ObjectNode row = JSON.createObjectNode();
+        streamRowFields(schema)
+            .forEach(
+                field ->
+                    row.withArrayProperty("fields")
+                        .add(convertType(field.schema()).put("field", field.name())));
+        memberHistory.setAvroSchema(row, listDefaultMembers(schema));
       } else {
         recordColumns(id, unwrapOptional(schema));
       }
@@ -77,13 +86,36 @@ final class AvroConverter implements JsonConverter, AvroTranscoder.Columns {
         .flatMap(row -> listFields(row.schema()).stream());
   }
 
-  private void recordFamily(Schema.Field field) {
-    Schema type = unwrapOptional(field.schema());
-    memberHistory.recordFamily(
-        field.name(),
-        TypeFamily.fromSchema(
-            type.getType().getName(),
-            Objects.requireNonNullElse(type.getProp("connect.name"), "")));
+  /**
+   * Returns {@code schema} in the format of Kafka Connect's JSON converter, without a struct's
+   * fields.
+   */
+  private static ObjectNode convertType(Schema schema) {
+    Schema type = unwrapOptional(schema);
+    ObjectNode converted = JSON.createObjectNode();
+    converted.put(
+        "type",
+        switch (type.getType()) {
+          case INT -> "int32";
+          case LONG -> "int64";
+          case RECORD -> "struct";
+          case ENUM -> "string";
+          default -> type.getType().getName();
+        });
+    converted.put(
+        "name",
+        Objects.requireNonNullElse(type.getProp("connect.name"), AvroTranscoder.getTypeName(type)));
+    if (JSON.valueToTree(type.getObjectProp("connect.parameters"))
+        instanceof ObjectNode parameters) {
+      converted.set("parameters", parameters);
+    }
+    if (type.getLogicalType() instanceof LogicalTypes.Decimal decimal) {
+      converted.withObjectProperty("parameters").put("scale", decimal.getScale());
+    }
+    if (type.getType() == Schema.Type.ARRAY) {
+      converted.set("items", convertType(type.getElementType()));
+    }
+    return converted;
   }
 
   private Set<String> listDefaultMembers(Schema envelope) {

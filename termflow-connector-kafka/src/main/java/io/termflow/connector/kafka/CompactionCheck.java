@@ -4,13 +4,10 @@ import io.termflow.protocol.model.KafkaSource;
 import io.termflow.protocol.model.Relation;
 import java.nio.ByteBuffer;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.DescribeConfigsOptions;
@@ -22,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the offsets without a record that compaction may have removed before the table read them. A
- * consumer cannot tell those from transaction markers and aborted records.
+ * consumer cannot tell those from transaction markers and aborted records, so this asks the leader.
  *
  * <p>A table with a primary key needs only each key's latest record. It can miss only a tombstone,
  * which Kafka keeps for {@code delete.retention.ms}, and so for that long after the reader was last
@@ -33,31 +30,26 @@ final class CompactionCheck {
   private static final long CONFIG_MAX_AGE_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long IDLE_CONFIG_MAX_AGE_NANOS = TimeUnit.MINUTES.toNanos(1);
 
-  /**
-   * A session that was at a partition's end this recently misses no tombstone, whatever the topic's
-   * settings: the segment must be closed, and the cleaner must pass it twice.
-   */
-  private static final long MIN_TOMBSTONE_MILLIS = 5000;
-
   private static final long MIN_STORE_INTERVAL_MILLIS = 1000;
   private static final long MAX_STORE_INTERVAL_MILLIS = 600_000;
+
+  /** {@code endOffset} is exclusive. */
+  private record Gap(long startOffset, long endOffset) {}
 
   private final Admin admin;
   private final ConfigResource topic;
   private final boolean hasKey;
   private final boolean allowsCompaction;
 
-  /**
-   * When this session was last at the end of each partition, which its position stores less often.
-   */
-  private final Map<Integer, Long> caughtUpMillisByPartition = new HashMap<>();
+  private final LeaderClient leaders;
+  private final EndOffsetMonitor ends;
 
   private @Nullable Config config;
   private long configNanos = System.nanoTime() - IDLE_CONFIG_MAX_AGE_NANOS;
-  private long latestPollMillis = Long.MAX_VALUE;
-  private long staleLagEndMillis;
 
-  CompactionCheck(Admin admin, Relation.Table table) {
+  CompactionCheck(Admin admin, Relation.Table table, LeaderClient leaders, EndOffsetMonitor ends) {
+    this.leaders = leaders;
+    this.ends = ends;
     this.admin = admin;
     KafkaSource source = Objects.requireNonNull(table.kafka());
     topic = new ConfigResource(ConfigResource.Type.TOPIC, source.topic());
@@ -74,49 +66,69 @@ final class CompactionCheck {
       List<ConsumerRecord<ByteBuffer, ByteBuffer>> records,
       long endOffset,
       long nowMillis) {
-    boolean isFirstPoll = writer.position.caughtUpMillis == 0;
-    if (isFirstPoll) {
+    if (writer.position.caughtUpMillis == 0) {
       // Until now the table had no row that a tombstone could delete.
       writer.position.caughtUpMillis = nowMillis;
-      caughtUpMillisByPartition.put(writer.partition, nowMillis);
     }
-    if (allowsCompaction || endOffset - writer.polledOffset == records.size()) {
+    if (allowsCompaction
+        || endOffset - writer.polledOffset == records.size()
+        || (hasKey && hasAllTombstones(writer, nowMillis))) {
       return null;
     }
-    long expectedOffset = writer.polledOffset;
+    // A table without a key reports each gap, because each is a lost record.
+    long minOffset = hasKey ? writer.position.acceptedGapEndOffset : 0;
+    Gap gap =
+        findRemovedOffsets(writer.partition, records, writer.polledOffset, endOffset, minOffset);
+    if (gap == null) {
+      return null;
+    }
+    var stop =
+        new StopException(
+            KafkaError.Kind.GAP,
+            gap.startOffset,
+            gap.endOffset,
+            "offsets "
+                + gap.startOffset
+                + " to "
+                + (gap.endOffset - 1)
+                + " have no record; "
+                + describeCause());
+    return hasKey && config == null ? stop.withRetry() : stop;
+  }
+
+  /**
+   * Returns whether compaction has removed an offset from the position of {@code writer} to {@code
+   * endOffset}.
+   */
+  boolean hasRemovedOffsets(
+      PartitionWriter writer,
+      List<ConsumerRecord<ByteBuffer, ByteBuffer>> records,
+      long endOffset) {
+    long startOffset = writer.getReadOffset();
+    return endOffset - startOffset > records.size()
+        && findRemovedOffsets(writer.partition, records, startOffset, endOffset, 0) != null;
+  }
+
+  /**
+   * Returns the first gap around {@code records} that ends after {@code minOffset}, and is not only
+   * of transactions.
+   */
+  private @Nullable Gap findRemovedOffsets(
+      int partition,
+      List<ConsumerRecord<ByteBuffer, ByteBuffer>> records,
+      long startOffset,
+      long endOffset,
+      long minOffset) {
+    long expectedOffset = startOffset;
     for (int index = 0; index <= records.size(); index++) {
       long offset = index < records.size() ? records.get(index).offset() : endOffset;
-      if (offset > expectedOffset && offset > writer.position.acceptedGapEndOffset) {
-        String cause = findCause(writer, nowMillis);
-        if (cause == null) {
-          return null;
-        }
-        var gap =
-            new StopException(
-                KafkaError.Kind.GAP,
-                expectedOffset,
-                offset,
-                "offsets " + expectedOffset + " to " + (offset - 1) + " have no record; " + cause);
-        return config == null ? gap.withRetry() : gap;
+      if (offset > Math.max(expectedOffset, minOffset)
+          && !leaders.isIntact(partition, Math.max(expectedOffset, minOffset), offset)) {
+        return new Gap(expectedOffset, offset);
       }
       expectedOffset = offset + 1;
     }
     return null;
-  }
-
-  /**
-   * Returns whether compaction can have removed an offset from the position of {@code writer} to
-   * {@code endOffset}.
-   */
-  boolean canBeCompacted(
-      PartitionWriter writer,
-      List<ConsumerRecord<ByteBuffer, ByteBuffer>> records,
-      long endOffset,
-      long nowMillis) {
-    return endOffset - writer.position.offset > records.size()
-        && !wasAtEndRecently(writer, nowMillis)
-        && getConfig(CONFIG_MAX_AGE_NANOS) instanceof Config current
-        && isCompacted(current);
   }
 
   /** Also returns true if the reader may not see the topic's settings. */
@@ -125,26 +137,16 @@ final class CompactionCheck {
         || isCompacted(current);
   }
 
-  /**
-   * Follows each poll. {@code isAtEnd} is the consumer's knowledge, which is from its latest fetch.
-   */
-  void recordPoll(
-      Collection<PartitionWriter> writers, Predicate<PartitionWriter> isAtEnd, long nowMillis) {
-    if (nowMillis - latestPollMillis > MIN_TOMBSTONE_MILLIS) {
-      // The process was paused or blocked, and the latest fetch can be from before that.
-      staleLagEndMillis = nowMillis + MIN_TOMBSTONE_MILLIS;
-    }
-    latestPollMillis = nowMillis;
-    if (!hasKey || nowMillis < staleLagEndMillis) {
-      return;
-    }
+  /** Follows each poll. */
+  void recordPoll(Collection<PartitionWriter> writers) {
     for (PartitionWriter writer : writers) {
       ReadPosition position = writer.position;
-      if (writer.getStop() == null && position.caughtUpMillis != 0 && isAtEnd.test(writer)) {
-        caughtUpMillisByPartition.put(writer.partition, nowMillis);
-        if (isStoreDue(nowMillis - position.caughtUpMillis)) {
-          position.caughtUpMillis = nowMillis;
-        }
+      long caughtUpMillis = ends.getCaughtUpMillis(writer.partition);
+      if (hasKey
+          && writer.getStop() == null
+          && position.caughtUpMillis != 0
+          && isStoreDue(caughtUpMillis - position.caughtUpMillis)) {
+        position.caughtUpMillis = caughtUpMillis;
       }
     }
   }
@@ -160,30 +162,23 @@ final class CompactionCheck {
             && ageMillis >= getRetentionMillis(current) / 10);
   }
 
-  private boolean wasAtEndRecently(PartitionWriter writer, long nowMillis) {
-    return nowMillis - caughtUpMillisByPartition.getOrDefault(writer.partition, 0L)
-        <= MIN_TOMBSTONE_MILLIS;
+  /** Returns whether Kafka still keeps every tombstone that {@code writer} has not read. */
+  private boolean hasAllTombstones(PartitionWriter writer, long nowMillis) {
+    long caughtUpMillis =
+        Math.max(writer.position.caughtUpMillis, ends.getCaughtUpMillis(writer.partition));
+    return getConfig(CONFIG_MAX_AGE_NANOS) instanceof Config current
+        && nowMillis - caughtUpMillis < getRetentionMillis(current);
   }
 
-  /** Returns null if the table cannot have missed a record that it needs. */
-  private @Nullable String findCause(PartitionWriter writer, long nowMillis) {
-    if (hasKey && wasAtEndRecently(writer, nowMillis)) {
-      return null;
+  private String describeCause() {
+    if (!hasKey) {
+      return "compaction removed them before the table read them; set allow_compaction = true if the table needs only the records that compaction leaves";
+    } else if (config == null) {
+      return "compaction removed them, and the reader needs the permission DescribeConfigs to tell whether tombstones were among them; grant that, or set allow_compaction = true";
     }
-    Config current = getConfig(CONFIG_MAX_AGE_NANOS);
-    if (current == null) {
-      return "they are of transactions unless the topic is compacted, which the reader cannot tell without the permission DescribeConfigs; grant that, or set allow_compaction = true";
-    } else if (!isCompacted(current)) {
-      return null;
-    } else if (!hasKey) {
-      return "compaction removed them before the table read them, unless they are of transactions; set allow_compaction = true if the table needs only the records that compaction leaves";
-    }
-    long retentionMillis = getRetentionMillis(current);
-    return nowMillis - writer.position.caughtUpMillis <= retentionMillis
-        ? null
-        : "the reader was behind for longer than delete.retention.ms = "
-            + retentionMillis
-            + ", so compaction may have removed tombstones from here on, whose rows the table keeps; create the table again to remove those rows";
+    return "the reader was behind for longer than delete.retention.ms = "
+        + getRetentionMillis(config)
+        + ", so compaction may have removed tombstones from here on, whose rows the table keeps; create the table again to remove those rows";
   }
 
   private static boolean isCompacted(Config config) {

@@ -13,7 +13,7 @@ import io.termflow.protocol.model.KafkaSource;
 import io.termflow.protocol.model.MergeContext;
 import io.termflow.protocol.model.Relation;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.function.LongFunction;
 
 /**
  * Finds what is wrong with a Debezium table although each event was applied, such as two source
@@ -33,7 +33,7 @@ final class DebeziumCheck {
   private final KafkaSource source;
   private final StopTracker stops;
   private final MemberHistory members;
-  private final Supplier<MergeContext> contexts;
+  private final LongFunction<MergeContext> contexts;
   private long changeNanos = System.nanoTime();
   private long checkNanos = changeNanos - MIN_INTERVAL_NANOS;
 
@@ -42,7 +42,7 @@ final class DebeziumCheck {
       Relation.Table table,
       StopTracker stops,
       MemberHistory members,
-      Supplier<MergeContext> contexts) {
+      LongFunction<MergeContext> contexts) {
     this.cluster = cluster;
     this.table = table;
     this.stops = stops;
@@ -55,20 +55,19 @@ final class DebeziumCheck {
     changeNanos = System.nanoTime();
   }
 
-  /** The record that stops a partition can have the field that all others lack. */
-  void handlePartitionStop() {
-    stops.clearTableStop(KafkaError.Kind.MISSING_VALUES);
-  }
-
-  /** Requires that every record of the topic is stored. */
-  void checkIfDue() {
+  /**
+   * The table has every record that the topic had at {@code caughtUpMillis}, which is 0 if no such
+   * time is known. Timeouts end there, so that the outage of a leader causes none.
+   */
+  void checkIfDue(long caughtUpMillis) {
     long nowNanos = System.nanoTime();
-    if (nowNanos - checkNanos
-        < Math.clamp((nowNanos - changeNanos) / 8, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS)) {
+    if (caughtUpMillis == 0
+        || nowNanos - checkNanos
+            < Math.clamp((nowNanos - changeNanos) / 8, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS)) {
       return;
     }
     checkNanos = nowNanos;
-    MergeContext context = contexts.get();
+    MergeContext context = contexts.apply(caughtUpMillis);
     String missingRows = source.settings().getOrDefault(KafkaSource.MISSING_SNAPSHOT_ROWS, "stop");
     boolean keepsMissingRows = missingRows.equals("keep");
     ReturnedRows returned =

@@ -31,6 +31,7 @@ record DebeziumChunk(
   /** Moves the writer's position past the first {@code recordCount} records. */
   void advancePosition(int recordCount) {
     ReadPosition position = writer.position;
+    position.passRecords(records.subList(0, recordCount));
     for (ConsumerRecord<ByteBuffer, ByteBuffer> record : records.subList(0, recordCount)) {
       position.recordEpoch(record.leaderEpoch().orElse(ReadPosition.NO_EPOCH), record.offset());
       position.offset = record.offset() + 1;

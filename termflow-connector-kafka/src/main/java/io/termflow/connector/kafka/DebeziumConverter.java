@@ -35,7 +35,7 @@ final class DebeziumConverter implements RecordConverter {
 
   private static final long EVENT_BYTES = 512;
 
-  private final ConnectorContext cluster;
+  private final EndOffsetMonitor ends;
   private final KafkaSource source;
   private final KafkaConnection connection;
   private final CompactionCheck compactionCheck;
@@ -56,12 +56,13 @@ final class DebeziumConverter implements RecordConverter {
       Relation.Table table,
       KafkaConnection connection,
       CompactionCheck compactionCheck,
+      EndOffsetMonitor ends,
       MemberHistory memberHistory,
       StopTracker stops,
       Map<TopicPartition, PartitionWriter> writers,
       ToLongFunction<PartitionWriter> lags,
       Runnable metadataRefresh) {
-    this.cluster = cluster;
+    this.ends = ends;
     this.connection = connection;
     this.compactionCheck = compactionCheck;
     this.writers = writers;
@@ -71,7 +72,14 @@ final class DebeziumConverter implements RecordConverter {
     decoder =
         new DebeziumChangeDecoder(
             table, rows, connection.createJsonConverter(table, memberHistory));
-    merges = new DebeziumWriter(cluster, table, writers.values(), compactionCheck, metadataRefresh);
+    merges =
+        new DebeziumWriter(
+            cluster,
+            table,
+            writers.values(),
+            compactionCheck,
+            memberHistory.getFields(),
+            metadataRefresh);
     check = new DebeziumCheck(cluster, table, stops, memberHistory, merges::createContext);
     eventBytes = EVENT_BYTES + VALUE_BYTES * table.columns().size();
   }
@@ -103,9 +111,7 @@ final class DebeziumConverter implements RecordConverter {
     if (!merges.hasRewound()
         && writers.values().stream()
             .allMatch(writer -> writer.getStop() == null && lags.applyAsLong(writer) == 0)) {
-      check.checkIfDue();
-    } else if (writers.values().stream().anyMatch(writer -> writer.getStop() != null)) {
-      check.handlePartitionStop();
+      check.checkIfDue(ends.getCaughtUpMillis(writers.values()));
     }
   }
 
@@ -116,8 +122,7 @@ final class DebeziumConverter implements RecordConverter {
     if (writer.getStop() != null || merges.hasRewound()) {
       return;
     }
-    if (compactionCheck.canBeCompacted(
-        writer, records, next.offset(), cluster.getWallMicros() / 1000)) {
+    if (compactionCheck.hasRemovedOffsets(writer, records, next.offset())) {
       long lag = lags.applyAsLong(writer);
       writer.position.compactedEndOffset = lag < 0 ? Long.MAX_VALUE : writer.getReadOffset() + lag;
     }

@@ -3,6 +3,7 @@ package io.termflow.connector.kafka;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.connector.ConnectorContext;
+import io.termflow.formats.FieldHistory;
 import io.termflow.protocol.message.LogMessage.CheckedMutation;
 import io.termflow.protocol.message.LogMessage.MergeChanges;
 import io.termflow.protocol.message.LogMessage.MergeProblem;
@@ -31,6 +32,7 @@ final class DebeziumWriter {
   private final Relation.Table table;
   private final Collection<PartitionWriter> writers;
   private final CompactionCheck compactionCheck;
+  private final FieldHistory fields;
   private final Runnable metadataRefresh;
   private final boolean skipsErrors;
   private final List<DebeziumChunk> started = new ArrayList<>();
@@ -41,7 +43,9 @@ final class DebeziumWriter {
       Relation.Table table,
       Collection<PartitionWriter> writers,
       CompactionCheck compactionCheck,
+      FieldHistory fields,
       Runnable metadataRefresh) {
+    this.fields = fields;
     this.compactionCheck = compactionCheck;
     this.cluster = cluster;
     this.table = table;
@@ -64,13 +68,18 @@ final class DebeziumWriter {
     return hasRewound;
   }
 
-  MergeContext createContext() {
+  private MergeContext createContext() {
+    return createContext(cluster.getWallMicros() / 1000);
+  }
+
+  MergeContext createContext(long nowMillis) {
     return new MergeContext(
         writers.size(),
         compactionCheck.canCompactTopic(),
-        cluster.getWallMicros() / 1000,
+        nowMillis,
         UntrackedRows.findBound(writers),
-        UntrackedRows.findTruncate(writers));
+        UntrackedRows.findTruncate(writers),
+        fields.listNullOmittedColumns());
   }
 
   /** Ignores {@code chunk} if an earlier one has stopped its partition. */

@@ -14,7 +14,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -117,6 +119,11 @@ final class KafkaConnection {
         client.createSchemaRegistry(source.schemaRegistryUrl(), source.topic());
     registry.setPrefetchedResponses(prefetchedResponses);
     return registry;
+  }
+
+  /** {@code leaders} returns the leader of a partition, or null. */
+  LeaderClient createLeaderClient(Function<Integer, @Nullable Node> leaders) {
+    return new LeaderClient(new AdminClientConfig(settings), source.topic(), leaders);
   }
 
   Admin createAdmin() {

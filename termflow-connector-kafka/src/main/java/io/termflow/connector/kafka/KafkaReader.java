@@ -7,6 +7,7 @@ import io.termflow.core.TermflowException;
 import io.termflow.protocol.message.KafkaMessage.PartitionStatus;
 import io.termflow.protocol.message.KafkaMessage.ReaderState;
 import io.termflow.protocol.message.KafkaMessage.ReaderStatus;
+import io.termflow.protocol.model.InputFailure;
 import io.termflow.protocol.model.Relation;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -33,6 +34,9 @@ final class KafkaReader {
 
   private static final int WRITE_SIZE_FACTOR = 8;
 
+  /** The views do not show a shorter failure, such as one during an election. */
+  private static final long FAILURE_REPORT_DELAY_NANOS = 3_000_000_000L;
+
   private final ConnectorContext cluster;
   private volatile Relation.Table table;
   private final int readerIndex;
@@ -43,6 +47,10 @@ final class KafkaReader {
   private volatile ReaderStatus status;
   private volatile boolean isStopped;
   private long backoffNanos = MIN_BACKOFF_NANOS;
+  private volatile long failureStartNanos;
+
+  /** When the reader was last known to have every record, or else when it started. */
+  private volatile long caughtUpMillis;
 
   /** Whether the last session failed, and no later one has stored a record or caught up. */
   private boolean isRecovering;
@@ -73,6 +81,7 @@ final class KafkaReader {
     this.table = table;
     this.readerIndex = readerIndex;
     this.connectionDirectory = connectionDirectory;
+    caughtUpMillis = cluster.getWallMicros() / 1000;
     status =
         new ReaderStatus(
             table.id(), table.name(), readerIndex, ReaderState.STARTING, null, 0, List.of());
@@ -107,8 +116,33 @@ final class KafkaReader {
     return status;
   }
 
-  /** Called on the reader's thread. A stop replaces the failure of an earlier session. */
-  void reportProgress(List<PartitionStatus> partitions, boolean hasStop) {
+  /** Returns the failure that the catalog should have in place of {@code reported}, or null. */
+  @Nullable InputFailure findFailure(@Nullable InputFailure reported) {
+    ReaderStatus current = status;
+    if (current.lastError() == null) {
+      return current.state() == ReaderState.STARTING ? reported : null;
+    } else if (reported == null
+        && System.nanoTime() - failureStartNanos < FAILURE_REPORT_DELAY_NANOS) {
+      return null;
+    }
+    return new InputFailure(
+        readerIndex,
+        StopTracker.truncateCause(current.lastError()),
+        reported == null ? caughtUpMillis : reported.freshMillis());
+  }
+
+  /** {@code timeMillis} is 0 if the session knows no such time yet. */
+  void recordCaughtUpTime(long timeMillis) {
+    caughtUpMillis =
+        Math.clamp(
+            timeMillis, caughtUpMillis, Math.max(caughtUpMillis, cluster.getWallMicros() / 1000));
+  }
+
+  /**
+   * Called on the reader's thread. A stop replaces the failure of an earlier session. {@code
+   * outage} is why some partitions receive no records, or null.
+   */
+  void reportProgress(List<PartitionStatus> partitions, boolean hasStop, @Nullable String outage) {
     if (isRecovering && !hasStop && !hasAdvanced(partitions)) {
       updateStatus(status.lastError(), partitions);
       return;
@@ -116,7 +150,7 @@ final class KafkaReader {
     isRecovering = false;
     prefetchedResponses.clear();
     backoffNanos = MIN_BACKOFF_NANOS;
-    updateStatus(null, partitions);
+    updateStatus(outage, partitions);
   }
 
   private boolean hasAdvanced(List<PartitionStatus> partitions) {
@@ -199,6 +233,9 @@ final class KafkaReader {
   }
 
   private void updateStatus(@Nullable String error, List<PartitionStatus> partitions) {
+    if (status.lastError() == null) {
+      failureStartNanos = System.nanoTime();
+    }
     if (error != null && !error.equals(status.lastError()) && !isStopped) {
       LOGGER.warn("Kafka reader {} of table {} fails: {}", readerIndex, table.name(), error);
     } else if (error == null && status.state() != ReaderState.RUNNING) {

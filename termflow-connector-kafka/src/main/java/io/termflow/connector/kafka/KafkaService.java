@@ -3,7 +3,9 @@ package io.termflow.connector.kafka;
 import io.termflow.connector.ConnectorContext;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.core.codec.FeatureVersion;
 import io.termflow.formats.MemberHistory;
+import io.termflow.protocol.message.CatalogMessage.ReportInputFailure;
 import io.termflow.protocol.message.KafkaMessage.GetKafkaReaders;
 import io.termflow.protocol.message.KafkaMessage.GetKafkaTables;
 import io.termflow.protocol.message.KafkaMessage.KafkaReaders;
@@ -14,6 +16,7 @@ import io.termflow.protocol.message.LogMessage.ProducerPosition;
 import io.termflow.protocol.message.MembershipMessage.NodeInfo;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Request;
+import io.termflow.protocol.model.InputFailure;
 import io.termflow.protocol.model.KafkaSource;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.runtime.Connection;
@@ -44,6 +47,9 @@ public final class KafkaService implements Connection.Handler {
   private static final Logger LOGGER = LoggerFactory.getLogger(KafkaService.class);
   private static final long ASSIGNMENT_INTERVAL_NANOS = 1_000_000_000;
 
+  /** Each report changes the catalog, so an outage under many readers takes several intervals. */
+  private static final int MAX_REPORT_COUNT = 16;
+
   private record ReaderId(long tableId, int readerIndex) {}
 
   /** A reader and the frontend that should run it. */
@@ -66,6 +72,9 @@ public final class KafkaService implements Connection.Handler {
               while (true) {
                 try {
                   assignReaders(cluster.callCoordinator(new GetKafkaTables()));
+                  if (FeatureVersion.isActive(2)) {
+                    reportFailures();
+                  }
                 } catch (TermflowException failure) {
                   LOGGER.debug("the Kafka readers keep their assignment: {}", failure.getMessage());
                 }
@@ -254,6 +263,24 @@ public final class KafkaService implements Connection.Handler {
                   reader.start();
                   return reader;
                 }));
+  }
+
+  /** Makes the failures in the catalog those of this frontend's readers. */
+  private void reportFailures() {
+    List<ReportInputFailure> reports = new ArrayList<>();
+    assignedTables.forEach(
+        (id, table) -> {
+          InputFailure reported =
+              Objects.requireNonNull(table.kafka()).findFailure(id.readerIndex());
+          InputFailure failure = Objects.requireNonNull(readers.get(id)).findFailure(reported);
+          if (!Objects.equals(failure, reported)) {
+            // A start or an end precedes a changed cause.
+            reports.add(
+                failure == null || reported == null ? 0 : reports.size(),
+                new ReportInputFailure(table.id(), id.readerIndex(), failure));
+          }
+        });
+    reports.stream().limit(MAX_REPORT_COUNT).forEach(cluster::changeCatalog);
   }
 
   private static void forEachReader(

@@ -12,7 +12,6 @@ import io.termflow.protocol.model.Relation;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
@@ -61,19 +60,11 @@ final class LegacyMembers {
             if (index >= partitionCount) {
               return;
             }
-            var partition = new TopicPartition(source.topic(), index);
-            consumer.assign(List.of(partition));
-            long firstOffset =
-                requireNonNull(
-                    consumer
-                        .beginningOffsets(List.of(partition), RecordLookup.TIMEOUT)
-                        .get(partition));
-            long lastOffset =
-                requireNonNull(
-                    consumer.endOffsets(List.of(partition), RecordLookup.TIMEOUT).get(partition));
-            var lookup = new RecordLookup(consumer, partition, firstOffset);
+            var lookup =
+                RecordLookup.assignPartition(consumer, new TopicPartition(source.topic(), index));
             merged.addSnapshot(
-                readLastRow(table, connection, lookup, Math.min(endOffset, lastOffset)));
+                readLastRow(
+                    table, connection, lookup, Math.min(endOffset, lookup.fetchEndOffset())));
           });
     } finally {
       consumer.close(CloseOptions.timeout(Duration.ZERO));

@@ -66,21 +66,16 @@ final class LegacyPositionCheck {
     Consumer<ByteBuffer, ByteBuffer> consumer = connection.createLookupConsumer();
     try {
       for (PartitionWriter writer : writers) {
-        var partition = new TopicPartition(source.topic(), writer.partition);
-        consumer.assign(List.of(partition));
-        long firstOffset =
-            requireNonNull(
-                consumer.beginningOffsets(List.of(partition), RecordLookup.TIMEOUT).get(partition));
-        long endOffset =
-            requireNonNull(
-                consumer.endOffsets(List.of(partition), RecordLookup.TIMEOUT).get(partition));
-        var lookup = new RecordLookup(consumer, partition, firstOffset);
+        var lookup =
+            RecordLookup.assignPartition(
+                consumer, new TopicPartition(source.topic(), writer.partition));
+        long endOffset = lookup.fetchEndOffset();
         if (writer.hasLegacyPosition() && writer.getReadOffset() > endOffset) {
           // The session would find this too, but not the offsets that are already reused.
           writer.rejectPosition(
               StopException.createTruncation(
                   writer.getReadOffset(), findFirstUnreadOffset(writer, lookup, endOffset)));
-        } else if (writer.getReadOffset() > firstOffset) {
+        } else if (writer.getReadOffset() > lookup.firstOffset()) {
           checkPosition(writer, lookup);
         }
       }

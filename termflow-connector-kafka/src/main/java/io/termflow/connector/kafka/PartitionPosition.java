@@ -3,6 +3,8 @@ package io.termflow.connector.kafka;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.codec.RecordCodec;
+import io.termflow.core.schema.Added;
+import io.termflow.core.schema.Since;
 import io.termflow.formats.MemberHistory;
 import io.termflow.protocol.message.LogMessage.ProducerPosition;
 import io.termflow.protocol.model.ConnectorPosition;
@@ -26,6 +28,11 @@ import org.jspecify.annotations.Nullable;
  * @param hasOtherScalarKeys whether a record key was a single value other than the key of its row
  * @param compactedEndOffset a record below it can have superseded one that was never read
  * @param untracked null unless an earlier release has read the partition
+ * @param topicGeneration exceeds that of the partition's positions in the topics that the table
+ *     read before this one
+ * @param lastRecord the last one below {@code offset}, or null if the position has moved since
+ * @param maxTimestampMillis the highest timestamp of the records that were read, or 0
+ * @param contiguousStartOffset {@code maxTimestampMillis} covers every record from this offset on
  */
 public record PartitionPosition(
     long offset,
@@ -38,7 +45,11 @@ public record PartitionPosition(
     boolean hasTextKeys,
     boolean hasOtherScalarKeys,
     long compactedEndOffset,
-    @Nullable Untracked untracked) {
+    @Nullable Untracked untracked,
+    @Added @Since(value = 2, isOptional = true) int topicGeneration,
+    @Added @Since(value = 2, isOptional = true) @Nullable RecordIdentity lastRecord,
+    @Added @Since(value = 2, isOptional = true) long maxTimestampMillis,
+    @Added @Since(value = 2, isOptional = true) long contiguousStartOffset) {
   /**
    * What an earlier release knew about the Debezium events that it had read. See {@link
    * LegacyPosition} for the other components.
@@ -102,6 +113,10 @@ public record PartitionPosition(
             legacy.truncate(),
             legacy.isTruncatePending(),
             legacy.rewindOffset(),
-            legacy.deletionKeyHash() == 0 ? -1 : legacy.offset()));
+            legacy.deletionKeyHash() == 0 ? -1 : legacy.offset()),
+        0,
+        null,
+        0,
+        0);
   }
 }

@@ -66,6 +66,9 @@ final class PartitionWriter {
   /** The consumer's position, which is ahead of {@link #position} while a poll is converted. */
   long polledOffset;
 
+  /** Whether the consumer is at the position's last record, for {@link PositionCheck}. */
+  boolean isVerifying;
+
   private final ConnectorContext cluster;
   private final Relation.Table table;
   private final int groupCount;
@@ -123,6 +126,10 @@ final class PartitionWriter {
             : 0;
     ProducerPosition stored = producers.get(ROW_PRODUCER_PREFIX + streamName);
     position = new ReadPosition(stored, startOffset);
+    position.topicGeneration =
+        Math.max(
+            position.topicGeneration,
+            TopicIdentity.findOtherGeneration(topicId, partition, producers) + 1);
     storedOffset = position.offset;
     submittedSequence = getSequence(stored);
     submittedPosition = PartitionPosition.decodePosition(stored);
@@ -329,9 +336,7 @@ final class PartitionWriter {
     long sequence = submittedSequence;
     mergeUndo =
         () -> {
-          position.offset = start.offset();
-          position.leaderEpoch = start.leaderEpoch();
-          position.epochStartOffset = start.epochStartOffset();
+          position.restoreRecords(start);
           submittedPosition = submitted;
           submittedSequence = sequence;
         };

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntToLongFunction;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -19,41 +20,62 @@ import org.jspecify.annotations.Nullable;
  * follows a gap. The converter therefore only sees records that it can apply in order.
  */
 final class PollFilter {
-  /** With on_error = 'skip', a record waits for its schema until it is this old. */
-  private static final long SCHEMA_WAIT_MILLIS = 15_000;
+  /** With on_error = 'skip', a record waits this long for its schema. */
+  private static final long SCHEMA_WAIT_NANOS = 15_000_000_000L;
 
-  /** The records to convert, and for some partitions the reason why they end early. */
+  /**
+   * A producer registers a schema before it sends a record, so one wait counts for all records
+   * below the partition's end at its start.
+   */
+  private record SchemaWait(long startNanos, long endOffset) {}
+
+  /**
+   * @param records those to convert
+   * @param stops for some partitions, the reason why their records end early
+   * @param truncations the partitions whose broker has lost records that were read
+   */
   record FilteredPoll(
-      ConsumerRecords<ByteBuffer, ByteBuffer> records, Map<TopicPartition, StopException> stops) {}
+      ConsumerRecords<ByteBuffer, ByteBuffer> records,
+      Map<TopicPartition, StopException> stops,
+      Map<TopicPartition, StopException> truncations) {}
 
   private final ConnectorContext cluster;
   private final KafkaSource source;
   private final boolean hasKey;
   private final CompactionCheck compactionCheck;
-  private final StopTracker stopTracker;
+  private final PositionCheck positionCheck;
+  private final IntToLongFunction endOffsets;
+  private final Map<Integer, SchemaWait> schemaWaits = new HashMap<>();
   private final @Nullable SchemaRegistry registry;
 
-  /** {@code registry} is null for a text format. */
+  /**
+   * {@code endOffsets} returns the end of a partition as of its latest fetch. {@code registry} is
+   * null for a text format.
+   */
   PollFilter(
       ConnectorContext cluster,
       Relation.Table table,
       CompactionCheck compactionCheck,
-      StopTracker stopTracker,
+      PositionCheck positionCheck,
+      IntToLongFunction endOffsets,
       @Nullable SchemaRegistry registry) {
     this.cluster = cluster;
     this.compactionCheck = compactionCheck;
-    this.stopTracker = stopTracker;
+    this.positionCheck = positionCheck;
+    this.endOffsets = endOffsets;
     this.registry = registry;
     source = Objects.requireNonNull(table.kafka());
     hasKey = !table.primaryKey().isEmpty();
   }
 
+  /** The consumer must seek each partition of {@code polled} that the result omits. */
   FilteredPoll filterRecords(
       ConsumerRecords<ByteBuffer, ByteBuffer> polled,
       Map<TopicPartition, PartitionWriter> writers) {
     Map<TopicPartition, List<ConsumerRecord<ByteBuffer, ByteBuffer>>> passed = new HashMap<>();
     Map<TopicPartition, OffsetAndMetadata> nextOffsets = new HashMap<>(polled.nextOffsets());
     Map<TopicPartition, StopException> stops = new HashMap<>();
+    Map<TopicPartition, StopException> truncations = new HashMap<>();
     if (registry != null) {
       registry.beginPoll();
     }
@@ -66,6 +88,25 @@ final class PollFilter {
                   registry == null
                       ? polled.records(partition)
                       : polled.records(partition).stream().map(SchemaId::moveFromHeaders).toList();
+              if (writer.isVerifying) {
+                writer.isVerifying = false;
+                long offset = writer.getReadOffset();
+                if (positionCheck.checkRecords(writer, records)
+                    instanceof StopException truncation) {
+                  truncations.put(partition, truncation);
+                }
+                if (truncations.containsKey(partition) || next.offset() < offset) {
+                  nextOffsets.remove(partition);
+                  return;
+                }
+                records = records.stream().filter(record -> record.offset() >= offset).toList();
+                writer.polledOffset = offset;
+              } else if (positionCheck.checkEpoch(writer, records)
+                  instanceof StopException truncation) {
+                truncations.put(partition, truncation);
+                nextOffsets.remove(partition);
+                return;
+              }
               StopException stop = findStop(writer, records, next.offset());
               if (stop != null) {
                 records =
@@ -77,7 +118,7 @@ final class PollFilter {
               passed.put(partition, records);
               writer.polledOffset = stop == null ? next.offset() : stop.firstOffset;
             });
-    return new FilteredPoll(new ConsumerRecords<>(passed, nextOffsets), stops);
+    return new FilteredPoll(new ConsumerRecords<>(passed, nextOffsets), stops, truncations);
   }
 
   private @Nullable StopException findStop(
@@ -96,7 +137,7 @@ final class PollFilter {
           break;
         }
         String problem = findMissingSchema(registry, record);
-        if (problem != null && !canSkip(record, nowMillis)) {
+        if (problem != null && !canSkip(record)) {
           return new StopException(KafkaError.Kind.MALFORMED, record, problem).withRetry();
         }
       }
@@ -139,12 +180,18 @@ final class PollFilter {
     return problem == null && needsKey ? schemas.findMissingSchema(record.key(), true) : problem;
   }
 
-  /** A producer registers a schema before it sends a record, so a backlog does not wait. */
-  private boolean canSkip(ConsumerRecord<ByteBuffer, ByteBuffer> record, long nowMillis) {
-    return source.skipsErrors()
-        && Math.max(
-                nowMillis - record.timestamp(),
-                stopTracker.getStoppedMillis(record.partition(), record.offset()))
-            >= SCHEMA_WAIT_MILLIS;
+  private boolean canSkip(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
+    if (!source.skipsErrors()) {
+      return false;
+    }
+    SchemaWait wait = schemaWaits.get(record.partition());
+    if (wait == null || record.offset() >= wait.endOffset()) {
+      wait =
+          new SchemaWait(
+              System.nanoTime(),
+              Math.max(record.offset() + 1, endOffsets.applyAsLong(record.partition())));
+      schemaWaits.put(record.partition(), wait);
+    }
+    return System.nanoTime() - wait.startNanos() >= SCHEMA_WAIT_NANOS;
   }
 }

@@ -4,7 +4,10 @@ import io.termflow.connector.kafka.PartitionPosition.Untracked;
 import io.termflow.formats.MemberHistory;
 import io.termflow.protocol.message.LogMessage.ProducerPosition;
 import io.termflow.protocol.model.LegacyPosition.ChangePosition;
+import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.function.Supplier;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
 /** A reader's {@link PartitionPosition}, which runs ahead of the stored one. */
@@ -26,14 +29,16 @@ final class ReadPosition {
   boolean hasOtherScalarKeys;
   long compactedEndOffset;
   @Nullable Untracked untracked;
+  int topicGeneration;
+  @Nullable RecordIdentity lastRecord;
+  long maxTimestampMillis;
+  long contiguousStartOffset;
 
   /** {@code stored} is null before the partition's first write. */
   ReadPosition(@Nullable ProducerPosition stored, long startOffset) {
     PartitionPosition position = PartitionPosition.decodePosition(stored);
     if (position != null) {
-      offset = position.offset();
-      leaderEpoch = position.leaderEpoch();
-      epochStartOffset = position.epochStartOffset();
+
       truncationCount = position.truncationCount();
       caughtUpMillis = position.caughtUpMillis();
       acceptedGapEndOffset = position.acceptedGapEndOffset();
@@ -42,6 +47,8 @@ final class ReadPosition {
       hasOtherScalarKeys = position.hasOtherScalarKeys();
       compactedEndOffset = position.compactedEndOffset();
       untracked = position.untracked();
+      topicGeneration = position.topicGeneration();
+      restoreRecords(position);
     } else if (stored != null && stored.sequence() > 0) {
       // Earlier releases stored only the offset, as the sequence.
       offset = stored.sequence();
@@ -63,7 +70,35 @@ final class ReadPosition {
         hasTextKeys,
         hasOtherScalarKeys,
         compactedEndOffset,
-        untracked);
+        untracked,
+        topicGeneration,
+        lastRecord,
+        maxTimestampMillis,
+        contiguousStartOffset);
+  }
+
+  /** Sets what advances with the records to its value in {@code position}. */
+  void restoreRecords(PartitionPosition position) {
+    offset = position.offset();
+    leaderEpoch = position.leaderEpoch();
+    epochStartOffset = position.epochStartOffset();
+    lastRecord = position.lastRecord();
+    maxTimestampMillis = position.maxTimestampMillis();
+    contiguousStartOffset = position.contiguousStartOffset();
+  }
+
+  /** Precedes each advance of {@link #offset}, with the {@code records} that it passes. */
+  void passRecords(List<ConsumerRecord<ByteBuffer, ByteBuffer>> records) {
+    if (records.isEmpty()) {
+      return;
+    }
+    if (lastRecord == null) {
+      contiguousStartOffset = records.getFirst().offset();
+    }
+    for (ConsumerRecord<ByteBuffer, ByteBuffer> record : records) {
+      maxTimestampMillis = Math.max(maxTimestampMillis, record.timestamp());
+    }
+    lastRecord = RecordIdentity.fromRecord(records.getLast());
   }
 
   /** Records that what is read from {@code startOffset} on has {@code epoch}. */
@@ -86,6 +121,7 @@ final class ReadPosition {
   /** Moves to {@code newOffset}, whose leader epoch is not known yet. */
   void moveTo(long newOffset) {
     offset = newOffset;
+    lastRecord = null;
     recordEpoch(NO_EPOCH, newOffset);
   }
 }

@@ -26,6 +26,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -35,7 +36,12 @@ import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.CorruptRecordException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,13 +72,21 @@ final class ReaderSession implements AutoCloseable {
   private final UpsertWriter upserts;
   private final TombstoneExpiry tombstones;
 
-  /** The broker's end offsets of the stopped partitions, which the consumer does not fetch. */
-  private final Map<TopicPartition, Long> stoppedEndOffsets = new HashMap<>();
-
+  private final LeaderClient leaders;
+  private final EndOffsetMonitor ends;
+  private final PositionCheck positionCheck;
   private final RecordConverter converter;
 
   private Consumer<ByteBuffer, ByteBuffer> consumer;
+  private ConnectionCounter connections;
   private int maxFetchBytes;
+
+  /**
+   * Whether a position has moved back, so that the consumer can know a later leader epoch than the
+   * broker.
+   */
+  private boolean hasRewound;
+
   private String topicId = "";
   private Relation.Table latestTable;
   private boolean isTableAltered;
@@ -102,10 +116,20 @@ final class ReaderSession implements AutoCloseable {
     this.maxPollRecordCount = maxPollRecordCount;
     this.errorCount = errorCount;
     source = Objects.requireNonNull(table.kafka());
-    compactionCheck = new CompactionCheck(admin, table);
+    leaders = connection.createLeaderClient(this::findLeader);
+    ends = new EndOffsetMonitor(admin, source.topic());
+    positionCheck = new PositionCheck(connection, leaders, source.topic());
+    compactionCheck = new CompactionCheck(admin, table, leaders, ends);
     memberHistory = new MemberHistory(table);
     stops = new StopTracker(cluster, table);
-    filter = new PollFilter(cluster, table, compactionCheck, stops, connection.getSchemaRegistry());
+    filter =
+        new PollFilter(
+            cluster,
+            table,
+            compactionCheck,
+            positionCheck,
+            this::getFetchedEndOffset,
+            connection.getSchemaRegistry());
     upserts = new UpsertWriter(cluster, table, refusedRecords);
     tombstones = new TombstoneExpiry(cluster, table, admin);
     converter =
@@ -115,6 +139,7 @@ final class ReaderSession implements AutoCloseable {
                 table,
                 connection,
                 compactionCheck,
+                ends,
                 memberHistory,
                 stops,
                 writers,
@@ -122,10 +147,12 @@ final class ReaderSession implements AutoCloseable {
                 () -> applyMetadata(connection.describeTopic(admin).join()))
             : new RowConverter(table, connection, memberHistory, writers, refusedRecords);
     consumer = connection.createConsumer(maxPollRecordCount, maxFetchBytes);
+    connections = new ConnectionCounter(consumer);
   }
 
   @Override
   public void close() {
+    leaders.close();
     consumer.close(CloseOptions.timeout(Duration.ZERO));
   }
 
@@ -147,7 +174,7 @@ final class ReaderSession implements AutoCloseable {
       refreshMetadata();
       applyFetchSize(connection.computeMaxFetchBytes(reader.getFrontendReaderCount()));
       pollRecords();
-      if (converter.requiresNewSession() || isTableAltered) {
+      if (converter.requiresNewSession() || isTableAltered || hasRewound) {
         reader.setTable(latestTable);
         writers.values().forEach(PartitionWriter::storeRecords);
         return;
@@ -163,12 +190,15 @@ final class ReaderSession implements AutoCloseable {
       }
       if (System.nanoTime() - statusNanos >= STATUS_INTERVAL_NANOS) {
         statusNanos = System.nanoTime();
-        reader.reportProgress(describePartitions(), !listStoppedPartitions().isEmpty());
+        reader.recordCaughtUpTime(ends.getCaughtUpMillis(writers.values()));
+        reader.reportProgress(
+            describePartitions(), !listStoppedPartitions().isEmpty(), ends.findOutage());
         stops.reportStops(
             Objects.requireNonNull(latestTable.kafka()),
             writers.values(),
             partition -> getReaderIndex(partition) == readerIndex,
-            this::getLag);
+            this::getLag,
+            ends::getCaughtUpMillis);
       }
     }
   }
@@ -183,6 +213,7 @@ final class ReaderSession implements AutoCloseable {
     }
     consumer.close(CloseOptions.timeout(Duration.ZERO));
     consumer = connection.createConsumer(maxPollRecordCount, fetchBytes);
+    connections = new ConnectionCounter(consumer);
     maxFetchBytes = fetchBytes;
     if (!writers.isEmpty()) {
       consumer.assign(writers.keySet());
@@ -199,8 +230,6 @@ final class ReaderSession implements AutoCloseable {
         tombstones.checkPartitions(metadataRequest.join(), storedId);
         upserts.expireTombstones(tombstones.getExpiryMillis());
       }
-      StartOffsets.findEnds(admin, listStoppedPartitions())
-          .forEach((partition, end) -> stoppedEndOffsets.put(partition, end.offset()));
       metadataRequest = null;
       metadataNanos = System.nanoTime();
     } else if (metadataRequest == null
@@ -209,14 +238,26 @@ final class ReaderSession implements AutoCloseable {
     }
   }
 
-  private void applyMetadata(TopicDescription topic) {
-    if (!topicId.isEmpty() && !topicId.equals(topic.topicId().toString())) {
+  private void checkTopicId(Uuid reportedId) {
+    if (!topicId.isEmpty() && !topicId.equals(reportedId.toString())) {
       throw new TermflowException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "the topic id changed from " + topicId + " to " + topic.topicId());
+          "the topic id changed from " + topicId + " to " + reportedId);
     }
-    topicId = topic.topicId().toString();
+  }
 
+  private @Nullable Node findLeader(int partition) {
+    return consumer.partitionsFor(source.topic(), OFFSET_TIMEOUT).stream()
+        .filter(info -> info.partition() == partition && info.leader() != null)
+        .map(PartitionInfo::leader)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private void applyMetadata(TopicDescription topic) {
+    checkTopicId(topic.topicId());
+    topicId = topic.topicId().toString();
+    leaders.setTopicId(topic.topicId());
     List<TopicPartition> added =
         topic.partitions().stream()
             .filter(info -> getReaderIndex(info.partition()) == readerIndex)
@@ -285,26 +326,60 @@ final class ReaderSession implements AutoCloseable {
    * delay the others, so it keeps what it has.
    */
   private void seekPartitions(Collection<TopicPartition> partitions) {
-    Map<TopicPartition, ListOffsetsResultInfo> ends = StartOffsets.findEnds(admin, partitions);
+    Map<TopicPartition, ListOffsetsResultInfo> currentEnds =
+        StartOffsets.findEnds(admin, partitions);
     for (TopicPartition partition : partitions) {
-      ReadPosition position = getWriter(partition).position;
-      ListOffsetsResultInfo end = ends.get(partition);
+      PartitionWriter writer = getWriter(partition);
+      ReadPosition position = writer.position;
+      ListOffsetsResultInfo end = currentEnds.get(partition);
+      if (end != null
+          && writer.getStop() == null
+          && positionCheck.checkEnd(writer, end) instanceof StopException truncation) {
+        rejectTruncation(writer, truncation, end.leaderEpoch());
+      }
       int currentEpoch =
           end == null ? ReadPosition.NO_EPOCH : end.leaderEpoch().orElse(ReadPosition.NO_EPOCH);
-      // The consumer ignores a leader whose epoch is lower, as that of a restored broker can be.
+      // The consumer ignores a leader whose epoch is lower than that of a position.
       if (end != null
+          && writer.getStop() == null
           && (position.leaderEpoch == ReadPosition.NO_EPOCH
               || position.leaderEpoch > currentEpoch)) {
         position.recordEpoch(
             position.offset <= end.offset() ? currentEpoch : ReadPosition.NO_EPOCH,
             position.offset);
       }
-      seekPartition(partition, position.offset, position.leaderEpoch);
+      seekPosition(partition);
     }
+  }
+
+  /** Seeks the position's last record, if it has one, for {@link PositionCheck}. */
+  private void seekPosition(TopicPartition partition) {
+    PartitionWriter writer = getWriter(partition);
+    ReadPosition position = writer.position;
+    if (writer.getStop() instanceof StopException stop && stop.kind.invalidatesPosition()) {
+      // Paused partitions are validated too, which would report a truncation in each poll.
+      seekPartition(partition, position.offset, ReadPosition.NO_EPOCH);
+    } else if (position.lastRecord == null) {
+      seekPartition(partition, position.offset, position.leaderEpoch);
+    } else {
+      seekPartition(partition, position.lastRecord.offset(), position.leaderEpoch);
+      writer.isVerifying = true;
+    }
+  }
+
+  /** {@code answeredEpoch} is that of the leader that showed it, unless that is the consumer's. */
+  private void rejectTruncation(
+      PartitionWriter writer, StopException truncation, Optional<Integer> answeredEpoch) {
+    leaders.checkLeaderIsCurrent(writer.partition, answeredEpoch);
+    // The evidence could be that of a new topic with the same name.
+    checkTopicId(leaders.fetchTopicId(writer.partition));
+    writer.rejectPosition(truncation);
+    hasRewound |= writer.getStop() == null;
   }
 
   private void seekPartition(TopicPartition partition, long offset, int leaderEpoch) {
     getWriter(partition).polledOffset = offset;
+    getWriter(partition).isVerifying = false;
     consumer.seek(
         partition,
         new OffsetAndMetadata(offset, Optional.of(leaderEpoch).filter(epoch -> epoch >= 0), ""));
@@ -321,12 +396,7 @@ final class ReaderSession implements AutoCloseable {
     writers.forEach(
         (partition, writer) -> {
           if (stops.updateStop(writer)) {
-            // Paused partitions are validated too, which would report a truncation in each poll.
-            boolean isInvalid = Objects.requireNonNull(writer.getStop()).kind.invalidatesPosition();
-            seekPartition(
-                partition,
-                writer.getReadOffset(),
-                isInvalid ? ReadPosition.NO_EPOCH : writer.position.leaderEpoch);
+            seekPosition(partition);
           }
         });
     consumer.resume(consumer.paused());
@@ -354,19 +424,41 @@ final class ReaderSession implements AutoCloseable {
         handleMissingOffsets(failure);
       }
       return;
+    } catch (KafkaException failure) {
+      handleCorruptBatch(failure);
+      return;
     }
     refreshTable();
     if (isTableAltered) {
       return;
     }
     if (!records.nextOffsets().isEmpty() && connection.pollMetadataUpdate()) {
-      // Records do not name their topic's id, and those of a successor would be stored twice.
-      applyMetadata(connection.describeTopic(admin).join());
+      // Records do not name their topic's id, and those of a successor would be stored twice. Other
+      // brokers than their leader can still report the old id.
+      records.nextOffsets().keySet().stream()
+          .collect(
+              Collectors.toMap(
+                  partition -> Optional.ofNullable(findLeader(partition.partition())),
+                  TopicPartition::partition,
+                  Math::min))
+          .values()
+          .forEach(partition -> checkTopicId(leaders.fetchTopicId(partition)));
     }
     Checks.checkState(
         records.nextOffsets().keySet().containsAll(records.partitions()),
         "the consumer returned records without their next offset");
-    PollFilter.FilteredPoll poll = filter.filterRecords(records, writers);
+    ConsumerRecords<ByteBuffer, ByteBuffer> accepted =
+        connections.pollNewConnection() ? restartVerification(records) : records;
+    PollFilter.FilteredPoll poll = filter.filterRecords(accepted, writers);
+    for (TopicPartition partition : accepted.nextOffsets().keySet()) {
+      PartitionWriter writer = getWriter(partition);
+      if (poll.truncations().get(partition) instanceof StopException truncation) {
+        rejectTruncation(writer, truncation, Optional.empty());
+        seekPosition(partition);
+      } else if (!poll.records().nextOffsets().containsKey(partition)) {
+        seekPartition(partition, writer.getReadOffset(), writer.position.leaderEpoch);
+      }
+    }
     converter.addRecords(poll.records());
     if (converter.requiresNewSession()) {
       return;
@@ -385,8 +477,29 @@ final class ReaderSession implements AutoCloseable {
                 writer.stopBefore(stop);
               }
             });
-    compactionCheck.recordPoll(
-        writers.values(), writer -> getLag(writer) == 0, cluster.getWallMicros() / 1000);
+    ends.updatePartitions(writers.values(), cluster.getWallMicros() / 1000);
+    compactionCheck.recordPoll(writers.values());
+  }
+
+  /**
+   * A new connection can be to a broker with another log. Returns those {@code records} that need
+   * no new fetch.
+   */
+  private ConsumerRecords<ByteBuffer, ByteBuffer> restartVerification(
+      ConsumerRecords<ByteBuffer, ByteBuffer> records) {
+    leaders.clearRanges();
+    Map<TopicPartition, OffsetAndMetadata> nextOffsets = new HashMap<>(records.nextOffsets());
+    writers.forEach(
+        (partition, writer) -> {
+          if (!writer.isVerifying && writer.position.lastRecord != null) {
+            seekPosition(partition);
+            nextOffsets.remove(partition);
+          }
+        });
+    return new ConsumerRecords<>(
+        nextOffsets.keySet().stream()
+            .collect(Collectors.toMap(partition -> partition, records::records)),
+        nextOffsets);
   }
 
   /**
@@ -394,10 +507,15 @@ final class ReaderSession implements AutoCloseable {
    */
   private long getLag(PartitionWriter writer) {
     var partition = new TopicPartition(source.topic(), writer.partition);
-    OptionalLong lag = consumer.currentLag(partition);
+    OptionalLong lag = writer.isVerifying ? OptionalLong.empty() : consumer.currentLag(partition);
     return lag.isEmpty()
         ? -1
         : Math.max(0, writer.polledOffset + lag.getAsLong() - writer.getReadOffset());
+  }
+
+  private long getFetchedEndOffset(int index) {
+    var partition = new TopicPartition(source.topic(), index);
+    return consumer.position(partition, OFFSET_TIMEOUT) + consumer.currentLag(partition).orElse(0);
   }
 
   /** Follows each poll, so that a record sent after ADD COLUMN is decoded with that column. */
@@ -415,17 +533,66 @@ final class ReaderSession implements AutoCloseable {
     }
   }
 
+  /**
+   * Stops the partition whose batch has caused {@code failure}, which a retry would only repeat.
+   * Throws any other failure.
+   */
+  private void handleCorruptBatch(KafkaException failure) {
+    Throwable cause = failure;
+    while (cause.getCause() != null) {
+      cause = cause.getCause();
+    }
+    // The consumer has no exception class for a wrong checksum, and names no partition.
+    if (!(cause instanceof CorruptRecordException)
+        && !String.valueOf(cause.getMessage()).contains("is corrupt")) {
+      throw failure;
+    }
+    for (PartitionWriter writer : writers.values()) {
+      var partition = new TopicPartition(source.topic(), writer.partition);
+      long endOffset =
+          writer.getStop() == null
+              ? leaders.findCorruptBatchEnd(writer.partition, writer.polledOffset)
+              : -1;
+      if (endOffset < 0) {
+        continue;
+      }
+      long offset = writer.getReadOffset();
+      if (endOffset > offset) {
+        writer.rejectPosition(
+            new StopException(
+                KafkaError.Kind.MALFORMED,
+                offset,
+                endOffset,
+                "the broker's batch of the offsets up to "
+                    + (endOffset - 1)
+                    + " has a wrong checksum"));
+      }
+      seekPartition(partition, writer.getReadOffset(), writer.position.leaderEpoch);
+      return;
+    }
+    throw failure;
+  }
+
   private void handleMissingOffsets(OffsetOutOfRangeException failure) {
     Map<TopicPartition, Long> startOffsets =
         consumer.beginningOffsets(failure.partitions(), OFFSET_TIMEOUT);
     Map<TopicPartition, Long> endOffsets =
         consumer.endOffsets(failure.partitions(), OFFSET_TIMEOUT);
     // The offsets could be those of a new topic with the same name.
-    applyMetadata(connection.describeTopic(admin).join());
+    failure
+        .partitions()
+        .forEach(partition -> checkTopicId(leaders.fetchTopicId(partition.partition())));
+    List<TopicPartition> rejected = new ArrayList<>();
     for (TopicPartition partition : failure.partitions()) {
       PartitionWriter writer = getWriter(partition);
       long offset = writer.getReadOffset();
       long startOffset = Objects.requireNonNull(startOffsets.get(partition));
+      if (writer.isVerifying && writer.polledOffset < startOffset && startOffset <= offset) {
+        // Retention has removed the last record, so only the leader epoch can be checked.
+        seekPartition(partition, offset, writer.position.leaderEpoch);
+        continue;
+      }
+      rejected.add(partition);
       if (offset < startOffset) {
         writer.rejectPosition(
             new StopException(
@@ -448,10 +615,11 @@ final class ReaderSession implements AutoCloseable {
                 ? writer.position.findFirstLostOffset(
                     divergence.leaderEpoch().orElse(ReadPosition.NO_EPOCH), divergence.offset())
                 : Math.min(offset, Objects.requireNonNull(endOffsets.get(partition)));
-        writer.rejectPosition(StopException.createTruncation(offset, firstOffset));
+        rejectTruncation(
+            writer, positionCheck.createTruncation(writer, firstOffset), Optional.empty());
       }
     }
-    seekPartitions(failure.partitions());
+    seekPartitions(rejected);
   }
 
   private List<PartitionStatus> describePartitions() {
@@ -459,10 +627,11 @@ final class ReaderSession implements AutoCloseable {
     writers.forEach(
         (partition, writer) -> {
           long lag = getLag(writer);
-          Long endOffset = lag < 0 ? null : writer.getReadOffset() + lag;
-          if (writer.getStop() != null && stoppedEndOffsets.containsKey(partition)) {
-            endOffset = stoppedEndOffsets.get(partition);
-          }
+          // The consumer does not fetch a stopped partition.
+          Long endOffset =
+              lag < 0 || writer.getStop() != null
+                  ? ends.getEndOffset(writer)
+                  : Long.valueOf(writer.getReadOffset() + lag);
           partitions.add(
               new PartitionStatus(partition.partition(), writer.getStoredOffset(), endOffset));
         });

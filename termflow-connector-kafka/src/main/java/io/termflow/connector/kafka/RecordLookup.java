@@ -2,8 +2,12 @@ package io.termflow.connector.kafka;
 
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +20,37 @@ record RecordLookup(
 
   /** The last offsets before a position can be transaction markers or tombstones. */
   private static final int CHECKED_OFFSET_COUNT = 16;
+
+  static RecordLookup assignPartition(
+      Consumer<ByteBuffer, ByteBuffer> consumer, TopicPartition partition) {
+    consumer.assign(List.of(partition));
+    return new RecordLookup(
+        consumer,
+        partition,
+        Objects.requireNonNull(
+            consumer.beginningOffsets(List.of(partition), TIMEOUT).get(partition)));
+  }
+
+  /** Returns the end of the committed records. */
+  long fetchEndOffset() {
+    return Objects.requireNonNull(consumer.endOffsets(List.of(partition), TIMEOUT).get(partition));
+  }
+
+  /**
+   * Returns the first offset below {@code endOffset} with a timestamp after {@code
+   * timestampMillis}, if the next committed record has such a timestamp too, and otherwise {@link
+   * Long#MAX_VALUE}. The broker's search also finds transaction markers.
+   */
+  long findOffsetAfter(long timestampMillis, long endOffset) {
+    OffsetAndTimestamp found =
+        consumer.offsetsForTimes(Map.of(partition, timestampMillis + 1), TIMEOUT).get(partition);
+    if (found == null) {
+      return Long.MAX_VALUE;
+    }
+    consumer.seek(partition, found.offset());
+    var record = readRecord(Math.min(endOffset, fetchEndOffset()));
+    return record != null && record.timestamp() > timestampMillis ? found.offset() : Long.MAX_VALUE;
+  }
 
   @Nullable ConsumerRecord<ByteBuffer, ByteBuffer> findRecordBefore(
       long endOffset, boolean skipsTombstones) {

@@ -69,14 +69,14 @@ final class RowConverter implements RecordConverter {
     for (int index = 0; index < records.size(); index++) {
       ConsumerRecord<ByteBuffer, ByteBuffer> record = records.get(index);
       if (!connection.tryReserveRows(decoder.estimateDecodedBytes())) {
-        splitBatch(writer, expectedOffset, records.size() - index);
+        splitBatch(writer, records.subList(0, index), expectedOffset, records.size() - index);
         writers.values().forEach(PartitionWriter::storeRecords);
         decoder.resetDecodedBytes();
       }
       position.recordEpoch(record.leaderEpoch().orElse(ReadPosition.NO_EPOCH), record.offset());
       expectedOffset = record.offset() + 1;
       if (refusedRecords.takeMessage(record) instanceof String message) {
-        if (!rejectRecord(writer, KafkaError.Kind.UNKNOWN_ORDER, record, message)) {
+        if (!rejectRecord(writer, KafkaError.Kind.UNKNOWN_ORDER, records, index, message)) {
           return;
         }
         continue;
@@ -86,7 +86,7 @@ final class RowConverter implements RecordConverter {
         change = changeDecoder.appendRecord(record.key(), record.value());
       } catch (TermflowException failure) {
         String message = String.valueOf(failure.getMessage());
-        if (!rejectRecord(writer, KafkaError.Kind.MALFORMED, record, message)) {
+        if (!rejectRecord(writer, KafkaError.Kind.MALFORMED, records, index, message)) {
           return;
         }
         continue;
@@ -98,31 +98,42 @@ final class RowConverter implements RecordConverter {
       }
     }
     // The empty batch replaces the builders, which would retain the rows while the reader is idle.
-    splitBatch(writer, next.offset(), 0);
+    splitBatch(writer, records, next.offset(), 0);
     position.recordEpoch(
         next.leaderEpoch().orElse(ReadPosition.NO_EPOCH),
         records.isEmpty() ? next.offset() : records.getLast().offset() + 1);
   }
 
   /**
-   * Reports {@code record}, or stops its partition before it. Returns whether reading continues.
+   * Reports the record at {@code index}, or stops its partition before it. Returns whether reading
+   * continues.
    */
   private boolean rejectRecord(
       PartitionWriter writer,
       KafkaError.Kind kind,
-      ConsumerRecord<ByteBuffer, ByteBuffer> record,
+      List<ConsumerRecord<ByteBuffer, ByteBuffer>> records,
+      int index,
       String message) {
+    ConsumerRecord<ByteBuffer, ByteBuffer> record = records.get(index);
     if (source.skipsErrors()) {
       writer.rejectRecord(kind, record, message);
     } else {
-      splitBatch(writer, record.offset(), 0);
+      splitBatch(writer, records.subList(0, index), record.offset(), 0);
       writer.stopBefore(new StopException(kind, record, message));
     }
     return source.skipsErrors();
   }
 
-  /** Adds the rows below {@code nextOffset} to {@code writer}, and begins the next batch. */
-  private void splitBatch(PartitionWriter writer, long nextOffset, int expectedRowCount) {
+  /**
+   * Adds the rows of {@code records}, which end at {@code nextOffset}, to {@code writer}, and
+   * begins the next batch.
+   */
+  private void splitBatch(
+      PartitionWriter writer,
+      List<ConsumerRecord<ByteBuffer, ByteBuffer>> records,
+      long nextOffset,
+      int expectedRowCount) {
+    writer.position.passRecords(records);
     writer.addRows(decoder.finishBatch(), nextOffset);
     decoder.beginBatch(expectedRowCount);
   }

@@ -78,12 +78,24 @@ final class StartCheck {
                         producer.producer().startsWith(PartitionWriter.ROW_PRODUCER_PREFIX)
                             && producer.position() == null);
 
+    boolean hasDisplacedRows =
+        source.isDebezium() && UntrackedRows.hasDisplacedRows(producers.values());
     List<PartitionWriter> unresolved = new ArrayList<>();
     List<PartitionWriter> unverified = new ArrayList<>();
     for (PartitionWriter writer : writers) {
       if (findInvalidPosition(writer, latest) instanceof InputStop stop) {
         // The evidence can be gone, for example once the partition has grown past the position.
         writer.rejectPosition(new StopException(stop));
+      } else if ((isOriginal || writer.hasStoredPosition())
+          && TopicIdentity.isSuperseded(storedId, writer.partition, producers)) {
+        rejectEarlierTopic(writer, producers);
+      } else if (hasDisplacedRows && writer.hasStoredPosition()) {
+        writer.rejectPosition(
+            new StopException(
+                KafkaError.Kind.UNKNOWN_POSITION,
+                writer.getReadOffset(),
+                writer.getReadOffset(),
+                "an earlier release ended within a source transaction in which several rows share a key, and the table has only one of them; create the table again, or take a new snapshot after RESUME"));
       } else if (writer.hasStoredPosition()) {
         if (writer.hasLegacyPosition()) {
           unverified.add(writer);
@@ -103,6 +115,27 @@ final class StartCheck {
     }
     resolveStarts(unresolved, isOriginal);
     new LegacyPositionCheck(cluster, table, connection).checkPositions(unverified);
+  }
+
+  /** The position in a topic that the table has left omits what it has read from the next one. */
+  private void rejectEarlierTopic(PartitionWriter writer, Map<String, ProducerPosition> producers) {
+    long offset = writer.getReadOffset();
+    String cause =
+        "topic \""
+            + source.topic()
+            + "\" has an id that the table has read before; it has since read a topic with another id, which can have had the same records";
+    storeReport(
+        REPLACEMENT_PRODUCER_PREFIX
+            + writer.topicId
+            + "/"
+            + writer.partition
+            + "/"
+            + writer.position.topicGeneration,
+        1,
+        writer.partition,
+        cause,
+        producers);
+    writer.rejectPosition(new StopException(KafkaError.Kind.TOPIC_REPLACED, offset, offset, cause));
   }
 
   private static @Nullable InputStop findInvalidPosition(
@@ -149,21 +182,31 @@ final class StartCheck {
   private long reportReplacement(
       String topicId, int waitingCount, Map<String, ProducerPosition> producers) {
     String producer = REPLACEMENT_PRODUCER_PREFIX + topicId;
+    return storeReport(producer, 1L + waitingCount, null, describeReplacement(), producers) - 1;
+  }
+
+  /** Returns {@code sequence}, or that of the report which {@code producer} has already stored. */
+  private long storeReport(
+      String producer,
+      long sequence,
+      @Nullable Integer partition,
+      String cause,
+      Map<String, ProducerPosition> producers) {
     if (producers.get(producer) instanceof ProducerPosition reported) {
-      return reported.sequence() - 1;
+      return reported.sequence();
     }
     var error =
         new KafkaError(
             KafkaError.Kind.TOPIC_REPLACED,
+            partition,
             null,
             null,
-            null,
-            describeReplacement(),
+            cause,
             null,
             cluster.getWallMicros());
-    PartitionWriter.storeTopicErrors(cluster, table, List.of(error), producer, 1L + waitingCount);
+    PartitionWriter.storeTopicErrors(cluster, table, List.of(error), producer, sequence);
     errorCount.incrementAndGet();
-    return waitingCount;
+    return sequence;
   }
 
   private String describeReplacement() {

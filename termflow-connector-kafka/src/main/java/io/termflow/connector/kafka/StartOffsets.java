@@ -66,6 +66,15 @@ final class StartOffsets {
     return ends;
   }
 
+  /** Starts a request for the end of the committed records in each partition of {@code indexes}. */
+  static List<CompletableFuture<ListOffsetsResultInfo>> requestCommittedEnds(
+      Admin admin, String topic, List<Integer> indexes) {
+    List<TopicPartition> partitions = listPartitions(topic, indexes);
+    ListOffsetsResult result =
+        requestOffsets(admin, partitions, OffsetSpec.latest(), IsolationLevel.READ_COMMITTED);
+    return partitions.stream().map(partition -> getResult(result, partition)).toList();
+  }
+
   /** Returns the offset of each partition of {@code indexes}, including uncommitted records. */
   static List<Long> fetchOffsets(
       Admin admin, String topic, List<Integer> indexes, OffsetSpec spec) {

@@ -1,6 +1,7 @@
 package io.termflow.connector.kafka;
 
 import io.termflow.connector.ConnectorContext;
+import io.termflow.core.codec.FeatureVersion;
 import io.termflow.dataflow.function.Identifiers;
 import io.termflow.protocol.message.CatalogMessage.ReportInputStops;
 import io.termflow.protocol.model.InputStop;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -66,21 +68,7 @@ final class StopTracker {
         cause == null
             ? null
             : new InputStop(
-                InputStop.WHOLE_TABLE,
-                kind.name(),
-                "",
-                0,
-                0,
-                truncateText(cause, MAX_CAUSE_LENGTH),
-                "",
-                null);
-  }
-
-  /** Ends a stop of the whole table if it has {@code kind}. */
-  void clearTableStop(KafkaError.Kind kind) {
-    if (tableStop != null && tableStop.kind().equals(kind.name())) {
-      tableStop = null;
-    }
+                InputStop.WHOLE_TABLE, kind.name(), "", 0, 0, truncateCause(cause), "", null, 0);
   }
 
   /**
@@ -111,29 +99,31 @@ final class StopTracker {
     return false;
   }
 
-  /** Returns for how long {@code partition} has been stopped at {@code offset}, or 0. */
-  long getStoppedMillis(int partition, long offset) {
-    ActiveStop active = stops.get(partition);
-    return active == null || active.report.offset() != offset
-        ? 0
-        : (System.nanoTime() - active.startNanos) / 1_000_000;
-  }
-
   /**
    * Sends the differences from {@code latest}, which is the table's source in the catalog.
    *
    * @param isOwned whether a partition is this reader's, even if the topic no longer has it
    * @param lags the number of unread offsets of each writer, or -1 if that is unknown
+   * @param caughtUpTimes for a partition, the time before which it has every record, or 0
    */
   void reportStops(
       KafkaSource latest,
       Collection<PartitionWriter> writers,
       IntPredicate isOwned,
-      ToLongFunction<PartitionWriter> lags) {
+      ToLongFunction<PartitionWriter> lags,
+      IntToLongFunction caughtUpTimes) {
+    if (tableStop != null
+        && tableStop.kind().equals(KafkaError.Kind.MISSING_VALUES.name())
+        && stops.values().stream().anyMatch(this::isReportDue)) {
+      // The record that stops a partition can have the field that all others lack. One change of
+      // the catalog replaces the stop, so that the table does not run in between.
+      tableStop = null;
+    }
     List<InputStop> changed =
         Stream.concat(
                 Stream.ofNullable(tableStop),
                 stops.values().stream().filter(this::isReportDue).map(active -> active.report))
+            .map(report -> addFreshTime(report, latest.findStop(report.partition()), caughtUpTimes))
             .filter(report -> !report.equals(latest.findStop(report.partition())))
             .limit(MAX_REPORTED_COUNT)
             .toList();
@@ -159,6 +149,27 @@ final class StopTracker {
       cluster.changeCatalog(
           new ReportInputStops(table.id(), getSource().resumeCount(), changed, cleared));
     }
+  }
+
+  /**
+   * A stop keeps the time of its first report, which is {@code reported}, through later sessions.
+   */
+  private InputStop addFreshTime(
+      InputStop stop, @Nullable InputStop reported, IntToLongFunction caughtUpTimes) {
+    if (!FeatureVersion.isActive(2)) {
+      return stop;
+    } else if (reported != null
+        && reported.freshMillis() != 0
+        && reported.offset() == stop.offset()) {
+      return stop.withFreshMillis(reported.freshMillis());
+    }
+    long caughtUpMillis = caughtUpTimes.applyAsLong(stop.partition());
+    return stop.withFreshMillis(
+        caughtUpMillis != 0
+            ? caughtUpMillis
+            : reported != null && reported.freshMillis() != 0
+                ? reported.freshMillis()
+                : cluster.getWallMicros() / 1000);
   }
 
   /** A table that skips errors stops only until it may skip the record. */
@@ -188,9 +199,10 @@ final class StopTracker {
         writer.topicId,
         writer.getReadOffset(),
         cause.resumeOffset,
-        truncateText(cause.describeCause(), MAX_CAUSE_LENGTH),
+        truncateCause(cause.describeCause()),
         describeRemedy(writer.partition, cause),
-        cause.value == null ? null : truncateText(cause.value, MAX_VALUE_LENGTH));
+        cause.value == null ? null : truncateText(cause.value, MAX_VALUE_LENGTH),
+        0);
   }
 
   private String describeRemedy(int partition, StopException cause) {
@@ -217,6 +229,11 @@ final class StopTracker {
 
   private KafkaSource getSource() {
     return Objects.requireNonNull(table.kafka());
+  }
+
+  /** Returns {@code cause} within the size that the catalog stores. */
+  static String truncateCause(String cause) {
+    return truncateText(cause, MAX_CAUSE_LENGTH);
   }
 
   private static String truncateText(String text, int maxLength) {

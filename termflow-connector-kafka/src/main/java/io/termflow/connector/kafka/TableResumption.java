@@ -52,6 +52,12 @@ public final class TableResumption {
     List<InputStop> stops = resumption.selectStops(offsets);
     if (!stops.isEmpty()) {
       resumption.movePositions(stops, offsets);
+    } else {
+      // The statement fails if the readers cannot continue either.
+      KafkaService.callBrokers(
+          cluster,
+          resumption.source,
+          (connection, admin) -> connection.describeTopic(admin).join());
     }
     cluster.changeCatalog(
         new ResumeInput(table.id(), stops.stream().map(InputStop::partition).toList()));
@@ -91,6 +97,7 @@ public final class TableResumption {
 
   private void movePositions(List<InputStop> stops, Map<Integer, Long> offsets) {
     List<Integer> partitions = stops.stream().map(InputStop::partition).toList();
+    long requestMillis = cluster.getWallMicros() / 1000;
     List<List<Long>> bounds =
         KafkaService.callBrokers(
             cluster,
@@ -127,6 +134,7 @@ public final class TableResumption {
       if (writer.getStoredOffset() == stop.offset()) {
         if (isGap) {
           writer.position.acceptedGapEndOffset = endOffset;
+          writer.position.caughtUpMillis = requestMillis;
         }
         try {
           writer.storeSkip(new StopException(stop), nextOffset);

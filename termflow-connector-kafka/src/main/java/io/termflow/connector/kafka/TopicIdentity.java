@@ -2,11 +2,14 @@ package io.termflow.connector.kafka;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.protocol.message.LogMessage.ProducerPosition;
 import io.termflow.protocol.model.KafkaSource;
 import io.termflow.protocol.model.Relation;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the topic id under which a table's positions are stored. A broker before Kafka 2.8
@@ -50,6 +53,38 @@ public final class TopicIdentity {
         : table.withKafka(
             source.withResolvedStart(
                 storedIds.getLast(), storedIds.size() == 1 ? source.startOffsets() : List.of()));
+  }
+
+  /**
+   * Returns whether the table has read {@code partition} of another topic since it stored its
+   * position in the topic {@code storedId}, or without storing one.
+   */
+  static boolean isSuperseded(
+      String storedId, int partition, Map<String, ProducerPosition> producers) {
+    return findOtherGeneration(storedId, partition, producers)
+        > getGeneration(
+            producers.get(PartitionWriter.ROW_PRODUCER_PREFIX + storedId + "/" + partition));
+  }
+
+  /** Returns the highest generation of {@code partition} in the other topics, or -1 without one. */
+  static int findOtherGeneration(
+      String storedId, int partition, Map<String, ProducerPosition> producers) {
+    String prefix = PartitionWriter.ROW_PRODUCER_PREFIX;
+    String suffix = "/" + partition;
+    String ownName = prefix + storedId + suffix;
+    return producers.keySet().stream()
+        .filter(name -> name.endsWith(suffix) && name.startsWith(prefix) && !name.equals(ownName))
+        .mapToInt(name -> getGeneration(producers.get(name)))
+        .max()
+        .orElse(-1);
+  }
+
+  private static int getGeneration(@Nullable ProducerPosition producer) {
+    if (producer == null) {
+      return -1;
+    }
+    PartitionPosition position = PartitionPosition.decodePosition(producer);
+    return position == null ? 0 : position.topicGeneration();
   }
 
   static String chooseStoredId(String reportedId, Set<String> producers) {

@@ -1,7 +1,12 @@
 package io.termflow.connector.kafka;
 
 import io.termflow.connector.kafka.PartitionPosition.Untracked;
+import io.termflow.core.codec.RecordCodec;
+import io.termflow.protocol.message.LogMessage.ProducerPosition;
+import io.termflow.protocol.model.ConnectorPosition;
+import io.termflow.protocol.model.LegacyPosition;
 import io.termflow.protocol.model.LegacyPosition.ChangePosition;
+import io.termflow.protocol.model.LegacyPosition.SharedKeys;
 import io.termflow.protocol.model.SourceChange;
 import io.termflow.protocol.model.SourceChange.UntrackedOrder;
 import io.termflow.protocol.model.SourcePosition;
@@ -59,6 +64,28 @@ final class UntrackedRows {
         writer.storeRecords();
       }
     }
+  }
+
+  /**
+   * Returns whether such a release has stopped within a source transaction in which several rows
+   * share a key. The table has only one of those.
+   */
+  static boolean hasDisplacedRows(Collection<ProducerPosition> producers) {
+    List<ConnectorPosition> positions =
+        producers.stream().map(ProducerPosition::position).filter(Objects::nonNull).toList();
+    // Once a position is converted, the latest of these entries can be gone.
+    return positions.stream()
+            .allMatch(position -> position.formatVersion() == ConnectorPosition.LEGACY_VERSION)
+        && positions.stream()
+            .map(
+                position -> RecordCodec.decode(LegacyPosition.class, position.bytes()).sharedKeys())
+            .filter(Objects::nonNull)
+            .max(Comparator.comparingLong(SharedKeys::version))
+            .filter(
+                keys ->
+                    !keys.incompleteTransactions().isEmpty()
+                        || keys.entries().stream().anyMatch(key -> !key.replacedRows().isEmpty()))
+            .isPresent();
   }
 
   /** Compares {@code change} with those that an earlier release has read in this partition. */

@@ -40,6 +40,7 @@ public final class ChangeMerger {
   private final TableBounds bounds;
   private final PartitionProgress progress;
   private final NullArrayCheck nullArrays;
+  private final MissedDeletions missedDeletions;
 
   /** Whether a column outside the key can have a value that an event omits. */
   private final boolean hasLargeColumns;
@@ -59,6 +60,7 @@ public final class ChangeMerger {
     bounds = new TableBounds(state, context);
     progress = new PartitionProgress(state, partition);
     nullArrays = new NullArrayCheck(table, state, deletedRows, context);
+    missedDeletions = new MissedDeletions(state, bounds, context);
     MergeState.Address unresolved = Kind.UNRESOLVED_KEY.createAddress();
     hasUnresolvedKeys = state.findNextAddress(unresolved, unresolved) != null;
     hasLargeColumns =
@@ -107,7 +109,8 @@ public final class ChangeMerger {
     boolean followsDeletion = progress.beginEvent(change);
     Operation operation = change.operation();
     if (operation == Operation.TOMBSTONE) {
-      if (!followsDeletion) {
+      // Without a key, it only accompanies a deletion, and cannot replace that.
+      if (!followsDeletion && change.recordKey() != null) {
         applyTombstone(change, origin, oldRow);
       }
       return;
@@ -173,7 +176,9 @@ public final class ChangeMerger {
               recordKey,
               recordKey.length > 0 ? List.of() : versions.extractKey(requireNonNull(row)));
     }
-    if (other == null || other.partition() == partition) {
+    if (other == null
+        || other.partition() == partition
+        || (recordKey == null && isOfSameSnapshot(change, other))) {
       return false;
     }
     if (change.operation() != Operation.READ
@@ -211,9 +216,19 @@ public final class ChangeMerger {
       List<Value> newRow,
       boolean followsDeletion) {
     if (change.operation() == Operation.CREATE) {
-      nullArrays.checkCreation(origin, newRow, followsDeletion);
+      nullArrays.checkCreation(change, origin, newRow, followsDeletion);
     }
-    if (change.operation() == Operation.CREATE || candidates.isEmpty()) {
+    boolean hasSibling =
+        candidates.stream().anyMatch(candidate -> isSnapshotSibling(change, candidate, newRow));
+    if (hasSibling && change.recordKey() != null) {
+      throw new ProblemException(
+          MergeProblem.Kind.KEY_CONFLICT,
+          origin,
+          "several rows of one snapshot have the record key of "
+              + versions.formatKey(versions.extractKey(newRow))
+              + "; set message.key.columns in the connector to columns that are unique");
+    }
+    if (change.operation() == Operation.CREATE || candidates.isEmpty() || hasSibling) {
       checkSharingRowCount(origin, newRow);
     }
     RowVersion version = createVersion(change, origin, newRow, false);
@@ -222,13 +237,34 @@ public final class ChangeMerger {
     }
     boolean sharesRecordKey = false;
     for (RowVersion candidate : candidates) {
-      if (canCoexist(change, candidate, newRow)) {
+      if (canCoexist(change, candidate, newRow) || isSnapshotSibling(change, candidate, newRow)) {
         sharesRecordKey = true;
       } else {
+        if (change.operation() == Operation.CREATE
+            && change.recordKey() != null
+            && !change.canFollowCompaction()
+            && !change.canRepeatUntracked()) {
+          missedDeletions.recordReplacement(candidate, version);
+        }
         deletedRows.removeVersion(candidate);
       }
     }
     addVersion(version, origin, sharesRecordKey);
+  }
+
+  private static boolean isOfSameSnapshot(SourceChange change, Origin other) {
+    return change.snapshotPart() != SourceChange.SnapshotPart.NONE
+        && SourceOrder.isSameRecord(change.position(), other.position());
+  }
+
+  /** Returns whether {@code existing} is another row of the snapshot that has {@code change}. */
+  private boolean isSnapshotSibling(SourceChange change, RowVersion existing, List<Value> newRow) {
+    return existing.origin() instanceof Origin other
+        && isOfSameSnapshot(change, other)
+        // The partition can be read again, and a producer can send a record twice.
+        && (other.partition() != partition || other.offset() < change.offset())
+        && !(versions.areEqualRows(getValues(existing), newRow)
+            && (change.recordKey() != null || other.position().equals(change.position())));
   }
 
   /**
@@ -246,6 +282,8 @@ public final class ChangeMerger {
     if (existing.origin() instanceof Origin earlier
         && SourceOrder.hasSequence(position)
         && SourceOrder.isSameRecord(position, earlier.position())
+        && !(change.recordKey() == null
+            && SourceOrder.isSameEmissionRun(earlier.position(), position))
         && versions.areEqualRows(getValues(existing), newRow)) {
       // The partition is read again.
       return false;
@@ -293,7 +331,7 @@ public final class ChangeMerger {
       List<Value> newRow) {
     RowVersion old = matcher.selectRow(change, origin, candidates, oldRow);
     if (old != null) {
-      nullArrays.checkUpdate(origin, old, oldRow, newRow);
+      nullArrays.checkUpdate(change, origin, old, oldRow, newRow);
     }
     if (hasUnresolvedKeys
         && (old == null
@@ -328,8 +366,8 @@ public final class ChangeMerger {
 
   /** A record bounds the size of its own values, but not of those that it omits. */
   private static void checkGrowth(Origin origin, RowVersion old, RowVersion version) {
-    long rowBytes = countBytes(version);
-    if (rowBytes > LogLimits.MAX_ROW_BYTES && rowBytes > countBytes(old)) {
+    long rowBytes = VersionStore.countBytes(version);
+    if (rowBytes > LogLimits.MAX_ROW_BYTES && rowBytes > VersionStore.countBytes(old)) {
       throw new ProblemException(
           MergeProblem.Kind.OMITTED_VALUES,
           origin,
@@ -338,12 +376,6 @@ public final class ChangeMerger {
               + " bytes, and the limit is "
               + LogLimits.MAX_ROW_BYTES);
     }
-  }
-
-  private static long countBytes(RowVersion version) {
-    return getValues(version).stream()
-        .mapToLong(value -> value instanceof Value.BytesValue(byte[] bytes) ? bytes.length : 0)
-        .sum();
   }
 
   /** Precedes the addition of another row with the key of {@code newRow}. */
@@ -437,6 +469,8 @@ public final class ChangeMerger {
       @Nullable List<Value> oldRow) {
     boolean areReplaced = candidates.size() > 1 && matcher.isReplaced(change, candidates, oldRow);
     if (areReplaced) {
+      candidates.forEach(
+          candidate -> missedDeletions.recordReplacement(candidate, candidates.getLast()));
       candidates.forEach(deletedRows::removeVersion);
     } else if (selected != null) {
       deletedRows.removeVersion(selected);

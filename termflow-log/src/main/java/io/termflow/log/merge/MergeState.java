@@ -41,6 +41,8 @@ final class MergeState {
     TRUNCATE('T'),
     /** {@code Unresolved}, for an event that precedes the truncate only if that is repeated. */
     AWAITED_REPEAT('A'),
+    /** As a {@code Deletion}, a creation that has replaced a row without its deletion. */
+    MISSED_DELETION('M'),
     /** {@code Snapshot}. */
     SNAPSHOT('S'),
     /** With a key of an upsert table: its {@code LatestUpsert}. */

@@ -3,7 +3,6 @@ package io.termflow.log.merge;
 import static io.termflow.log.merge.VersionStore.getValues;
 
 import io.termflow.core.batch.Value;
-import io.termflow.core.type.TypeKind;
 import io.termflow.log.merge.MergeState.Kind;
 import io.termflow.log.merge.StateEntry.Deletion;
 import io.termflow.log.merge.StateEntry.Origin;
@@ -11,33 +10,19 @@ import io.termflow.log.merge.StateEntry.RowVersion;
 import io.termflow.protocol.message.LogMessage.MergeProblem;
 import io.termflow.protocol.model.MergeContext;
 import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.SourceChange;
 import io.termflow.protocol.model.SourcePosition;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * For some types of array, Debezium sends NULL instead of its placeholder for an omitted value.
- * This refuses a change that replaces a large array of such a type by NULL, unless the event has
- * the old array, as it does under REPLICA IDENTITY FULL.
+ * For many types of array, for geometries and for bit strings, Debezium sends NULL instead of its
+ * placeholder for an omitted value. This refuses a change that replaces such a value of a wide row
+ * by NULL, unless the event has the old value, as it does under REPLICA IDENTITY FULL.
  */
 final class NullArrayCheck {
-  /** PostgreSQL omits a value only if its row has about twice this size. */
-  private static final int MIN_OMITTED_BYTES = 1000;
-
-  private static final Set<TypeKind> ELEMENT_KINDS =
-      EnumSet.of(
-          TypeKind.BOOLEAN,
-          TypeKind.SMALLINT,
-          TypeKind.REAL,
-          TypeKind.DOUBLE,
-          TypeKind.NUMERIC,
-          TypeKind.TIME,
-          TypeKind.TIMESTAMP,
-          TypeKind.TIMESTAMPTZ);
-
   private final Relation.Table table;
   private final MergeState state;
   private final DeletedRows deletedRows;
@@ -51,29 +36,37 @@ final class NullArrayCheck {
     this.deletedRows = deletedRows;
     this.context = context;
     columns =
-        table.listVisiblePositions().stream()
-            .filter(
-                column -> {
-                  TypeKind kind = table.columns().get(column).type().kind();
-                  return kind.isArray() && ELEMENT_KINDS.contains(kind.getElementKind());
-                })
-            .toList();
+        Objects.requireNonNullElseGet(
+            context.nullOmittedColumns(),
+            () ->
+                table.listVisiblePositions().stream()
+                    .filter(column -> table.columns().get(column).type().kind().isArray())
+                    .toList());
   }
 
   void checkUpdate(
-      Origin origin, RowVersion old, @Nullable List<Value> oldRow, List<Value> newRow) {
-    checkColumns(origin, removeSentArrays(old, oldRow), listNullColumns(origin, newRow));
+      SourceChange change,
+      Origin origin,
+      RowVersion old,
+      @Nullable List<Value> oldRow,
+      List<Value> newRow) {
+    checkColumns(
+        origin,
+        removeSentArrays(old, oldRow),
+        listNullColumns(origin, newRow),
+        change.hasWideRow());
   }
 
   /** The creation can be that of a key change, whose deletion can arrive before or after it. */
-  void checkCreation(Origin origin, List<Value> newRow, boolean followsDeletion) {
+  void checkCreation(
+      SourceChange change, Origin origin, List<Value> newRow, boolean followsDeletion) {
     List<Integer> nullColumns = listNullColumns(origin, newRow);
     if (nullColumns.isEmpty()) {
       return;
     }
     Deletion deletion = deletedRows.findDeletion(origin, followsDeletion);
     if (deletion != null && deletion.row() instanceof RowVersion old) {
-      checkColumns(origin, old, nullColumns);
+      checkColumns(origin, old, nullColumns, change.hasWideRow());
     } else if (deletion == null && deletedRows.isKeptByOffset(origin.position())) {
       deletedRows.putExpiringEntry(
           Kind.NULL_ARRAYS.createAddress(origin.position().offset()),
@@ -93,7 +86,7 @@ final class NullArrayCheck {
             instanceof Deletion(Origin creation, RowVersion row, _)
         && row != null
         && SourceOrder.isSameRecord(creation.position(), origin.position())) {
-      checkColumns(origin, kept, row.missingColumns());
+      checkColumns(origin, kept, row.missingColumns(), false);
     }
     return kept;
   }
@@ -115,18 +108,19 @@ final class NullArrayCheck {
     return old.withValues(values);
   }
 
-  private void checkColumns(Origin origin, RowVersion old, List<Integer> nullColumns) {
+  private void checkColumns(
+      Origin origin, RowVersion old, List<Integer> nullColumns, boolean hasWideRow) {
     List<Value> values = getValues(old);
     for (int column : nullColumns) {
       if (column < values.size()
-          && values.get(column) instanceof Value.BytesValue(byte[] array)
-          && array.length >= MIN_OMITTED_BYTES) {
+          && values.get(column) instanceof Value.BytesValue
+          && (hasWideRow || VersionStore.countBytes(old) >= SourceChange.WIDE_ROW_BYTES)) {
         throw new ProblemException(
             MergeProblem.Kind.OMITTED_VALUES,
             origin,
             "the change sets column \""
                 + table.columns().get(column).name()
-                + "\" to NULL, which can also stand for its unchanged large array"
+                + "\" to NULL, which can also stand for its unchanged large value"
                 + ChangeMerger.FULL_IDENTITY_HINT);
       }
     }

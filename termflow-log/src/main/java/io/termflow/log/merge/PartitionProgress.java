@@ -129,6 +129,14 @@ final class PartitionProgress {
       // A compressed transaction has one position, and can make the same change twice.
       isRepeat = false;
       isAtLatest = false;
+    } else if (isRepeat
+        && isAtLatest
+        && repeatStart == null
+        && latest != null
+        && change.recordKey() == null
+        && change.operation() == SourceChange.Operation.CREATE
+        && SourceOrder.isSameEmissionRun(latest, position)) {
+      isRepeat = false;
     } else if (!hasOwnChanges && SourceOrder.hasSequence(position)) {
       // A repeat of what an earlier release has read passes the highest offset of that.
       isRepeat = change.untrackedOrder() == SourceChange.UntrackedOrder.BEFORE;

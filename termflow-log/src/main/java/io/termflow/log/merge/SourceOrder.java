@@ -17,6 +17,18 @@ enum SourceOrder {
   AFTER,
   UNKNOWN;
 
+  /** A connector needs longer than this to fail, connect again and repeat an event. */
+  private static final long MIN_RESTART_NANOS = 200_000_000;
+
+  /**
+   * Returns whether {@code later} was emitted too soon after {@code earlier} to be its repeat. The
+   * identical rows of one COPY differ in nothing else.
+   */
+  static boolean isSameEmissionRun(SourcePosition earlier, SourcePosition later) {
+    long elapsedNanos = later.emissionNanos() - earlier.emissionNanos();
+    return later.log() == Log.WAL && elapsedNanos > 0 && elapsedNanos < MIN_RESTART_NANOS;
+  }
+
   static SourceOrder compareEvents(Origin event, Origin other) {
     return compareEvents(event, other, other.position().emissionNanos());
   }

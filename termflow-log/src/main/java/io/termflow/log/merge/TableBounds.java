@@ -139,6 +139,20 @@ final class TableBounds {
             && SourceOrder.compareEvents(origin, snapshot.origin()) == SourceOrder.BEFORE;
   }
 
+  /** Returns whether the event at {@code origin} is a row of the latest snapshot. */
+  boolean isSnapshotRow(@Nullable Origin origin) {
+    return origin != null && snapshot != null && isInSnapshot(origin, snapshot);
+  }
+
+  /** Returns whether the latest truncate or snapshot can follow the event at {@code origin}. */
+  boolean isBeforeBounds(Origin origin) {
+    return (truncate != null
+            && SourceOrder.compareEvents(origin, truncate.origin()) != SourceOrder.AFTER)
+        || (snapshot != null
+            && !isInSnapshot(origin, snapshot)
+            && SourceOrder.compareEvents(origin, snapshot.origin()) != SourceOrder.AFTER);
+  }
+
   void markSnapshotChecked() {
     if (snapshot != null) {
       storeSnapshot(

@@ -39,6 +39,7 @@ public final class TableCheck {
   private final VersionStore versions;
   private final DeletedRows deletedRows;
   private final TableBounds bounds;
+  private final MissedDeletions missedDeletions;
   private final List<PartitionProgress> partitions;
   private final List<MergeProblem> problems = new ArrayList<>();
 
@@ -50,6 +51,7 @@ public final class TableCheck {
     versions = new VersionStore(table, rows, state, request.context());
     deletedRows = new DeletedRows(state, versions, request.context());
     bounds = new TableBounds(state, request.context());
+    missedDeletions = new MissedDeletions(state, bounds, request.context());
     partitions =
         IntStream.range(0, request.context().partitionCount())
             .mapToObj(partition -> new PartitionProgress(state, partition))
@@ -68,6 +70,7 @@ public final class TableCheck {
     check.checkSnapshot();
     check.checkRepeats();
     check.checkKeys(isFull);
+    check.checkDeletions();
     check.deletedRows.removeExpired(isFull);
     check.versions.flushChanges();
     return check.problems;
@@ -131,6 +134,18 @@ public final class TableCheck {
     }
   }
 
+  private void checkDeletions() {
+    // A truncate can still arrive in another partition.
+    if (missedDeletions.findCreation() instanceof Unresolved creation
+        && (partitions.size() == 1 || hasTimedOut(creation) || haveAllPassed(creation.origin()))
+        && reportProblem(
+            MergeProblem.Kind.KEY_CONFLICT,
+            creation.origin(),
+            "the event creates a row that the table has, so the topic lacks a deletion or a truncate, and the table can have other deleted rows; set skipped.operations=none in the connector, and take a new snapshot")) {
+      missedDeletions.forgetMissedDeletion();
+    }
+  }
+
   private void checkKeys(BooleanSupplier isFull) {
     Address prefix = Kind.UNRESOLVED_KEY.createAddress();
     for (Address address = state.findNextAddress(prefix, prefix);
@@ -157,6 +172,7 @@ public final class TableCheck {
             && rows.stream().anyMatch(bounds::isOmittedBySnapshot);
     boolean isOverdue =
         hasTimedOut(entry)
+            || rows.stream().filter(version -> bounds.isSnapshotRow(version.origin())).count() > 1
             || (!awaitsSnapshotCheck
                 && rows.stream()
                     .map(RowVersion::origin)
@@ -207,6 +223,7 @@ public final class TableCheck {
       if (rows.size() > 1 && rows.getLast().origin() instanceof Origin latest) {
         if (latest.partition() < partitions.size()
             && partitions.get(latest.partition()).hasLeftTransaction(latest.position())) {
+          rows.forEach(row -> missedDeletions.recordReplacement(row, rows.getLast()));
           rows.subList(0, rows.size() - 1).forEach(deletedRows::removeVersion);
         } else {
           isSettled = false;

@@ -8,6 +8,7 @@ import io.termflow.log.merge.StateEntry.Marker;
 import io.termflow.protocol.message.LogMessage.MergeProblem;
 import io.termflow.protocol.message.LogMessage.MergeUpserts;
 import io.termflow.protocol.message.LogMessage.UpsertRecord;
+import io.termflow.protocol.model.KafkaSource;
 import io.termflow.protocol.model.Relation;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -89,7 +90,9 @@ public final class UpsertMerger {
   /** Returns whether {@code record} follows {@code latest}, which is from another partition. */
   private boolean isLater(UpsertRecord record, Value[] row, LatestUpsert latest) {
     if (record.timestampMillis() != latest.timestampMillis()
-        && Math.min(record.timestampMillis(), latest.timestampMillis()) >= 0) {
+        && Math.min(record.timestampMillis(), latest.timestampMillis()) >= 0
+        && (record.timestampMillis() > latest.timestampMillis()
+            || !hasMovedToAddedPartition(latest))) {
       return record.timestampMillis() > latest.timestampMillis();
     }
     if (Arrays.equals(rows.findRow(row), record.isTombstone() ? null : row)) {
@@ -108,6 +111,17 @@ public final class UpsertMerger {
                 + " and "
                 + latest.timestampMillis()
                 + " do not show which came first; skip this record, and send the key's row again"));
+  }
+
+  /**
+   * Producers move keys to added partitions, so an earlier timestamp there contradicts the order of
+   * the partitions.
+   */
+  private boolean hasMovedToAddedPartition(LatestUpsert latest) {
+    return request.partition() > latest.partition()
+        && table.kafka() instanceof KafkaSource source
+        && !source.startOffsets().isEmpty()
+        && request.partition() >= source.startOffsets().size();
   }
 
   private void removeExpiredTombstones() {

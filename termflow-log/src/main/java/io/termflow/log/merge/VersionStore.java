@@ -94,6 +94,12 @@ final class VersionStore {
     return requireNonNull(version.values());
   }
 
+  static long countBytes(RowVersion version) {
+    return getValues(version).stream()
+        .mapToLong(value -> value instanceof Value.BytesValue(byte[] bytes) ? bytes.length : 0)
+        .sum();
+  }
+
   List<Value> extractKey(List<Value> values) {
     List<Value> key = new ArrayList<>(table.primaryKey().size());
     table.primaryKey().forEach(column -> key.add(values.get(column)));

@@ -114,6 +114,8 @@ public final class SourceHistory {
       if (run == crashCount) {
         break;
       }
+      // Only the time of a restart distinguishes a repeat from an identical row without a key.
+      emissionNanos += schema == Schema.NO_KEY ? 1_000_000_000 : 0;
       startIndex = random.nextInt(Math.max(startIndex, ackedIndex - 150), ackedIndex + 1);
       // A deletion and its tombstone have one source offset.
       startIndex -= events.get(startIndex).operation() == Operation.TOMBSTONE ? 1 : 0;

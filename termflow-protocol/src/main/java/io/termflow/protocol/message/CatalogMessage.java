@@ -2,6 +2,7 @@ package io.termflow.protocol.message;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.schema.Added;
+import io.termflow.core.schema.Since;
 import io.termflow.core.schema.StoredName;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.protocol.message.Message.Done;
@@ -12,6 +13,7 @@ import io.termflow.protocol.model.ChangeLog;
 import io.termflow.protocol.model.Comment;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.InputBinding;
+import io.termflow.protocol.model.InputFailure;
 import io.termflow.protocol.model.InputStop;
 import io.termflow.protocol.model.KafkaSource;
 import io.termflow.protocol.model.PartitionRange;
@@ -233,6 +235,17 @@ public sealed interface CatalogMessage extends Message {
       return source.resumeCount() == resumeCount
           ? source.withStops(stops, clearedPartitions, resumeCount)
           : source;
+    }
+  }
+
+  /** From the frontend of a reader. A null {@code failure} ends the previous one. */
+  @Since(2)
+  @StoredName("ReportInputFailure")
+  record ReportInputFailure(long tableId, int readerIndex, @Nullable InputFailure failure)
+      implements InputChange {
+    @Override
+    public KafkaSource applyTo(KafkaSource source) {
+      return source.withFailure(readerIndex, failure);
     }
   }
 

@@ -37,7 +37,7 @@ public sealed interface KafkaMessage extends Message {
       List<PartitionStatus> partitions) {
     /** Returns the status that users see: every reader of a stopped table shows its cause. */
     public ReaderStatus withStopsOf(Relation.Table table) {
-      String error = table.findInputError();
+      String error = table.findInputStop();
       return error == null
           ? this
           : new ReaderStatus(

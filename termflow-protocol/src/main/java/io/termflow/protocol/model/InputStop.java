@@ -1,5 +1,7 @@
 package io.termflow.protocol.model;
 
+import io.termflow.core.schema.Added;
+import io.termflow.core.schema.Since;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param resumeOffset where reading continues if the cause is skipped
  * @param remedy names the statements that continue the input
  * @param value the start of the record at {@code offset}, or null
+ * @param freshMillis the table has all of the partition's input up to this time; 0 if unknown
  */
 public record InputStop(
     int partition,
@@ -22,8 +25,14 @@ public record InputStop(
     long resumeOffset,
     String cause,
     String remedy,
-    @Nullable String value) {
+    @Nullable String value,
+    @Added @Since(value = 2, isOptional = true) long freshMillis) {
   public static final int WHOLE_TABLE = -1;
+
+  public InputStop withFreshMillis(long newFreshMillis) {
+    return new InputStop(
+        partition, kind, stream, offset, resumeOffset, cause, remedy, value, newFreshMillis);
+  }
 
   public String describeStop(String tableName) {
     return "table \""

@@ -3,10 +3,14 @@ package io.termflow.protocol.model;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.schema.Added;
+import io.termflow.core.schema.Since;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param settings the options that ALTER TABLE can change, by name, if the user has set them
  * @param stops ordered by partition
  * @param resumeCount rises with each ALTER TABLE ... RESUME, which restarts the readers
+ * @param failures ordered by reader
  */
 public record KafkaSource(
     String topic,
@@ -43,7 +48,8 @@ public record KafkaSource(
     @Added @Nullable String topicId,
     @Added Map<String, String> settings,
     @Added List<InputStop> stops,
-    @Added long resumeCount) {
+    @Added long resumeCount,
+    @Added @Since(2) List<InputFailure> failures) {
   public static final String ON_ERROR = "on_error";
   public static final String ALLOW_COMPACTION = "allow_compaction";
   public static final String ALLOW_MISSING_VALUES = "allow_missing_values";
@@ -86,7 +92,8 @@ public record KafkaSource(
         topicId,
         Map.of(),
         List.of(),
-        0);
+        0,
+        List.of());
   }
 
   /** Returns whether the readers report and pass what they cannot apply, instead of stopping. */
@@ -123,14 +130,14 @@ public record KafkaSource(
   }
 
   public KafkaSource withResolvedStart(String newTopicId, List<Long> offsets) {
-    return copyWith(offsets, newTopicId, settings, stops, resumeCount);
+    return copyWith(offsets, newTopicId, settings, stops, resumeCount, failures);
   }
 
   public KafkaSource withSettings(Map<String, String> changed, List<String> removedNames) {
     Map<String, String> merged = new TreeMap<>(settings);
     removedNames.forEach(merged::remove);
     merged.putAll(changed);
-    return copyWith(startOffsets, topicId, merged, stops, resumeCount);
+    return copyWith(startOffsets, topicId, merged, stops, resumeCount, failures);
   }
 
   /** {@code added} replace the stops of their partitions. */
@@ -140,11 +147,41 @@ public record KafkaSource(
     stops.forEach(stop -> merged.put(stop.partition(), stop));
     clearedPartitions.forEach(merged::remove);
     added.forEach(stop -> merged.put(stop.partition(), stop));
-    return copyWith(startOffsets, topicId, settings, List.copyOf(merged.values()), newResumeCount);
+    return copyWith(
+        startOffsets, topicId, settings, List.copyOf(merged.values()), newResumeCount, failures);
   }
 
+  public @Nullable InputFailure findFailure(int readerIndex) {
+    return failures.stream()
+        .filter(failure -> failure.readerIndex() == readerIndex)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** A null {@code failure} removes that of the reader. */
+  public KafkaSource withFailure(int readerIndex, @Nullable InputFailure failure) {
+    List<InputFailure> merged =
+        Stream.concat(
+                failures.stream().filter(other -> other.readerIndex() != readerIndex),
+                Stream.ofNullable(failure))
+            .sorted(Comparator.comparingInt(InputFailure::readerIndex))
+            .toList();
+    return copyWith(startOffsets, topicId, settings, stops, resumeCount, merged);
+  }
+
+  /** Returns the time since which a stop or a failure has withheld input, if there is one. */
+  public OptionalLong findFreshMillis() {
+    return Stream.concat(
+            stops.stream().map(InputStop::freshMillis),
+            failures.stream().map(InputFailure::freshMillis))
+        .mapToLong(Long::longValue)
+        .filter(millis -> millis != 0)
+        .min();
+  }
+
+  /** Removes the failures too. */
   public KafkaSource withoutStops() {
-    return copyWith(startOffsets, topicId, settings, List.of(), resumeCount);
+    return copyWith(startOffsets, topicId, settings, List.of(), resumeCount, List.of());
   }
 
   private KafkaSource copyWith(
@@ -152,7 +189,8 @@ public record KafkaSource(
       @Nullable String newTopicId,
       Map<String, String> newSettings,
       List<InputStop> newStops,
-      long newResumeCount) {
+      long newResumeCount,
+      List<InputFailure> newFailures) {
     return new KafkaSource(
         topic,
         bootstrapServers,
@@ -169,7 +207,8 @@ public record KafkaSource(
         newTopicId,
         newSettings,
         newStops,
-        newResumeCount);
+        newResumeCount,
+        newFailures);
   }
 
   /** Where CREATE TABLE starts each partition: at {@code offset}, or else at {@code timeMillis}. */

@@ -1,5 +1,8 @@
 package io.termflow.protocol.model;
 
+import io.termflow.core.schema.Added;
+import io.termflow.core.schema.Since;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,10 +13,22 @@ import org.jspecify.annotations.Nullable;
  * @param nowMillis dates the entries that expire
  * @param untrackedBound no row that an earlier release stored is after it; null if that is unknown
  * @param untrackedTruncate the latest truncate that an earlier release applied, or null
+ * @param nullOmittedColumns those in which NULL can stand for an omitted value; null if unknown
  */
 public record MergeContext(
     int partitionCount,
     boolean canBeCompacted,
     long nowMillis,
     @Nullable SourcePosition untrackedBound,
-    @Nullable SourcePosition untrackedTruncate) {}
+    @Nullable SourcePosition untrackedTruncate,
+    @Added @Since(value = 2, isOptional = true) @Nullable List<Integer> nullOmittedColumns) {
+  /** Creates the context of a reader that does not know the source's types. */
+  public MergeContext(
+      int partitionCount,
+      boolean canBeCompacted,
+      long nowMillis,
+      @Nullable SourcePosition untrackedBound,
+      @Nullable SourcePosition untrackedTruncate) {
+    this(partitionCount, canBeCompacted, nowMillis, untrackedBound, untrackedTruncate, null);
+  }
+}

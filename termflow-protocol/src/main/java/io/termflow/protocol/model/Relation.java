@@ -476,8 +476,15 @@ public sealed interface Relation {
           source);
     }
 
-    /** Returns why the table's connector has stopped, or null. */
+    /** Returns why the table's connector has stopped or keeps failing, or null. */
     public @Nullable String findInputError() {
+      return kafka != null && kafka.stops().isEmpty() && !kafka.failures().isEmpty()
+          ? "table \"" + name + "\" cannot read its topic: " + kafka.failures().getFirst().cause()
+          : findInputStop();
+    }
+
+    /** Returns why the table's connector has stopped, or null. */
+    public @Nullable String findInputStop() {
       if (kafka == null || kafka.stops().isEmpty()) {
         return null;
       }

@@ -1,5 +1,7 @@
 package io.termflow.protocol.model;
 
+import io.termflow.core.schema.Added;
+import io.termflow.core.schema.Since;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param omittedColumns those of the new row that keep their previous value
  * @param canFollowCompaction whether an earlier event of the row may have been removed unread
  * @param untrackedOrder its order with what an earlier release, which stored no positions, has read
+ * @param hasWideRow whether the new row has {@link #WIDE_ROW_BYTES}, with the columns that the
+ *     table lacks
  */
 public record SourceChange(
     Operation operation,
@@ -29,7 +33,11 @@ public record SourceChange(
     List<Integer> omittedColumns,
     SnapshotPart snapshotPart,
     boolean canFollowCompaction,
-    UntrackedOrder untrackedOrder) {
+    UntrackedOrder untrackedOrder,
+    @Added @Since(value = 2, isOptional = true) boolean hasWideRow) {
+  /** PostgreSQL omits a value only if its row has had about twice this size. */
+  public static final int WIDE_ROW_BYTES = 1000;
+
   public static final int KEY_SHAPE_BYTES = Integer.BYTES;
 
   /** Creates a change of a partition that is read without gaps, by this release only. */
@@ -54,7 +62,8 @@ public record SourceChange(
         omittedColumns,
         snapshotPart,
         false,
-        UntrackedOrder.AFTER);
+        UntrackedOrder.AFTER,
+        false);
   }
 
   public SourceChange withDoubts(boolean newCanFollowCompaction, UntrackedOrder newUntrackedOrder) {
@@ -69,7 +78,8 @@ public record SourceChange(
         omittedColumns,
         snapshotPart,
         newCanFollowCompaction,
-        newUntrackedOrder);
+        newUntrackedOrder,
+        hasWideRow);
   }
 
   /** Returns whether an earlier release may have read this change. */
