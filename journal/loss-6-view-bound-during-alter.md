@@ -22,6 +22,9 @@ more roles, and on none fewer.
 query of the other column, and is restored as that. No fix is possible: its `data` file is identical, byte for byte, to that of a cluster which created
 the view after the swap and has the other result. A backup that is taken after the upgrade avoids it. A plain view has no plan, so it already follows its text before the backup.
 
+An option without which such a backup is refused was considered. No table records a renamed column, so every backup of that release with a view on two columns of one type would need it,
+and the operator has no more evidence than the file. The restored view equals its stored query.
+
 **Cost.** A backup plans each view once.
 
 **Tests.** `tests/backup/`; `DiskFormatTest` saves every stored view of each release. In `reproductions/`: `clients/concurrent_rename_breaks_restore.py`, `operations/view_created_during_alter_breaks_restore.py`, and

@@ -20,10 +20,11 @@ What else a leader knows only in memory:
 | Backoffs, avoided workers, memory demand, checkpoints in doubt | Learns them from the next failure |
 | Waiting `FLUSH`es and subscribers | Their frontends repeat the requests |
 
-**Existing damage.** Nothing stored tells a damaged state from a correct one, so the changelog has a manual upgrade step. A `PlanDefect` for
-every earlier view on a view was tried. It made the correct views of both releases' fixtures unreadable where retention had removed input.
+**Existing damage.** Nothing stored tells a damaged state from a correct one, and the history of resets does not name a rebuild. Each view on views of `1c89524` or `6d0b823e` therefore has
+the defect `UNRECORDED_REBUILD`, and is replaced. If it also reads a table whose rows retention has removed, its reads fail until it is replaced or accepted, although most such views are correct.
+That was rejected before `allow_defective_plan` existed.
 
 **Cost.** A change of leader restarts a rebuild, as the view's first timer already did.
 
 **Tests.** `reproductions/recovery/rebuilding_dependent_commits_empty_state.py`;
-`CheckpointLossTest.dependentThatWaitsForItsRebuildStaysExactThroughAChangeOfLeader` for the permanent variant.
+`CheckpointLossTest.dependentThatWaitsForItsRebuildStaysExactThroughAChangeOfLeader` for the permanent variant. `tests/sql/test_defective_plans.py` for existing views.

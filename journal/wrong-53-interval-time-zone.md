@@ -14,4 +14,7 @@ until the user replaces or accepts it (`OPPOSITE_OFFSET`).
 An independent tester of the fix found that `SET TIME ZONE 3` stored `3`, which `AT TIME ZONE` reads with the opposite sign.
 A number is now stored under its POSIX name too.
 
-**Tests.** `interval_time_zone_has_opposite_sign.sql` and `numeric_time_zone_setting_has_opposite_sign.sql` in `reproductions/sql/`.
+A backup of `9ed61b1f` does not show which release created a view, and its restore served such a view. Every view without a saved plan is now marked if its rows depend on a fixed offset.
+A correct one must then be accepted too.
+
+**Tests.** `tests/sql/test_earlier_input.py`; `interval_time_zone_has_opposite_sign.sql` and `numeric_time_zone_setting_has_opposite_sign.sql` in `reproductions/sql/`.

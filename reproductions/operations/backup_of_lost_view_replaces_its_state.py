@@ -1,4 +1,3 @@
-# Expected failure: LOSS-887
 """Exits 1 if a repeated backup deletes the saved state of a view that the cluster has lost and cannot rebuild.
 
 With --control, the worker restarts with its directory.

@@ -1,4 +1,3 @@
-# Expected failure: LOSS-886
 """Exits 1 if a drain leaves the only copy of a running restore's checkpoints on its worker, and the restore succeeds.
 
 With --control, the worker is drained and replaced after the restore.

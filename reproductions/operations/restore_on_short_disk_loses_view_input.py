@@ -1,4 +1,3 @@
-# Expected failure: LOSS-883
 """Exits 1 if a restore succeeds with a view whose input was compacted away while the log disk was short.
 
 With --control, the restore is equally slow, but the disk does not become short.

@@ -1,4 +1,3 @@
-# Expected failure: PROMISE-882
 """Exits 1 if a table from backup --skip-kafka-rows does not read the records that its topic still retains.
 
 With --control, Kafka has deleted no record.

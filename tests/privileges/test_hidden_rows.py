@@ -1,6 +1,9 @@
 """No error reveals a row that a view hides from a role."""
 
+import psycopg
 import pytest
+
+from harness import wait_until
 
 SECRET = "rival-secret"
 OWN_ROWS = [
@@ -49,3 +52,47 @@ def test_window_still_bounds_the_state_behind_a_barrier(connection, acme):
         GRANT SELECT ON mine TO acme""")
     query = "SELECT count(*) FROM mine WHERE sent_at > now() - INTERVAL '5 minutes'"
     assert "Unbounded" not in str(acme.execute(f"EXPLAIN CREATE MATERIALIZED VIEW recent AS {query}").fetchall())
+
+
+def test_error_of_the_views_own_expression_is_hidden(connection, acme):
+    connection.execute(f"CREATE VIEW heavy AS {OWN_ROWS[0]} AND weight::int > 10; GRANT SELECT ON heavy TO acme")
+    acme.execute("CREATE TABLE copies (id int); CREATE VIEW wrapper AS SELECT id FROM heavy")
+    output = []
+    for statement in (
+        "SELECT id FROM heavy",
+        "TABLE wrapper",
+        "INSERT INTO copies SELECT id FROM heavy",
+        "CREATE MATERIALIZED VIEW failing AS SELECT id FROM heavy",
+        "CREATE MATERIALIZED VIEW failing AS SELECT id FROM heavy; TABLE failing",
+    ):
+        with pytest.raises(psycopg.errors.InvalidTextRepresentation) as failure:
+            acme.execute(statement)
+        output.append(failure.value)
+    acme.execute("CREATE MATERIALIZED VIEW skipping WITH (on_error = 'skip') AS SELECT id FROM heavy")
+    assert wait_until(lambda: SECRET in str(connection.execute("TABLE termflow.failed_rows").fetchall()), 60)
+    output.append(acme.execute("TABLE termflow.failed_rows").fetchall())
+    assert SECRET not in str(output)
+    with pytest.raises(psycopg.errors.InvalidTextRepresentation, match=SECRET):
+        connection.execute("SELECT id FROM heavy")
+
+
+@pytest.mark.parametrize(
+    ("item", "query"),
+    [("weight::int", "TABLE weights"), ("weight", "SELECT id FROM copies WHERE weight::int > 0")],
+)
+def test_staged_dependent_quotes_no_row_of_its_other_input(connection, acme, item, query):
+    acme.execute("CREATE TABLE ids (id int PRIMARY KEY); INSERT INTO ids VALUES (1), (2)")
+    acme.execute("CREATE MATERIALIZED VIEW selected AS SELECT id FROM ids WHERE id = 1")
+    join = "JOIN acme.selected USING (id)" + (
+        " JOIN carriers USING (carrier_id) WHERE name = 'acme'" if item == "weight" else ""
+    )
+    connection.execute(f"CREATE MATERIALIZED VIEW weights AS SELECT id, {item} FROM shipments {join}")
+    connection.execute("CREATE MATERIALIZED VIEW copies AS TABLE weights; GRANT SELECT ON weights, copies TO acme")
+    try:
+        acme.execute(f"CREATE OR REPLACE MATERIALIZED VIEW selected AS TABLE ids; {query}")
+    except psycopg.errors.InvalidTextRepresentation as failure:
+        message = str(failure)
+    else:
+        message = None
+    assert (message is None) == (item == "weight")
+    assert SECRET not in str(message)

@@ -111,3 +111,23 @@ def test_offset_of_the_second_release_is_refused_if_rows_depend_on_it(start_clus
         connection.execute("SET TIME ZONE INTERVAL '+03:00'")
         connection.execute(f"CREATE OR REPLACE MATERIALIZED VIEW days AS {views['days']}")
     assert cluster.run_sql("SELECT t::text FROM days") == [("2024-01-02",)]
+
+
+def test_view_on_views_of_the_second_release_is_computed_again_or_refused(start_cluster, second_release):
+    cluster = start_cluster(workers=1, release=second_release)
+    cluster.run_sql("CREATE TABLE events (n int) WITH (retention = '1 second')")
+    cluster.run_sql("CREATE TABLE alarms (n int) WITH (retention = '1 second')")
+    cluster.run_sql("CREATE MATERIALIZED VIEW total AS SELECT sum(n) FROM events")
+    cluster.run_sql("CREATE MATERIALIZED VIEW doubled AS SELECT 2 * sum AS n FROM total")
+    cluster.run_sql("CREATE MATERIALIZED VIEW joined AS SELECT n FROM alarms JOIN total ON n = sum")
+    for table in ("events", "alarms"):
+        cluster.run_sql(f"INSERT INTO {table} VALUES (3)")
+    assert wait_until(lambda: cluster.run_sql("TABLE events UNION TABLE alarms") == [], 60)
+    before = describe_views(cluster, ["doubled"])["doubled"]
+    cluster.restart()
+
+    assert wait_until(lambda: cluster.run_sql("TABLE doubled") == [(6,)], 120)
+    assert describe_views(cluster, ["doubled"])["doubled"] != before
+    assert is_refused(cluster, "joined")
+    cluster.run_sql("ALTER MATERIALIZED VIEW joined SET (allow_defective_plan = true)")
+    assert cluster.run_sql("TABLE joined") == [(3,)]

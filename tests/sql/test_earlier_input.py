@@ -148,3 +148,22 @@ def test_new_views_refuse_the_input_also_after_a_restore(cluster, connection, tm
             assert str(fetch_outcome(connection, statement)).startswith("22"), conversion
     assert connection.execute("TABLE skipping").fetchall() == []
     assert fetch_outcome(connection, "SET TIME ZONE 'utc+5:61'") == "22023"
+
+
+def test_restore_of_the_third_release_serves_no_opposite_offset(
+    start_cluster, second_release, third_release, cluster, tmp_path
+):
+    old_cluster = start_cluster(workers=1, release=second_release)
+    old_cluster.run_sql("CREATE TABLE events (at timestamptz)")
+    old_cluster.run_sql("INSERT INTO events VALUES ('2024-01-01 00:00Z')")
+    with old_cluster.connect() as connection:
+        connection.execute("SET TIME ZONE INTERVAL '+02:00'")
+        connection.execute("CREATE MATERIALIZED VIEW local_times AS SELECT at::timestamp::text FROM events")
+        connection.execute("CREATE MATERIALIZED VIEW counts AS SELECT count(at) FROM events")
+    old_cluster.restart(third_release)
+    assert run_command(old_cluster, "backup", tmp_path)[0] == 0
+
+    status, output = run_command(cluster, "restore", tmp_path)
+    assert (status, "reads of view local_times fail" in output) == (0, True), output
+    assert cluster.try_sql("TABLE local_times").startswith("ERROR 55000")
+    assert cluster.run_sql("TABLE counts") == [(1,)]

@@ -39,7 +39,7 @@ public final class BackupCommand implements Callable<Integer> {
   @Option(
       names = "--rebuild-from-retained-rows",
       description =
-          "With --skip-kafka-rows, accept that the views on Kafka tables lose the rows of other tables that retention has removed.")
+          "Accept that views without saved state, whose checkpoint is lost or whose Kafka rows are skipped, lose the rows that retention has removed.")
   boolean allowsRemovedRows;
 
   @Option(

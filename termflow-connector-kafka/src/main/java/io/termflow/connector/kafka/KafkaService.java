@@ -34,6 +34,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -106,6 +107,35 @@ public final class KafkaService implements Connection.Handler {
                       source.topic(),
                       IntStream.range(0, topic.partitions().size()).boxed().toList(),
                       start));
+        });
+  }
+
+  /**
+   * Returns {@code source} with start offsets that its topic retains, unless it is another topic.
+   */
+  public static KafkaSource advanceStart(ConnectorContext cluster, KafkaSource source) {
+    return callBrokers(
+        cluster,
+        source,
+        (connection, admin) -> {
+          TopicDescription topic = connection.describeTopic(admin).join();
+          String topicId = topic.topicId().toString();
+          if (source.topicId() != null && !source.topicId().equals(topicId)) {
+            return source;
+          }
+          List<Integer> indexes = IntStream.range(0, topic.partitions().size()).boxed().toList();
+          List<Long> firstOffsets =
+              StartOffsets.fetchOffsets(admin, source.topic(), indexes, OffsetSpec.earliest());
+          List<Long> stored = source.startOffsets();
+          return source.withResolvedStart(
+              topicId,
+              indexes.stream()
+                  .map(
+                      index ->
+                          Math.max(
+                              firstOffsets.get(index),
+                              index < stored.size() ? stored.get(index) : 0))
+                  .toList());
         });
   }
 

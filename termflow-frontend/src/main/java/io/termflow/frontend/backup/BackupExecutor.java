@@ -115,16 +115,16 @@ final class BackupExecutor {
     }
     tables.stream()
         .filter(this::isSkipped)
-        .forEach(
-            table ->
-                warnings.add(
-                    "the backup omits the rows of the Kafka table "
-                        + table.name()
-                        + ", so the restored table reads what its topic still retains"));
+        .forEach(table -> warnings.add(BackupRecord.SavedWarning.forSkippedTable(table).message()));
     List<ViewSnapshot> viewSnapshots = selectSnapshots(views);
+    Set<Long> committedIds =
+        snapshot.viewSnapshots().stream()
+            .filter(view -> view.committed() != null)
+            .map(ViewSnapshot::viewId)
+            .collect(Collectors.toSet());
     Set<Long> rebuiltIds =
         viewSnapshots.stream()
-            .filter(view -> view.committed() == null)
+            .filter(view -> view.committed() == null && committedIds.contains(view.viewId()))
             .map(ViewSnapshot::viewId)
             .collect(Collectors.toSet());
     var removedRows =
@@ -137,7 +137,7 @@ final class BackupExecutor {
     snapshot.ranges().forEach(range -> recordStartOffset(removedRows, range, range.startOffset()));
     removedRows.checkAffectedViews();
     viewSnapshots.stream()
-        .filter(view -> view.committed() != null || !readsSkippedTable(view))
+        .filter(view -> !rebuiltIds.contains(view.viewId()))
         .forEach(neededOffsets::addView);
     warnings.addAll(neededOffsets.getWarnings());
 
@@ -252,7 +252,10 @@ final class BackupExecutor {
     return selected;
   }
 
-  /** A view on a table whose rows are skipped would count those rows twice, so it has no state. */
+  /**
+   * A view on a table whose rows are skipped would count those rows twice, so it has no state. Nor
+   * has one with a lost checkpoint, or a dependent of either.
+   */
   private List<ViewSnapshot> selectSnapshots(List<Relation> views) {
     Map<Long, ViewSnapshot> snapshots =
         snapshot.viewSnapshots().stream()
@@ -266,7 +269,7 @@ final class BackupExecutor {
     for (Relation relation : views) {
       if (relation instanceof Relation.View view) {
         ViewSnapshot saved = requireNonNull(snapshots.get(view.id()));
-        if (rebuiltIds.stream().anyMatch(view::hasSource)) {
+        if (saved.isLost() || rebuiltIds.stream().anyMatch(view::hasSource)) {
           rebuiltIds.add(view.id());
           saved = saved.withoutState();
         }
@@ -274,11 +277,6 @@ final class BackupExecutor {
       }
     }
     return selected;
-  }
-
-  private boolean readsSkippedTable(ViewSnapshot view) {
-    return snapshot.catalog().listUpstream(snapshot.catalog().getRelation(view.viewId())).stream()
-        .anyMatch(input -> input instanceof Relation.Table table && isSkipped(table));
   }
 
   /** Returns the size of the chunks. */

@@ -141,6 +141,13 @@ public sealed interface BackupRecord {
   record SavedWarning(String message) implements BackupRecord {
     /** Starts the message about a view that the backup lacks, in the files of every release. */
     static final String OMITTED_VIEW_PREFIX = "the backup omits view ";
+
+    static SavedWarning forSkippedTable(Relation.Table table) {
+      return new SavedWarning(
+          "the backup omits the rows of the Kafka table "
+              + table.name()
+              + ", so the restored table reads what its topic still retains");
+    }
   }
 
   /** {@code rowCount} is the total of all {@link SavedRows}, less the {@link SavedDeletions}. */

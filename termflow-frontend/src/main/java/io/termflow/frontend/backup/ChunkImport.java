@@ -1,13 +1,17 @@
 package io.termflow.frontend.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.dataflow.state.StateDelta;
 import io.termflow.frontend.session.Execution;
 import io.termflow.protocol.message.BackupMessage;
+import io.termflow.protocol.message.ChangeMessage;
 import io.termflow.protocol.message.CheckpointMessage;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.TaskMessage;
+import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.WorkerEndpoint;
 import java.util.ArrayList;
@@ -23,7 +27,11 @@ final class ChunkImport {
 
   private record Task(long viewId, int index) {}
 
+  private record ChunkId(TaskMessage.TaskId writer, long sequence) {}
+
   private final Execution execution;
+  private final Map<Task, ChunkId> firstChunks = new HashMap<>();
+  private final Map<Task, ChunkId> lastChunks = new HashMap<>();
   private final Map<Task, List<WorkerEndpoint>> holders = new HashMap<>();
   private final List<StateDelta.Chunk> pendingChunks = new ArrayList<>();
   private TaskMessage.@Nullable TaskId pendingWriter;
@@ -44,16 +52,64 @@ final class ChunkImport {
         || pendingBytes >= MAX_REQUEST_BYTES) {
       sendChunks();
     }
+    var task = new Task(writer.viewId(), writer.taskIndex());
+    firstChunks.putIfAbsent(task, new ChunkId(writer, sequence));
+    lastChunks.put(task, new ChunkId(writer, sequence));
     pendingWriter = writer;
     pendingChunks.add(chunk);
     pendingBytes += chunk.bytes().length;
     nextSequence = sequence + 1;
   }
 
-  /** Returns when every holder has synced its chunks. */
-  void flushChunks() {
+  /**
+   * Returns when every holder has synced its chunks. The coordinator does not know of those yet, so
+   * this removes the holders that were drained and stopped, or got another directory, meanwhile.
+   */
+  void finishImport() {
     sendChunks();
     execution.cancellation.await(lastRequest);
+    firstChunks.forEach(
+        (task, first) -> {
+          List<String> selectedIds =
+              getHolders(task.viewId(), task.index()).stream().map(WorkerEndpoint::nodeId).toList();
+          ChunkId last = requireNonNull(lastChunks.get(task));
+          List<WorkerEndpoint> confirmed =
+              listLiveWorkers(task.viewId(), selectedIds).stream()
+                  .filter(worker -> hasChunk(worker, first) && hasChunk(worker, last))
+                  .toList();
+          if (confirmed.isEmpty()) {
+            throw new TermflowException(
+                SqlState.SERIALIZATION_FAILURE,
+                "nothing was restored, because the workers "
+                    + selectedIds
+                    + " were stopped or replaced while they held the only copies of a view's state; repeat the restore");
+          }
+          holders.put(task, confirmed);
+        });
+  }
+
+  /** A worker that has restarted has another endpoint. */
+  private List<WorkerEndpoint> listLiveWorkers(long viewId, List<String> nodeIds) {
+    var checkpoint = new Checkpoint(List.of(new Checkpoint.ChunkRange(0, 0, 1, nodeIds)), 0);
+    return execution
+        .cluster
+        .callCoordinator(new ChangeMessage.GetHolders(viewId, checkpoint), execution.cancellation)
+        .workers();
+  }
+
+  private boolean hasChunk(WorkerEndpoint worker, ChunkId chunk) {
+    var request =
+        new CheckpointMessage.FetchChunks(
+            chunk.writer(),
+            chunk.sequence(),
+            chunk.sequence() + 1,
+            CheckpointMessage.Selection.ALL);
+    return execution.cancellation.await(
+        execution
+            .cluster
+            .startChunkCall(worker, request)
+            .thenApply(fetched -> !fetched.chunks().isEmpty())
+            .exceptionally(_ -> false));
   }
 
   /** Returns {@code epoch} of the view with the new id {@code viewId}, with its new holders. */

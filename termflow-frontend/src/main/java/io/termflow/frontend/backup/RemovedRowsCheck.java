@@ -61,7 +61,7 @@ final class RemovedRowsCheck {
       throw new TermflowException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           describeAffectedViews()
-              + "; they also read a skipped Kafka table, so a restore would rebuild them, and the views that read them, from the retained rows only; to accept that, pass --rebuild-from-retained-rows");
+              + "; their checkpoints are lost or they depend on a skipped Kafka table, so a restore would rebuild them, and the views that read them, from the retained rows only; nothing was saved, and an earlier backup can have their state; to accept that, pass --rebuild-from-retained-rows");
     }
   }
 

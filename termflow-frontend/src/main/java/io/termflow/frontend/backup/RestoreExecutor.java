@@ -14,6 +14,7 @@ import io.termflow.formats.CopyStream;
 import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.cluster.ClusterGateway;
+import io.termflow.frontend.cluster.GatewayContext;
 import io.termflow.frontend.cluster.ViewWaiter;
 import io.termflow.frontend.memory.MemoryPool;
 import io.termflow.frontend.replacement.InputRanges;
@@ -53,10 +54,12 @@ import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
@@ -198,7 +201,14 @@ final class RestoreExecutor {
         case BackupRecord.SavedWarning(String message)
             when message.startsWith(BackupRecord.SavedWarning.OMITTED_VIEW_PREFIX) ->
             reportOmittedView(message);
-        case BackupRecord.SavedWarning(String message) -> sendWarning(message);
+        case BackupRecord.SavedWarning warning -> {
+          sendWarning(warning.message());
+          tables.replaceAll(
+              (_, table) ->
+                  warning.equals(BackupRecord.SavedWarning.forSkippedTable(table))
+                      ? skipDeletedRecords(table)
+                      : table);
+        }
         case BackupRecord.EndOfBackup(long expectedRowCount) -> {
           if (rowCount != expectedRowCount) {
             throw BackupFormat.createCorruption(
@@ -226,6 +236,23 @@ final class RestoreExecutor {
         saved.id(),
         saved.withId(
             cluster.changeCatalog(new CreateRelation(hideRelation(template), 0)).relationId()));
+  }
+
+  /** A table without saved rows starts at its topic's oldest record, if that follows its start. */
+  private Relation.Table skipDeletedRecords(Relation.Table table) {
+    try {
+      return table.withKafka(
+          KafkaService.advanceStart(
+              new GatewayContext(cluster, execution.cancellation), requireNonNull(table.kafka())));
+    } catch (TermflowException failure) {
+      execution.cancellation.throwIfCanceled();
+      sendWarning(
+          "table "
+              + table.name()
+              + " stops if Kafka has deleted its first records, because its topic could not be checked: "
+              + failure.getMessage());
+      return table;
+    }
   }
 
   private Relation.Table getTable(long savedId) {
@@ -375,7 +402,7 @@ final class RestoreExecutor {
    * no dependent pins. Others start separately, because a change has a limited size.
    */
   private void startViews() {
-    chunks.flushChunks();
+    chunks.finishImport();
     snapshots.removeIf(view -> getNewId(view.viewId()) == 0);
     // By view id, the newest view of its group. Each view follows its inputs.
     Map<Long, Long> groupIds = new HashMap<>();
@@ -476,9 +503,8 @@ final class RestoreExecutor {
               + saved.name()
               + "\" yields other column types than in the backup");
     }
-    // Only the releases whose offsets had the opposite sign saved no dependency ids.
-    if ((saved.hasUncertainZone() || !saved.hasDependencyIds())
-        && view instanceof Relation.View planned
+    // No release that saved a view without its plan has recorded which one had created it.
+    if (view instanceof Relation.View planned
         && ViewDefinition.markUncertainZone(planned, names) instanceof Relation.View marked) {
       warnOfUncertainZone(saved.name());
       return marked;
@@ -516,10 +542,20 @@ final class RestoreExecutor {
             .filter(id -> catalog.getRelation(id) instanceof Relation.View)
             .toList();
     ViewWaiter.awaitViews(cluster, catalog, viewIds, execution.cancellation);
+    Set<Long> completeIds = listCompleteViews();
     var ranges = new InputRanges(session.services, execution.cancellation);
     for (ViewEpoch status : cluster.getEpochs(viewIds, execution.cancellation).views()) {
       ViewEpoch view = ranges.resolveConflict(status, /* isAllowed= */ false);
-      if (view.errorState() == SqlState.INPUT_RANGES_DIFFER) {
+      if (completeIds.contains(view.viewId())
+          && view.state() == ViewState.SUSPENDED
+          && (view.isLost() || view.errorState() == SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE)) {
+        throw new TermflowException(
+            SqlState.SERIALIZATION_FAILURE,
+            "nothing was restored, because view "
+                + viewNames.get(view.viewId())
+                + " has lost its input or state during the restore; repeat it with enough log disk, and without replacing workers: "
+                + view.lastError());
+      } else if (view.errorState() == SqlState.INPUT_RANGES_DIFFER) {
         sendWarning(
             "view " + viewNames.get(view.viewId()) + " cannot be read: " + view.lastError());
       } else if (view.state() == ViewState.SUSPENDED) {
@@ -530,6 +566,21 @@ final class RestoreExecutor {
                 + view.lastError());
       }
     }
+  }
+
+  /** Returns the new ids of the views for which the backup has all that they need to continue. */
+  private Set<Long> listCompleteViews() {
+    Set<Long> completeIds = new HashSet<>();
+    for (ViewSnapshot snapshot : snapshots) {
+      Relation.View view = getPlannedView(snapshot.viewId());
+      if (!snapshot.isLost()
+          && (snapshot.committed() == null || log.hasInput(view, snapshot.committed()))
+          && RelationCatalog.listInputIds(view).stream()
+              .allMatch(id -> tables.containsKey(id) || completeIds.contains(getNewId(id)))) {
+        completeIds.add(getNewId(view.id()));
+      }
+    }
+    return completeIds;
   }
 
   private void restoreAccess() {

@@ -2,8 +2,10 @@ package io.termflow.frontend.backup;
 
 import io.termflow.core.batch.Batch;
 import io.termflow.frontend.session.Execution;
+import io.termflow.protocol.catalog.RelationCatalog;
 import io.termflow.protocol.message.LogMessage;
 import io.termflow.protocol.message.LogMessage.Mutation;
+import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import java.util.HashMap;
@@ -23,6 +25,9 @@ final class RestoredLog {
   /** By table id in the source cluster, the new offsets of a table with a primary key. */
   private final Map<Long, Map<Long, Long>> newOffsets = new HashMap<>();
 
+  /** By table id in the source cluster and partition, the first saved offset. */
+  private final Map<Long, Map<Integer, Long>> startOffsets = new HashMap<>();
+
   /** Null in a backup without offsets, whose rows can go to any partition. */
   private BackupRecord.@Nullable SavedPartition partition;
 
@@ -40,6 +45,9 @@ final class RestoredLog {
 
   void beginPartition(Relation.Table table, BackupRecord.SavedPartition saved) {
     partition = saved;
+    startOffsets
+        .computeIfAbsent(saved.tableId(), _ -> new HashMap<>())
+        .put(saved.partition(), saved.startOffset());
     savedOffset = saved.startOffset();
     writtenOffset = 0;
     long firstOffset = saved.startOffset();
@@ -91,6 +99,19 @@ final class RestoredLog {
           "an offset of table " + saved.tableId() + " precedes its partition");
     }
     translated.put(saved.offset(), writtenOffset);
+  }
+
+  /** Returns whether the backup has all rows that {@code view} reads after {@code epoch}. */
+  boolean hasInput(Relation.View view, CommittedEpoch epoch) {
+    return RelationCatalog.listInputIds(view).stream()
+        .allMatch(
+            inputId ->
+                startOffsets.getOrDefault(inputId, Map.of()).entrySet().stream()
+                    .allMatch(
+                        start ->
+                            PartitionRange.findRange(epoch.offsets(), inputId, start.getKey())
+                                    instanceof PartitionRange range
+                                && range.endOffset() >= start.getValue()));
   }
 
   /** Returns {@code saved}, which is a range of a table or view, in this cluster. */

@@ -23,6 +23,7 @@ import io.termflow.frontend.read.CachedEpoch;
 import io.termflow.frontend.read.ResultKey;
 import io.termflow.frontend.read.ResultRows;
 import io.termflow.frontend.read.TaskSelector;
+import io.termflow.frontend.security.ErrorFilter;
 import io.termflow.frontend.security.Privileges;
 import io.termflow.frontend.session.Execution;
 import io.termflow.frontend.session.PinnedViews;
@@ -100,7 +101,7 @@ final class QueryExecutor {
   }
 
   Result executeSelect() {
-    return new Result(Result.SELECT_TAG, query.columns(), computeResultOrRebind(), null);
+    return new Result(Result.SELECT_TAG, query.columns(), computeFilteredResult(), null);
   }
 
   Result executeCopyTo(CopyOptions options) {
@@ -130,7 +131,21 @@ final class QueryExecutor {
 
   /** Returns batches without weights. */
   BatchSource computeRows() {
-    return computeResultOrRebind().openSource();
+    return computeFilteredResult().openSource();
+  }
+
+  /** The expressions of a plain view can fail on a row that it hides from the role. */
+  private ResultRows computeFilteredResult() {
+    List<Relation.PlainView> views = execution.plan.binding().fallibleViews();
+    CatalogVersion catalog = execution.plan.catalog();
+    if (views.isEmpty()
+        || !new ErrorFilter(
+                catalog.getAuthority(session.getSettings().getCurrentRoleName()), catalog)
+            .hidesRows(views)) {
+      return computeResultOrRebind();
+    }
+    return ErrorFilter.hideValues(this::computeResultOrRebind)
+        .mapRemainder(source -> () -> ErrorFilter.hideValues(source::readBatch));
   }
 
   /** A relation that has disappeared since the binding may have a successor with its name. */

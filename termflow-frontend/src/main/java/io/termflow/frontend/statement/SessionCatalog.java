@@ -17,9 +17,11 @@ import io.termflow.frontend.security.Privileges;
 import io.termflow.frontend.settings.Settings;
 import io.termflow.frontend.system.AccessTables;
 import io.termflow.frontend.system.Descriptions;
+import io.termflow.frontend.system.EarlierColumns;
 import io.termflow.frontend.system.EpochTable;
 import io.termflow.frontend.system.Lookups;
 import io.termflow.frontend.system.PrivilegeFunctions;
+import io.termflow.frontend.system.RelationNames;
 import io.termflow.frontend.system.SystemTables;
 import io.termflow.protocol.model.Acl;
 import io.termflow.protocol.model.ObjectKind;
@@ -212,6 +214,16 @@ public final class SessionCatalog implements Catalog {
         new FunctionResolver(settings.getZone())
             .coerceTo(arguments.getFirst(), DataType.TEXT, CastContext.IMPLICIT));
     return relation;
+  }
+
+  @Override
+  public int countEarlierColumns(Relation table, boolean isFirstRelease) {
+    return EarlierColumns.countColumns(table, isFirstRelease);
+  }
+
+  @Override
+  public Expression formatRelation(Expression oid) {
+    return RelationNames.createLookup(catalog, searchPath, oid);
   }
 
   @Override

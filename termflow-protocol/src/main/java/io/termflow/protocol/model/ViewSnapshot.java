@@ -35,6 +35,12 @@ public record ViewSnapshot(
     return new ViewSnapshot(viewId, parallelism, null, List.of(), null, null, null);
   }
 
+  /** Returns whether the view must be rebuilt, because its epoch or that of an input is lost. */
+  public boolean isLost() {
+    return (committed != null && committed.isMarkedLost())
+        || inputs.stream().anyMatch(input -> input.epoch().isMarkedLost());
+  }
+
   /** Returns each epoch whose checkpoint the view needs, those of its inputs included. */
   public List<EpochOfView> listEpochs() {
     return Stream.concat(

@@ -55,6 +55,8 @@ public enum PlanDefect {
       3, "two floating-point sums of the same rows can differ where the query compares them"),
   IGNORED_ELEMENT_ORDER(3, "LIMIT, a window or an aggregate ignores the order of an array"),
   OPPOSITE_OFFSET(3, "SET TIME ZONE INTERVAL can have given the time zone the opposite sign"),
+  UNRECORDED_REBUILD(
+      3, "a view on views can lack rows if it was rebuilt during a change of leader"),
   KEY_MATCHED_BY_VALUE(
       4, "an expression that equals a key of grouping sets can be NULL in the wrong sets"),
   CATALOG_TYPE_CONVERSION(
@@ -131,7 +133,8 @@ public enum PlanDefect {
         || this == MIXED_GREEDINESS
         || this == ZONE_HISTORY
         || this == TYPE_MODIFIER
-        || this == OPPOSITE_OFFSET;
+        || this == OPPOSITE_OFFSET
+        || this == UNRECORDED_REBUILD;
   }
 
   public boolean isPresentIn(int plannerVersion) {

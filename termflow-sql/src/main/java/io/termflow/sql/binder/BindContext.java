@@ -376,6 +376,16 @@ final class BindContext {
     return null;
   }
 
+  /** Omits the columns that a system table has gained since the release of a stored view. */
+  InputBinding createInputBinding(Relation relation) {
+    InputBinding binding = InputBinding.fromRelation(relation);
+    if (relation.id() > 0 || storedNames == null || storedNames.hasStrictInput()) {
+      return binding;
+    }
+    int columnCount = catalog.countEarlierColumns(relation, storedNames.hasTextShifts());
+    return binding.removeColumns(position -> position >= columnCount);
+  }
+
   Relation getRelation(InputBinding binding) {
     return catalog.listRelations().stream()
         .filter(relation -> relation.id() == binding.relationId())
@@ -535,11 +545,13 @@ final class BindContext {
   }
 
   Expression resolveCast(Expression operand, DataType type) {
-    return finishCast(operand, resolver.resolveCast(operand, type));
+    return finishCast(
+        operand, resolver.resolveCast(catalogTypes.convertRegclass(operand, type), type));
   }
 
   Expression coerceTo(Expression operand, DataType type, CastContext castContext) {
-    return finishCast(operand, resolver.coerceTo(operand, type, castContext));
+    return finishCast(
+        operand, resolver.coerceTo(catalogTypes.convertRegclass(operand, type), type, castContext));
   }
 
   private Expression finishCast(Expression operand, Expression cast) {

@@ -148,7 +148,10 @@ public final class Binder {
 
   private BoundStatement.Query bindQuery(QueryNode query) {
     BoundRelation relation = QueryBinder.bindQuery(query, Environment.createRoot(context));
-    return new BoundStatement.Query(relation.plan(), relation.names(), context.getRelations());
+    return new BoundStatement.Query(
+        context.getCatalogTypes().convertOutput(relation.plan()),
+        relation.names(),
+        context.getRelations());
   }
 
   private MutationBinder createMutationBinder(FromNode.NamedTable target) {

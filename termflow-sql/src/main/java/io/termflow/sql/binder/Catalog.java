@@ -1,5 +1,6 @@
 package io.termflow.sql.binder;
 
+import io.termflow.core.TermflowException;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.protocol.model.Acl;
 import io.termflow.protocol.model.Relation;
@@ -73,6 +74,16 @@ public interface Catalog {
    */
   default @Nullable Expression findFunction(String name, List<Expression> arguments) {
     return null;
+  }
+
+  /** Returns the name of the relation with the OID {@code oid}, as the output of a regclass. */
+  default Expression formatRelation(Expression oid) {
+    throw TermflowException.createUnsupported("the output of a regclass");
+  }
+
+  /** Returns how many leading columns a system table had in release 9ed61b1f, or in 1c89524. */
+  default int countEarlierColumns(Relation table, boolean isFirstRelease) {
+    return table.columns().size();
   }
 
   /** Returns whether a statement is bound again with the values of the function's parameters. */

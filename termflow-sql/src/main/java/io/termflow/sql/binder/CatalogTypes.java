@@ -14,6 +14,7 @@ import io.termflow.dataflow.plan.Expression.Literal;
 import io.termflow.sql.analysis.Lists;
 import io.termflow.sql.analysis.PlanDefect;
 import io.termflow.sql.ast.TypeName;
+import io.termflow.sql.logical.LogicalPlan;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -25,16 +26,17 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Binds the catalog types name and "char", which are represented by text, and oid, which is
- * represented by bigint. The result of a cast has such a type, and so have the columns and calls
- * that return it. If a statement passes that result on, it may not contain an operation on a value
- * of unknown origin for which the type would matter.
+ * Binds the catalog types name and "char", which are represented by text, and oid and regclass,
+ * which are represented by bigint. The result of a cast has such a type, and so have the columns
+ * and calls that return it. If a statement passes that result on, it may not contain an operation
+ * on a value of unknown origin for which the type would matter.
  */
 final class CatalogTypes {
   private enum Type {
     NAME,
     CHAR,
-    OID
+    OID,
+    REGCLASS
   }
 
   /** A value of a catalog type. */
@@ -78,6 +80,8 @@ final class CatalogTypes {
   private static final String JSON_CONVERSIONS =
       "(array_)?to_jsonb?|jsonb?_(build_\\w+|(object_)?agg)";
 
+  private static final Set<String> TEXT_CONVERSIONS = Set.of("||", "concat", "concat_ws", "format");
+
   private final BindContext context;
 
   private final Map<Column, Result> resultsByColumn = new HashMap<>();
@@ -105,9 +109,53 @@ final class CatalogTypes {
     }
   }
 
+  /** {@code oid} is the result of a cast to regclass. */
+  Expression markRegclass(Expression oid) {
+    results.put(oid, new Result(Type.REGCLASS, /* isCast= */ false, oid, /* canWrap= */ false));
+    return oid;
+  }
+
+  private boolean isRegclass(Expression value) {
+    return !results.isEmpty()
+        && findResult(value) instanceof Result result
+        && result.type == Type.REGCLASS;
+  }
+
+  /** Returns the relation's name if {@code value} is a regclass and {@code target} is text. */
+  Expression convertRegclass(Expression value, DataType target) {
+    if (!isRegclass(value) || !TEXT_KINDS.contains(target.getElementType().kind())) {
+      return value;
+    }
+    if (value.type().kind().isArray()) {
+      throw TermflowException.createUnsupported(
+          "the text of an array of regclass (cast its elements to text)");
+    }
+    return context.getCatalog().formatRelation(value);
+  }
+
+  /** Returns {@code plan} with the name in place of each regclass that it sends to the client. */
+  LogicalPlan convertOutput(LogicalPlan plan) {
+    return context.getStoredNames() != null
+            || plan.getColumns().stream().noneMatch(this::isRegclass)
+        ? plan
+        : context.createProject(
+            plan,
+            Lists.mapList(plan.getColumns(), column -> convertRegclass(column, DataType.TEXT)));
+  }
+
   /** Binds any explicit cast. */
   Expression bindCast(Expression operand, TypeName name) {
     DataType type = TypeBinder.bindType(name);
+    if (isRegclass(operand) && !operand.type().kind().isArray()) {
+      // The result must be another object, which has no catalog type.
+      return bindCast(
+          TEXT_KINDS.contains(type.kind())
+              ? convertRegclass(operand, type)
+              : operand instanceof Literal(Value oid, DataType oidType)
+                  ? new Literal(oid, oidType)
+                  : context.resolveCall("+", operand, Expressions.createBigint(0)),
+          name);
+    }
     Type target = TYPES_BY_NAME.get(name.name());
     Result source = findResult(operand);
     Expression value = source == null ? operand : source.uncheckedValue;
@@ -120,7 +168,7 @@ final class CatalogTypes {
           : context.resolveCast(value, type);
     }
     if (type.getElementType().kind() == TypeKind.INTEGER) {
-      if (source != null && source.type != Type.NAME) {
+      if (source != null && source.type != Type.NAME && source.type != Type.REGCLASS) {
         value =
             applyConversion(
                 source.type == Type.CHAR ? Expressions.CHAR_TO_INTEGER : Expressions.OID_TO_INTEGER,
@@ -144,8 +192,14 @@ final class CatalogTypes {
     if (Expressions.isComparison(name) || EQUALITIES.contains(name)) {
       return convertOperands(arguments, name.equals(Expressions.NULLIF));
     }
+    if (TEXT_CONVERSIONS.contains(name)
+        && arguments.stream().anyMatch(this::isRegclass)
+        && arguments.stream().noneMatch(argument -> argument.type().kind().isArray())) {
+      return Lists.mapList(arguments, argument -> convertRegclass(argument, DataType.TEXT));
+    }
     if (name.matches(JSON_CONVERSIONS)) {
-      return Lists.mapList(arguments, this::convertForJson);
+      return Lists.mapList(
+          arguments, argument -> convertForJson(convertRegclass(argument, DataType.TEXT)));
     }
     PolymorphicCall call = PolymorphicCall.create(name, arguments);
     List<Expression> values = Lists.mapList(call.indexes(), arguments::get);
@@ -200,6 +254,7 @@ final class CatalogTypes {
   /** Converts {@code operand}, an array if {@code isArray}, for a comparison with {@code other}. */
   Expression convertOperand(Expression operand, boolean isArray, Expression other) {
     if (findResult(other) instanceof Result known
+        && known.type != Type.REGCLASS
         && (known.type == Type.OID
             ? canBeNegativeInteger(operand) || isUntypedLiteral(operand)
             : BindContext.isUntyped(operand))) {
@@ -244,7 +299,9 @@ final class CatalogTypes {
   }
 
   private Expression convertAlternative(Type type, Expression value, boolean isArray) {
-    if (findResult(value) != null || value.equals(Expressions.createNull(DataType.UNKNOWN))) {
+    if (type == Type.REGCLASS
+        || findResult(value) != null
+        || value.equals(Expressions.createNull(DataType.UNKNOWN))) {
       return value;
     }
     DataType element = getRepresentation(type);
@@ -318,7 +375,7 @@ final class CatalogTypes {
                   ? applyConversion(
                       Expressions.CAST_TO_CHAR, context.resolveCast(operand, type), defect)
                   : applyConversion(Expressions.INTEGER_TO_CHAR, operand, defect);
-          case OID ->
+          case OID, REGCLASS ->
               applyConversion(
                   source == TypeKind.BIGINT ? Expressions.BIGINT_TO_OID : Expressions.CAST_TO_OID,
                   context.resolveCast(operand, type),
@@ -373,7 +430,7 @@ final class CatalogTypes {
   }
 
   private static DataType getRepresentation(Type type) {
-    return type == Type.OID ? DataType.BIGINT : DataType.TEXT;
+    return type == Type.OID || type == Type.REGCLASS ? DataType.BIGINT : DataType.TEXT;
   }
 
   private static boolean canBeNegativeInteger(Expression operand) {

@@ -205,7 +205,7 @@ final class ExpressionBinder {
       }
       Expression result = context.findSessionFunction(cast.type().name(), List.of(operand));
       if (result != null) {
-        return result;
+        return context.getCatalogTypes().markRegclass(result);
       }
     }
     DataType type = TypeBinder.bindType(cast.type());

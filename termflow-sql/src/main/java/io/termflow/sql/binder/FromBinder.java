@@ -115,7 +115,7 @@ final class FromBinder {
       InputBinding binding = context.findInputBinding(table.name());
       Relation relation =
           binding == null ? context.getRelation(table.name()) : context.getRelation(binding);
-      binding = binding == null ? InputBinding.fromRelation(relation) : binding;
+      binding = binding == null ? context.createInputBinding(relation) : binding;
       context.recordRead(relation);
       Source source = bindScan(relation, binding, alias);
       return table.alias() == null

@@ -10,7 +10,8 @@ import java.util.List;
  *
  * @param dependencyIds the user relations that a name without a binding can mean
  * @param hasTextShifts whether lag and lead of an untyped literal are text, as in release 6d0b823e,
- *     if their default is a varchar or char. Only the view's column types reveal that
+ *     if their default is a varchar or char. Only the view's column types reveal that. System
+ *     tables then also have the columns of release 1c89524
  * @param hasStrictInput false if the text keeps the input rules of release 9ed61b1f
  */
 record StoredNames(

@@ -187,8 +187,11 @@ public record ViewDefinition(
             .equals(binding.statement())) {
       defects.add(PlanDefect.OPPOSITE_OFFSET);
     }
-    return Planner.findDefects(
-        ((BoundStatement.CreateView) binding.statement()).query().plan(), defects, view.plan());
+    BoundStatement.Query query = ((BoundStatement.CreateView) binding.statement()).query();
+    if (query.relations().stream().anyMatch(Relation.View.class::isInstance)) {
+      defects.add(PlanDefect.UNRECORDED_REBUILD);
+    }
+    return Planner.findDefects(query.plan(), defects, view.plan());
   }
 
   /** Returns whether an unaccepted zone of {@code view} can stem from SET TIME ZONE INTERVAL. */

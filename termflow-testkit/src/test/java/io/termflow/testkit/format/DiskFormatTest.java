@@ -49,6 +49,9 @@ final class DiskFormatTest {
     Fixture fixture = new Fixture(releaseDirectory);
     LocalCluster cluster = startStoredCluster(fixture.getArchive(), name, Fixture.getSize(name));
     try (var client = new SqlClient(cluster.getLayout().getSqlAddresses(), 0)) {
+      if (releaseDirectory.endsWith("1c89524") || releaseDirectory.endsWith("6d0b823e")) {
+        acceptRefusedView(client, "truncated_remainder");
+      }
       if (releaseDirectory.endsWith("6d0b823e")) {
         acceptRefusedView(client, "truncated_recent_ranks");
         acceptRefusedView(client, "truncated_spreads");
