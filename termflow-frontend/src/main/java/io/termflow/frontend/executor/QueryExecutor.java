@@ -32,6 +32,7 @@ import io.termflow.frontend.session.TransactionBlock;
 import io.termflow.frontend.source.SourceReads;
 import io.termflow.frontend.statement.Result;
 import io.termflow.frontend.statement.ResultColumn;
+import io.termflow.frontend.statement.SessionCatalog;
 import io.termflow.frontend.statement.StatementPlan;
 import io.termflow.frontend.system.EpochTable;
 import io.termflow.frontend.system.SystemSnapshot;
@@ -140,7 +141,9 @@ final class QueryExecutor {
     CatalogVersion catalog = execution.plan.catalog();
     if (views.isEmpty()
         || !new ErrorFilter(
-                catalog.getAuthority(session.getSettings().getCurrentRoleName()), catalog)
+                catalog.getAuthority(session.getSettings().getCurrentRoleName()),
+                catalog,
+                SessionCatalog::createForStoredViews)
             .hidesRows(views)) {
       return computeResultOrRebind();
     }
@@ -626,6 +629,7 @@ final class QueryExecutor {
               execution.memory,
               execution.plan.catalog(),
               Privileges.getAuthority(session.getSettings(), execution.plan.catalog()),
+              SessionCatalog::createForStoredViews,
               session.getSettings().getAllValues(),
               execution::findPlanWarning,
               definitions.createNameMapping(execution.plan.catalog()));

@@ -4,14 +4,14 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.privilege.Authority;
-import io.termflow.frontend.statement.SessionCatalog;
-import io.termflow.frontend.write.TransactionLimitException;
 import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.ViewState;
+import io.termflow.sql.binder.Catalog;
 import io.termflow.sql.binder.ViewDefinition;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -20,8 +20,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Hides what the error of a materialized view quotes from rows that a role may not read. Its
  * message can quote a value, and its failing row has columns of the relations behind a plain view.
+ *
+ * @param storedNames creates the catalog with which the text of a stored view is bound
  */
-public record ErrorFilter(Authority authority, CatalogVersion catalog) {
+public record ErrorFilter(
+    Authority authority, CatalogVersion catalog, Function<CatalogVersion, Catalog> storedNames) {
   private static final String DUPLICATE_KEY_PREFIX = "_pkey\": key ";
   private static final Pattern SUSPENSION =
       Pattern.compile("(?s)(.*? is suspended at epoch \\d+: )(.*)");
@@ -101,8 +104,7 @@ public record ErrorFilter(Authority authority, CatalogVersion catalog) {
 
   private boolean hasFallibleBarrier(Relation view) {
     try {
-      return hidesRows(
-          ViewDefinition.listFallibleViews(view, SessionCatalog.createForStoredViews(catalog)));
+      return hidesRows(ViewDefinition.listFallibleViews(view, storedNames.apply(catalog)));
     } catch (TermflowException unbound) {
       return true;
     }
@@ -119,8 +121,10 @@ public record ErrorFilter(Authority authority, CatalogVersion catalog) {
       return query.get();
     } catch (TermflowException failure) {
       SqlState state = failure.getSqlState();
-      throw !(failure instanceof TransactionLimitException)
-              && (state.isDataError() || VALUE_ERROR_STATES.contains(state))
+      // A subclass tells its catcher how to continue, and does not come from an expression.
+      throw state.isDataError()
+              || (VALUE_ERROR_STATES.contains(state)
+                  && failure.getClass() == TermflowException.class)
           ? new TermflowException(state, HIDDEN_ERROR)
           : failure;
     }

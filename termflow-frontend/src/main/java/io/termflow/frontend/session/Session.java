@@ -24,6 +24,7 @@ import io.termflow.frontend.statement.Result;
 import io.termflow.frontend.statement.ResultColumn;
 import io.termflow.frontend.statement.ResultColumns;
 import io.termflow.frontend.statement.ResultTypeChangedException;
+import io.termflow.frontend.statement.SessionCatalog;
 import io.termflow.frontend.statement.StatementCache;
 import io.termflow.frontend.statement.StatementPlan;
 import io.termflow.frontend.write.CreatedTables;
@@ -318,7 +319,10 @@ public final class Session implements AutoCloseable {
 
   private ErrorFilter getErrorFilter() {
     CatalogVersion catalog = services.catalogCache().getCached();
-    return new ErrorFilter(catalog.getAuthority(settings.getCurrentRoleName()), catalog);
+    return new ErrorFilter(
+        catalog.getAuthority(settings.getCurrentRoleName()),
+        catalog,
+        SessionCatalog::createForStoredViews);
   }
 
   /** {@code isDescribed} tells whether the client receives the columns of this result. */

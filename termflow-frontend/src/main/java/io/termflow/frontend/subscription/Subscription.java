@@ -26,6 +26,7 @@ import io.termflow.frontend.security.Privileges;
 import io.termflow.frontend.service.DefectiveViews;
 import io.termflow.frontend.service.Services;
 import io.termflow.frontend.settings.Settings;
+import io.termflow.frontend.statement.SessionCatalog;
 import io.termflow.protocol.message.ChangeMessage.AwaitNextEpoch;
 import io.termflow.protocol.message.ChangeMessage.EpochSteps;
 import io.termflow.protocol.model.ChangeLog;
@@ -134,7 +135,10 @@ public final class Subscription {
       }
       // The privileges can have changed since the subscription began.
       CatalogVersion catalog = services.catalogCache().getCurrent(cancellation);
-      return new ErrorFilter(catalog.getAuthority(client.settings().getCurrentRoleName()), catalog)
+      return new ErrorFilter(
+              catalog.getAuthority(client.settings().getCurrentRoleName()),
+              catalog,
+              SessionCatalog::createForStoredViews)
           .filterRefusal(view, failure);
     }
   }

@@ -28,6 +28,7 @@ import io.termflow.protocol.model.Acl;
 import io.termflow.protocol.model.ObjectKind;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.SqlRole;
+import io.termflow.sql.binder.Catalog;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -43,6 +44,7 @@ public final class SystemSnapshot {
   private final MemoryPool.Reservation memory;
   private final CatalogVersion catalog;
   private final Authority authority;
+  private final Function<CatalogVersion, Catalog> storedNames;
   private final Map<String, String> settings;
   private final LongFunction<@Nullable String> planWarnings;
   private final ViewNameMapping viewNames;
@@ -54,10 +56,12 @@ public final class SystemSnapshot {
       MemoryPool.Reservation memory,
       CatalogVersion catalog,
       Authority authority,
+      Function<CatalogVersion, Catalog> storedNames,
       Map<String, String> settings,
       LongFunction<@Nullable String> planWarnings,
       Function<String, @Nullable String> visibleViewNames) {
     this.authority = authority;
+    this.storedNames = storedNames;
     viewNames =
         new ViewNameMapping(
             storedName ->
@@ -114,7 +118,7 @@ public final class SystemSnapshot {
   }
 
   ErrorFilter getErrorFilter() {
-    return new ErrorFilter(authority, catalog);
+    return new ErrorFilter(authority, catalog, storedNames);
   }
 
   @Nullable Relation findRelation(String name) {
