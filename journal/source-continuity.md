@@ -40,3 +40,17 @@ invisible transaction ids, and only the commit waits.
 ## Wrong guesses
 
 - The transient errors were first a list of SQLSTATEs alone. But pgJDBC has errors of its own for a connection that has ended, such as `55000`. Only the server's errors can be permanent.
+
+## Cost
+
+`tests/sources/test_rate.py` at 100,000 changes/s on 4 cores, alternating, three runs each:
+
+| | Before | After |
+|---|---|---|
+| Age of the view's newest change, p50, ms | 199, 199, 201 | 198, 204, 195 |
+| p99, ms | 352, 356, 359 | 361, 359, 349 |
+| Frontend, cores | 0.66, 0.64, 0.66 | 0.62, 0.67, 0.65 |
+| Snapshot of a million rows, s | 3.6, 3.4, 3.5 | 3.3, 3.2, 3.5 |
+
+From a Python client on a busy machine, the catalog query of one commit took 42 ms for 100 tables of 10 columns, before and after. For one table it fell from 2.4 or more to 0.6 ms,
+because its plan is now cached. The query of the types took 0.4 ms. [The manual](../docs/postgres-source.md#when-a-table-takes-a-new-snapshot) lists what costs a snapshot.

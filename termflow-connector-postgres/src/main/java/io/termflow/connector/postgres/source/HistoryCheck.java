@@ -12,18 +12,23 @@ final class HistoryCheck {
   private final long slotLsn;
   private final SlotPosition stored;
 
-  /** The commit times of the transactions that the stream has yet to repeat, by position. */
+  /**
+   * The commit times of the transactions that the stream has yet to repeat, by position; 0 if only
+   * the position was stored.
+   */
   private final NavigableMap<Long, Long> expectedTimes = new TreeMap<>();
 
   HistoryCheck(long slotLsn, SlotPosition stored) {
     this.slotLsn = slotLsn;
     this.stored = stored;
-    expectCommit(stored.getLastCommit());
+    if (stored.getLastCommit().timeMicros() != 0) {
+      expectCommit(stored.getLastCommit());
+    }
   }
 
   /** The slot is confirmed only in a verified history, so it proves the commits before it. */
   void expectCommit(CommitRecord commit) {
-    if (commit.timeMicros() != 0 && commit.lsn() >= slotLsn) {
+    if (commit.lsn() >= slotLsn) {
       expectedTimes.put(commit.lsn(), commit.timeMicros());
     }
   }
@@ -33,7 +38,7 @@ final class HistoryCheck {
     checkPosition(commit.lsn());
     Long expectedMicros = expectedTimes.remove(commit.lsn());
     if (expectedMicros != null
-        ? expectedMicros != commit.timeMicros()
+        ? expectedMicros != 0 && expectedMicros != commit.timeMicros()
         : commit.lsn() > stored.getLastCommit().lsn() && commit.lsn() < stored.lsn()) {
       throw createStop("has a transaction at %s that was not replicated", commit.lsn());
     }

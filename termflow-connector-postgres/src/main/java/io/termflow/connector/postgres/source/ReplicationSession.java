@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNull;
 import io.termflow.connector.source.ReplicaWriter;
 import io.termflow.connector.source.SourceContext;
 import io.termflow.core.TermflowException;
+import io.termflow.core.codec.FeatureVersion;
 import io.termflow.protocol.message.LogMessage;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -34,6 +36,9 @@ final class ReplicationSession {
     @Nullable ExternalSchema labeledSchema;
 
     long labelsLsn;
+
+    /** That under which the schema was stored, which omits the components of later versions. */
+    int featureVersion;
 
     Replica(Relation.Table table, ReplicaWriter writer, TablePosition position) {
       this.table = table;
@@ -83,7 +88,7 @@ final class ReplicationSession {
   }
 
   /** Returns null, and does not add {@code table}, if it needs a snapshot. */
-  @Nullable TablePosition tryAddTable(Relation.Table table) {
+  @Nullable TablePosition tryAddTable(Relation.Table table) throws SQLException {
     ReplicaWriter writer = ReplicaWriter.open(context, table);
     TablePosition stored = TablePosition.decodePosition(writer.getPosition());
     if (stored == null || !stored.isCurrent(context.getTask(), table.id())) {
@@ -97,8 +102,15 @@ final class ReplicationSession {
       return null;
     }
     TablePosition position = stored.withSchema(stored.schema().selectColumns(table));
-    replicas.put(table.id(), new Replica(table, writer, position));
-    return position;
+    var replica = new Replica(table, writer, position);
+    replicas.put(table.id(), replica);
+    if (position.schema().fingerprint() != null) {
+      replica.featureVersion = FeatureVersion.getActive();
+    } else {
+      // The decoder needs the components that feature version 1 has omitted.
+      checkSchemas(List.of(replica), start.lsn());
+    }
+    return replica.position;
   }
 
   /** Returns once the log has the changes of the tables that are not stopped. */
@@ -167,7 +179,7 @@ final class ReplicationSession {
             && replicas.values().stream()
                 .allMatch(replica -> replica.position.getMinStreamLsn() <= lsn);
     if (isReadable) {
-      checkSchemas(lsn);
+      checkSchemas(replicas.values(), lsn);
     }
     Map<Long, String> stops = Map.copyOf(tableStops);
     replicas.keySet().removeAll(stops.keySet());
@@ -209,11 +221,11 @@ final class ReplicationSession {
   }
 
   /** This follows the visibility of a commit, so it sees every change of a definition before it. */
-  private void checkSchemas(long lsn) throws SQLException {
+  private void checkSchemas(Collection<Replica> checked, long lsn) throws SQLException {
     Map<Long, ExternalSchema> schemas =
         catalog.readSchemas(
-            replicas.values().stream().map(replica -> replica.position.schema().oid()).toList());
-    for (Replica replica : replicas.values()) {
+            checked.stream().map(replica -> replica.position.schema().oid()).toList());
+    for (Replica replica : checked) {
       try {
         if (!tableStops.containsKey(replica.table.id())) {
           checkSchema(replica, schemas.get(replica.position.schema().oid()), lsn);
@@ -238,7 +250,8 @@ final class ReplicationSession {
               .formatted(declaredName, current.name()));
     }
     ExternalSchema selected = current.selectColumns(replica.table);
-    if (selected.equals(known)) {
+    int featureVersion = FeatureVersion.getActive();
+    if (selected.equals(known) && replica.featureVersion == featureVersion) {
       return;
     }
     catalog.checkPublication();
@@ -249,6 +262,7 @@ final class ReplicationSession {
     } else if (known.hasEqualLabels(selected) || getLabelsLsn(replica, selected) <= lsn) {
       replica.position = replica.position.withSchema(selected);
       replica.writer.storePosition(replica.position.encodePosition());
+      replica.featureVersion = featureVersion;
     }
   }
 

@@ -8,6 +8,7 @@ import io.termflow.connector.source.WriteTooLargeException;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.budget.Reservation;
+import io.termflow.core.codec.FeatureVersion;
 import io.termflow.protocol.model.ConnectorPosition;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.SourceTask;
@@ -62,6 +63,9 @@ final class ReplicationTask {
   private int failureCount;
 
   private boolean needsNewSlot;
+
+  /** That under which {@code storedPosition} was stored; 0 if an earlier term stored it. */
+  private int positionFeatureVersion;
 
   /** The session's last batch, while PostgreSQL's queries do not see one of its transactions. */
   private ChangeStream.@Nullable ChangeBatch invisibleBatch;
@@ -274,10 +278,11 @@ final class ReplicationTask {
     if (batch.isWhole() && batch.lsn() >= stored.lsn()) {
       List<Integer> invisibleXids = session.refreshInvisibleXids();
       invisibleBatch = invisibleXids.isEmpty() ? null : batch;
+      int featureVersion = FeatureVersion.getActive();
       // A snapshot's tables need the changes from its start on. But that start waits for the open
       // transactions, whose commits can wait for this confirmation, as can the invisible ones.
       boolean advances =
-          batch.lsn() > stored.lsn()
+          (batch.lsn() > stored.lsn() || positionFeatureVersion != featureVersion)
               && (snapshot == null
                   || (catalog.canBeSynchronousStandby()
                       && snapshot.tryReleaseChanges(batch.lsn())));
@@ -286,8 +291,11 @@ final class ReplicationTask {
       if (session.storeCommit(batch.lsn(), next)) {
         context.reportFreshness(logEnds.takeFreshMicros(batch.lsn()));
       }
-      storedPosition = next != null ? next : stored;
-      stream.confirmPosition(storedPosition.lsn());
+      if (next != null) {
+        storedPosition = next;
+        positionFeatureVersion = featureVersion;
+      }
+      stream.confirmPosition((next != null ? next : stored).lsn());
       context.getWriteLimit().recordSuccess();
     }
     if (snapshot != null && snapshot.hasStarted()) {
