@@ -32,19 +32,16 @@ def corrected_cluster(start_cluster):
     return cluster
 
 
-@pytest.mark.open_bug("PROMISE-927")
 def test_input_with_retained_rows_can_be_replaced(corrected_cluster):
     statement = "CREATE OR REPLACE MATERIALIZED VIEW fleet AS SELECT count(*) AS truck_count, max(id) FROM trucks"
     assert corrected_cluster.try_sql(statement) == "CREATE MATERIALIZED VIEW"
     assert corrected_cluster.run_sql("TABLE board") == [(1, 0)]
 
 
-@pytest.mark.open_bug("PROMISE-928")
-def test_allow_removed_rows_corrects_the_time(corrected_cluster):
+def test_advised_replacement_corrects_the_time(corrected_cluster):
     corrected_cluster.run_sql("DROP MATERIALIZED VIEW board")
     corrected_cluster.run_sql("DROP MATERIALIZED VIEW fleet")
-    corrected_cluster.run_sql(
-        f"CREATE OR REPLACE MATERIALIZED VIEW totals WITH (allow_removed_rows = true) AS {TOTALS_QUERY}"
-    )
+    options = "rebuild = true, allow_removed_rows = true"
+    corrected_cluster.run_sql(f"CREATE OR REPLACE MATERIALIZED VIEW totals WITH ({options}) AS {TOTALS_QUERY}")
     ((epoch_time,),) = corrected_cluster.run_sql("SELECT max(epoch_time) FROM termflow.get_epoch('totals')")
     assert epoch_time.timestamp() < time.time() + 60

@@ -99,9 +99,9 @@ final class CutGroup {
    * of wrong clocks would expire the rows of the other sources, so it counts only if all have it.
    */
   private long chooseTime() {
-    boolean areAllAhead = sourceIds.stream().map(state::findView).allMatch(views::isAhead);
+    boolean canAllRunAhead = sourceIds.stream().allMatch(id -> views.canRunAhead(state, id));
     long nowMicros = views.getEpochTimeMicros();
-    long maxMicros = areAllAhead ? Long.MAX_VALUE : nowMicros + CutPlanner.MAX_TIME_LEAD_MICROS;
+    long maxMicros = canAllRunAhead ? Long.MAX_VALUE : nowMicros + CutPlanner.MAX_TIME_LEAD_MICROS;
     long timeMicros =
         latestCut == null || latestCut.timeMicros() > maxMicros
             ? nowMicros

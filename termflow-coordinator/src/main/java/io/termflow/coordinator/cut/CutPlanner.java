@@ -13,6 +13,7 @@ import io.termflow.logclient.LogClient;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.EpochInput;
 import io.termflow.protocol.model.Freshness;
+import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.ViewState;
 import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.ArrayList;
@@ -48,6 +49,25 @@ public final class CutPlanner {
       return view != null
           && view.committed() != null
           && view.committed().timeMicros() > getEpochTimeMicros() + MAX_TIME_LEAD_MICROS;
+    }
+
+    /**
+     * Returns whether the time of wrong clocks can do the view no harm, because it or the view that
+     * it will replace already has such a time.
+     */
+    default boolean canRunAhead(ClusterState state, long viewId) {
+      return isAhead(state.findView(viewId))
+          || (state.findView(viewId) != null
+              && state
+                      .getCatalog()
+                      .findRelation(
+                          state
+                              .getCatalog()
+                              .getView(viewId)
+                              .name()
+                              .replace(Relation.REPLACEMENT_SUFFIX, ""))
+                  instanceof Relation.View replaced
+              && isAhead(state.findView(replaced.id())));
     }
 
     /** Returns the wall time up to which the view's committed epoch contains all input. */
@@ -327,10 +347,12 @@ public final class CutPlanner {
     List<ViewRecord> upstream = ViewInputs.listUpstreamViews(state, viewId);
     List<ViewRecord> aheadViews = upstream.stream().filter(views::isAhead).toList();
     if (!aheadViews.isEmpty()
-        && upstream.stream().anyMatch(view -> view.committed() != null && !views.isAhead(view))) {
+        && upstream.stream()
+            .anyMatch(
+                view -> view.committed() != null && !views.canRunAhead(state, view.viewId()))) {
       throw new TermflowException(
           SqlState.VIEW_TIME_AHEAD,
-          "its inputs have no common now(), because that of materialized view \"%s\" is over a minute ahead of the hosts' clocks; replace that view first, with allow_removed_rows = true if the log does not retain its input"
+          "its inputs have no common now(), because that of materialized view \"%s\" is over a minute ahead of the hosts' clocks; replace that view first with rebuild = true, and with allow_removed_rows = true if the log does not retain its input"
               .formatted(state.getCatalog().getView(aheadViews.getFirst().viewId()).name()));
     }
   }
