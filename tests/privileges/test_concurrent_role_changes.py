@@ -3,10 +3,8 @@
 import contextlib
 
 import psycopg
-import pytest
 
 
-@pytest.mark.open_bug("SECURITY-924")
 def test_commit_of_a_materialized_view_needs_select_on_its_input(connection, connect_as):
     connection.execute("CREATE USER etl; CREATE SCHEMA AUTHORIZATION etl; CREATE TABLE rates (cents int)")
     connection.execute("GRANT SELECT ON rates TO etl")
@@ -18,7 +16,6 @@ def test_commit_of_a_materialized_view_needs_select_on_its_input(connection, con
     assert connection.execute("SELECT view_name FROM termflow.views").fetchall() == []
 
 
-@pytest.mark.open_bug("SECURITY-925")
 def test_demotion_includes_a_table_that_was_created_before_its_commit(connection, connect_as):
     connection.execute("CREATE USER deployer SUPERUSER")
     connection.execute("BEGIN; ALTER ROLE deployer READONLY")

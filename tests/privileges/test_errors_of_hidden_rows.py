@@ -28,7 +28,6 @@ def read_error_message(connection: psycopg.Connection, statement: str) -> str:
     return ""
 
 
-@pytest.mark.open_bug("SECURITY-920")
 @pytest.mark.parametrize(
     "statement",
     ["TABLE mine", "INSERT INTO copies TABLE mine", "BEGIN; CREATE MATERIALIZED VIEW probe AS TABLE mine; TABLE probe"],
@@ -42,7 +41,6 @@ def test_query_hides_the_values_of_omitted_rows(connection, acme, statement):
     assert SECRET not in read_error_message(acme, statement)
 
 
-@pytest.mark.open_bug("SECURITY-921")
 def test_aggregate_hides_the_values_of_omitted_rows(connection, acme):
     connection.execute("""
         CREATE VIEW mine AS

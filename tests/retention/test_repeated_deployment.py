@@ -24,7 +24,7 @@ def write_expired_ping(connection: psycopg.Connection) -> None:
     connection.execute("FLUSH")
 
 
-@pytest.mark.parametrize("owner", ["termflow", pytest.param("analyst", marks=pytest.mark.open_bug("LOSS-922"))])
+@pytest.mark.parametrize("owner", ["termflow", "analyst"])
 def test_administrator_repeats_the_definition_of_another_owner(connection, owner):
     connection.execute("CREATE USER analyst; GRANT SELECT ON valid_pings TO analyst")
     connection.execute(DEFINITION.format(QUERY))
@@ -38,7 +38,7 @@ def test_administrator_repeats_the_definition_of_another_owner(connection, owner
     "join",
     [
         "pings JOIN trucks USING (truck)",
-        pytest.param("(pings JOIN trucks USING (truck)) AS j", marks=pytest.mark.open_bug("LOSS-923")),
+        "(pings JOIN trucks USING (truck)) AS j",
     ],
     ids=["join", "aliased-join"],
 )
@@ -51,9 +51,7 @@ def test_unused_column_is_added(connection, join):
     assert connection.execute("TABLE odometer").fetchall() == [(1, 100)]
 
 
-@pytest.mark.parametrize(
-    "key", ["p.truck % 10", pytest.param("truck % 10", marks=pytest.mark.open_bug("LOSS-926"))], ids=["all", "some"]
-)
+@pytest.mark.parametrize("key", ["p.truck % 10", "truck % 10"], ids=["all", "some"])
 def test_columns_gain_a_table_alias(connection, key):
     connection.execute(DEFINITION.format("SELECT truck % 10 AS lane, sum(meters) FROM pings GROUP BY truck % 10"))
     write_expired_ping(connection)

@@ -40,6 +40,7 @@ public final class AccessEdit {
   private final Map<Long, RelationAccess> relationAccess = new TreeMap<>();
   private final Map<Long, Relation> droppedRelations = new TreeMap<>();
   private final List<Notice> notices = new ArrayList<>();
+  private final List<String> demotedNames = new ArrayList<>();
   private AccessCatalog access;
   private boolean dropsDependents;
 
@@ -115,6 +116,15 @@ public final class AccessEdit {
           }
         });
     return CatalogMessage.AlterAccess.fromDifference(catalog.getAccess(), access, changes);
+  }
+
+  /** Returns the former administrators that must own no object after the change. */
+  public List<String> listDemotedNames() {
+    return demotedNames;
+  }
+
+  void addDemotedRole(SqlRole role) {
+    demotedNames.add(role.name());
   }
 
   public List<Notice> listNotices() {

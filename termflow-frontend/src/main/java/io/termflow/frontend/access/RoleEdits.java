@@ -74,6 +74,7 @@ final class RoleEdits {
     AccessRules.checkAdministratorRemains(edit.getAccess(), changed);
     String owner = changed.getOwner(Acl.INITIAL);
     new OwnerEdits(edit).reassignObjects(List.of(demoted.name()), owner);
+    edit.addDemotedRole(demoted);
     edit.addNotice(
         null, "the objects of " + demoted.getKey() + " now belong to role \"" + owner + "\"");
   }

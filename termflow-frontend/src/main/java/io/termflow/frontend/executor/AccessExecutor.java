@@ -46,6 +46,12 @@ final class AccessExecutor {
       edit.applyStatement(statement.change());
       try {
         applyEdit(edit);
+        edit.listDemotedNames()
+            .forEach(
+                name ->
+                    transaction
+                        .getCommitPrivileges()
+                        .addReassignment(name, catalog.getCommitted()));
         edit.listNotices().forEach(this::sendNotice);
         return Result.fromTag(command);
       } catch (TermflowException failure) {

@@ -95,6 +95,9 @@ public final class Failures {
   public static boolean canQuoteRow(LogicalPlan plan) {
     return isPartialTableFunction(plan)
         || plan instanceof LogicalPlan.Window
+        || (plan instanceof Aggregate aggregate
+            && aggregate.functions().stream()
+                .anyMatch(function -> function.name().startsWith("percentile_")))
         || Plans.getExpressions(plan).stream()
             .map(expression -> replaceConstants(expression, Expressions::canFail))
             .anyMatch(Expressions::canFail)

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the FROM clause of one SELECT. */
@@ -91,18 +92,28 @@ final class FromBinder {
           }
           case FromNode.FunctionTable function -> bindFunction(function, lateral);
           case FromNode.Join join -> bindJoin(join, bindItem(join.left(), lateral), lateral);
-          case FromNode.AliasedJoin(FromNode join, Alias alias) -> {
-            Source joined = bindItem(join, lateral);
-            List<Scope.Field> fields = joined.scope().fields();
-            yield createSource(
-                context.createProject(
-                    joined.plan(), fields.stream().map(Scope.Field::value).toList()),
-                fields.stream().map(Scope.Field::name).toList(),
-                alias);
-          }
+          case FromNode.AliasedJoin(FromNode join, Alias alias) ->
+              applyAlias(bindItem(join, lateral), alias);
         };
     context.getComplexity().changeDepth(-1);
     return source;
+  }
+
+  /** The plan does not depend on the columns that have names, which ALTER TABLE changes. */
+  private Source applyAlias(Source joined, Alias alias) {
+    List<Scope.Field> fields = joined.scope().fields();
+    List<Expression> values =
+        Stream.concat(joined.plan().getColumns().stream(), fields.stream().map(Scope.Field::value))
+            .distinct()
+            .toList();
+    LogicalPlan plan = context.createProject(joined.plan(), values);
+    List<Column> columns = plan.getColumns();
+    List<Scope.Field> renamed =
+        Scope.createFields(
+            renameColumns(
+                alias.name(), fields.stream().map(Scope.Field::name).toList(), alias.columnNames()),
+            fields.stream().map(field -> columns.get(values.indexOf(field.value()))).toList());
+    return new Source(plan, Scope.createForRelation(alias.name(), renamed, List.of()));
   }
 
   private Source bindNamedTable(FromNode.NamedTable table) {

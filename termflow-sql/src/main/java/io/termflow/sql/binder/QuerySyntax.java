@@ -74,11 +74,15 @@ final class QuerySyntax {
   /** A key can name an item of the select list by its position, or repeat its expression. */
   private static List<Object> replaceReferences(
       List<ExpressionNode> keys, List<QueryNode.SelectItem> items) {
+    if (keys.isEmpty()) {
+      return List.of();
+    }
+    List<Object> itemSyntax = items.stream().map(item -> removeNames(item.expression())).toList();
     return keys.stream()
         .<Object>map(
             key ->
                 key instanceof ExpressionNode.NumberConstant
-                        || items.stream().anyMatch(item -> item.expression().equals(key))
+                        || itemSyntax.contains(removeNames(key))
                     ? REFERENCE
                     : key)
         .toList();

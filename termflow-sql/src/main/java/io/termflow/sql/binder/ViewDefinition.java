@@ -157,7 +157,8 @@ public record ViewDefinition(
       return false;
     }
     BoundStatement.Query stored = ((BoundStatement.CreateView) storedBinding.statement()).query();
-    return stored.plan().equals(query.plan())
+    // Both are bound as the owner, whose security barriers can differ from those of the session.
+    return stored.plan().equals(((BoundStatement.CreateView) newBinding.statement()).query().plan())
         && stored.getColumns().equals(query.getColumns())
         && storedBinding.references().equals(newBinding.references())
         && QuerySyntax.differOnlyInNames(
