@@ -267,12 +267,14 @@ def test_commits_go_on_during_a_snapshot(replication: Replication, tmp_path: Pat
     server.run_sql(f"{PLAIN.format('a')}; {PLAIN.format('b')}")
     replication.create_source("a", published="TABLE a, b")
     with start_standby(server, tmp_path), server.connect() as writer:
-        # PostgreSQL prefers the source, which has connected first.
         require_standby(server, "*")
         writer.execute("BEGIN; SELECT txid_current()")
         replication.run_sql("CREATE TABLE b FROM pg TABLE 'b'")
-        query = "SELECT application_name FROM pg_stat_replication WHERE sync_state = 'sync'"
-        assert wait_until(lambda: server.run_sql(query) == [("pg_receivewal",)], TIMEOUT_SECONDS)
+        # PostgreSQL chooses among the streams that report a flushed position.
+        query = """SELECT application_name, flush_lsn IS NULL FROM pg_stat_replication
+            WHERE write_lsn IS NOT NULL ORDER BY 1"""
+        expected = [("pg_receivewal", False), ("termflow", True)]
+        assert wait_until(lambda: server.run_sql(query) == expected, TIMEOUT_SECONDS)
         writer.execute("UPDATE b SET v = 0; COMMIT")
         replication.wait_for_rows("SELECT sum(v) FROM b", [(0,)])
 
