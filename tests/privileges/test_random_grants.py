@@ -190,7 +190,7 @@ def read_state(connection: psycopg.Connection) -> list[list[str]]:
     ]
 
 
-@pytest.mark.parametrize("seed", [0, 1, 2, 3, 5, 9])
+@pytest.mark.parametrize("seed", [0, 1, 2, 3, 4, 5, 9])
 def test_script_equals_postgres(connection, postgres, seed):
     try:
         for client in (connection, postgres):

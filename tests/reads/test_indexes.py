@@ -41,8 +41,8 @@ def test_indexed_reads_equal_postgres(connection, postgres):
     generator = QueryGenerator(1, ROW_COUNT)
     create_views(connection, postgres, generator)
     queries = []
-    for _ in range(8):
-        for _ in range(100):
+    for _ in range(10):
+        for _ in range(150):
             queries.append(generator.generate_query())
             check_query(connection, postgres, queries[-1])
         apply_change(connection, postgres, generator)
@@ -54,7 +54,7 @@ def test_joins_equal_postgres(connection, postgres):
     generator = QueryGenerator(2, ROW_COUNT, ["code", "token", "amount", "speed", "plate", "seen_at", "delay"])
     create_views(connection, postgres, generator)
     for _ in range(3):
-        for _ in range(80):
+        for _ in range(120):
             check_query(connection, postgres, generator.generate_join())
         apply_change(connection, postgres, generator)
 
