@@ -7,6 +7,7 @@ import psycopg
 import pytest
 
 from harness import wait_until
+from kafka.tables import create_table, format_ids, wait_for_rows
 
 LAUNCHER = "bin/termflow"
 
@@ -39,6 +40,32 @@ def test_url_is_refused(cluster, tmp_path, target):
         assert status != 0
         assert f"{target} is a URL" in output
     assert list(tmp_path.iterdir()) == []
+
+
+def test_rebuild_without_removed_rows_needs_an_option(cluster, connection, kafka, create_topic, tmp_path):
+    topic = create_topic()
+    kafka.send_records(topic, format_ids([1000]))
+    create_table(cluster, kafka, topic)
+    definition = "MATERIALIZED VIEW {} AS SELECT sum(id) FROM (TABLE events UNION ALL TABLE t) AS ids"
+    connection.execute("CREATE TABLE events (id int)")
+    connection.execute("CREATE " + definition.format("old_total"))
+    connection.execute("INSERT INTO events VALUES (100)")
+    connection.execute("ALTER TABLE events SET (retention = '1 millisecond')")
+    wait_for_rows(cluster, "TABLE events", [])
+    connection.execute("ALTER TABLE events RESET (retention)")
+    connection.execute("INSERT INTO events VALUES (1)")
+    connection.execute("CREATE " + definition.format("new_total"))
+    wait_for_rows(cluster, "TABLE old_total", [(1101,)])
+
+    status, output = run_command(cluster, "backup", tmp_path, "--skip-kafka-rows")
+    assert status != 0
+    assert "table events, views [old_total]" in output
+    status, output = run_command(cluster, "backup", tmp_path, "--skip-kafka-rows", "--rebuild-from-retained-rows")
+    assert (status, "Warning: retention has removed" in output) == (0, True), output
+    connection.execute("DROP TABLE events, t CASCADE")
+    status, output = run_command(cluster, "restore", tmp_path)
+    assert (status, "Warning: retention has removed" in output) == (0, True), output
+    wait_for_rows(cluster, "TABLE old_total UNION ALL TABLE new_total", [(1001,), (1001,)])
 
 
 def test_restore_publishes_its_relations_at_the_end(cluster, connection, tmp_path):

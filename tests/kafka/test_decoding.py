@@ -4,6 +4,7 @@ import http.server
 import json
 import threading
 import uuid
+from datetime import datetime
 
 import psycopg
 import pytest
@@ -70,6 +71,22 @@ def test_each_timestamp_column_has_its_declared_unit(cluster, kafka, create_topi
     ]
     query = "SELECT born::text, due::text FROM t WHERE seen = '2024-03-01 12:00:00.000001' ORDER BY id"
     wait_for_rows(cluster, query, expected)
+    assert list_errors(cluster) == []
+
+
+def test_declared_units_cover_distant_years(cluster, kafka, create_topic):
+    topic = create_topic()
+    rows = [
+        ("1990-05-06 00:00:00", "9999-12-31 23:59:59"),
+        ("1950-01-01 00:00:00", "0001-01-01 00:00:00"),
+        ("1963-02-03 00:00:00", "1900-01-01 00:00:00"),
+    ]
+    seconds = [[int(datetime.fromisoformat(f"{text}+00:00").timestamp()) for text in row] for row in rows]
+    events = [format_event(n, id=n, born=born * 10**6, due=due * 1000) for n, (born, due) in enumerate(seconds)]
+    kafka.send_records(topic, events)
+    options = f"{DEBEZIUM}, timestamp_unit = 'born = microseconds, due = milliseconds'"
+    create_table(cluster, kafka, topic, "id int PRIMARY KEY, born timestamp(0), due timestamp(0)", options)
+    wait_for_rows(cluster, "SELECT born::text, due::text FROM t ORDER BY id", rows)
     assert list_errors(cluster) == []
 
 
