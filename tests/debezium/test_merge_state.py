@@ -186,3 +186,40 @@ def test_upgrade_within_a_transaction_that_shares_a_key(start_cluster, third_rel
     cluster.run_sql("ALTER TABLE orders RESUME")
     topic.send_event("c", 12, (3, 3, "later"))
     topic.assert_rows((2, 1, "shown"), (3, 3, "later"))
+
+
+def test_identical_copied_rows_differ_from_a_repeat(cluster, kafka, create_topic):
+    topic = Topic(kafka, create_topic(), cluster)
+    topic.create_table()
+
+    def send_keyless_event(operation, lsn, row_id, emission_millis):
+        event = {"op": operation, "source": {"lsn": lsn, "txId": 1, "ts_ms": 1}, "ts_ms": emission_millis}
+        event["before" if operation == "d" else "after"] = {"id": row_id, "code": 0, "body": ""}
+        kafka.send_records(topic.name, [json.dumps(event)])
+        topic.record_count += 1
+
+    # Row 1 is copied twice, and the event of row 2 is repeated after a restart.
+    for event in [("c", 10, 1, 1000), ("c", 10, 1, 1001), ("c", 11, 2, 1002), ("c", 11, 2, 9000)]:
+        send_keyless_event(*event)
+    for row_id in (1, 2):
+        send_keyless_event("d", 20 + row_id, row_id, 9000 + row_id)
+    topic.assert_rows((1, 0, ""))
+
+
+@pytest.mark.open_bug("WRONG-804")
+def test_part_of_a_source_transaction_is_not_shown(cluster, kafka, create_topic):
+    topic = Topic(kafka, create_topic(), cluster)
+    topic.create_table()
+    # The transaction's second row is still in the connector.
+    topic.send_event("c", 10, (1, 0, "first of two"))
+    topic.assert_rows()
+
+
+@pytest.mark.open_bug("WRONG-805")
+def test_added_column_that_the_source_never_sends(cluster, kafka, create_topic):
+    topic = Topic(kafka, create_topic(), cluster)
+    topic.create_table()
+    cluster.run_sql("ALTER TABLE orders ADD generated_total int")
+    topic.send_event("c", 10, (1, 0, "a"))
+    topic.assert_rows((1, 0, "a"))
+    assert "generated_total" in wait_for_stop(cluster, "orders", timeout_seconds=5)

@@ -8,7 +8,7 @@ import pytest
 from clients_support import wait_for_stop
 from debezium.pipeline import TIMEOUT_SECONDS, Pipeline
 from debezium.servers import ConnectWorker, PostgresSource
-from harness import connect_to_port, wait_until
+from harness import wait_until
 
 # By table: the source's type, its value, its next type, and the table's type.
 NARROWED_TYPES = {
@@ -47,7 +47,7 @@ def pipeline():
     setup = "CREATE DOMAIN numbers AS int[];"
     for name, (source_type, text, *_) in (NARROWED_TYPES | WIDENED_TYPES).items():
         setup += f"CREATE TABLE {name} (id int PRIMARY KEY, v {source_type}); INSERT INTO {name} VALUES (1, '{text}');"
-    for name, rows in {"other_rows": "(1, 1), (1, 2)", "equal_rows": "(1, 1), (1, 1)", "keyless": "(1, 1)"}.items():
+    for name, rows in {"other_rows": "(1, 1), (1, 2)", "equal_rows": "(1, 1), (1, 1)"}.items():
         setup += f"CREATE TABLE {name} (id int, n int); ALTER TABLE {name} REPLICA IDENTITY FULL;"
         setup += f"INSERT INTO {name} VALUES {rows};"
     setup += """CREATE TABLE defaulted (id int PRIMARY KEY, n int DEFAULT 7); INSERT INTO defaulted VALUES (1, NULL);
@@ -144,18 +144,6 @@ def test_snapshot_rows_with_one_key(pipeline, name):
     pipeline.source.run_sql(f"DELETE FROM {name} WHERE ctid = (SELECT max(ctid) FROM {name})")
     wait_until_running(pipeline, name)
     pipeline.wait_until_equal(name)
-
-
-def test_deletion_of_one_of_two_identical_copied_rows(pipeline):
-    pipeline.create_table("keyless", "id int PRIMARY KEY, n int")
-    wait_for_id(pipeline, "keyless", 1)
-    with connect_to_port(pipeline.source.port) as connection, connection.transaction():
-        with connection.cursor().copy("COPY keyless FROM STDIN") as copy:
-            copy.write("2\t2\n2\t2\n")
-        connection.execute("DELETE FROM keyless WHERE ctid = (SELECT max(ctid) FROM keyless)")
-        connection.execute("INSERT INTO keyless VALUES (3, 3)")
-    wait_for_id(pipeline, "keyless", 3)
-    pipeline.wait_until_equal("keyless")
 
 
 def test_default_in_place_of_null(pipeline):

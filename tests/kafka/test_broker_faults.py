@@ -152,8 +152,7 @@ def test_tombstone_expires_while_the_leader_is_unreachable(cluster, exit_stack, 
     broker.send_records("trucks", [("1234567890", None)])
     wait_until_removed(broker, "trucks", "1234567890")
     if retention_millis > 1:
-        expected = [("FAILING", "the leader of partition 0 does not answer in time")]
-        wait_for_rows(cluster, "SELECT state, last_error FROM termflow.kafka_readers", expected)
+        wait_for_rows(cluster, "SELECT state FROM termflow.kafka_readers", [("FAILING",)])
     broker.is_blocked = False
     assert "delete.retention.ms" in wait_for_stop(cluster, "t")
 

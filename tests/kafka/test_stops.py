@@ -312,6 +312,30 @@ def test_earlier_release_finds_reused_offsets_below_its_position(start_cluster, 
     wait_for_ids(cluster, range(12))
 
 
+@pytest.mark.open_bug("LOSS-806")
+def test_earlier_release_finds_reused_offsets_whose_rows_expired(start_cluster, start_kafka, second_release):
+    broker, cluster = start_kafka(), start_cluster(workers=1, release=second_release)
+    broker.run_command("create", "events", 1)
+    create_table(cluster, broker, "events", options="retention = '1 second'")
+    broker.send_records("events", format_ids([0]))
+    segment = f"{broker.directory}/data/events-0/{0:020}.log"
+    synced_bytes = os.path.getsize(segment)
+    broker.send_records("events", format_ids([1]))
+    wait_for_offset(cluster, "t", 2)
+    wait_for_ids(cluster, [])
+
+    cluster.run_command("stop")
+    broker.kill_broker()
+    os.truncate(segment, synced_bytes)
+    broker.run_command("close")
+    broker.start_broker()
+    broker.run_command("timestamp", int(time.time() * 1000) - 1000)
+    broker.send_records("events", format_ids([2, 3]))
+    cluster.restart()
+    query = "SELECT stop_error FROM termflow.kafka_partitions WHERE stop_error IS NOT NULL OR next_offset = 3"
+    assert wait_until(lambda: cluster.run_sql(query), 60) != [(None,)]
+
+
 def test_earlier_release_finds_the_row_of_an_idle_partition(start_cluster, start_kafka, second_release):
     broker, cluster = start_kafka(), start_cluster(workers=1, release=second_release)
     broker.run_command("create", "events", 2)
