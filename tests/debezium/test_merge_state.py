@@ -91,7 +91,7 @@ def test_state_survives_a_leader_change_added_columns_and_a_restore(start_cluste
     assert topic.list_error_kinds() == []
 
 
-@pytest.mark.parametrize("release_name", ["second_release", "third_release"])
+@pytest.mark.parametrize("release_name", ["second_release", "third_release", "fourth_release"])
 def test_table_of_an_earlier_release_continues(release_name, request, start_cluster, start_kafka):
     broker, cluster = start_kafka(), start_cluster(workers=1, release=request.getfixturevalue(release_name))
     partition_count = 2 if release_name == "third_release" else 1

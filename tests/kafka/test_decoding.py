@@ -326,3 +326,30 @@ def test_source_column_that_is_added_again_stops_the_table(cluster, kafka, creat
         kafka.send_records(topic, [json.dumps({"schema": schema, "payload": payload})])
     create_table(cluster, kafka, topic, "id int PRIMARY KEY, note text", DEBEZIUM)
     assert "note" in wait_for_stop(cluster, "t", timeout_seconds=10)
+
+
+def format_typed_event(lsn, field, value):
+    schema = {"fields": [{"field": "after", "fields": [{"field": "v", "optional": True, **field}]}]}
+    payload = {"op": "c", "after": {"id": lsn, "v": value}, "source": {"lsn": lsn}}
+    return json.dumps({"schema": schema, "payload": payload})
+
+
+@pytest.mark.parametrize(("first_type", "second_type"), [("int32", "double"), ("double", "int32")])
+def test_positions_order_the_types_of_a_lagging_partition(cluster, kafka, create_topic, first_type, second_type):
+    topic = create_topic(2)
+    kafka.send_records(topic, [format_typed_event(2, {"type": second_type}, 2)], 0)
+    create_table(cluster, kafka, topic, "id int PRIMARY KEY, v float8", DEBEZIUM)
+    wait_for_ids(cluster, [2])
+    kafka.send_records(topic, [format_typed_event(1, {"type": first_type}, 1)], 1)
+    if second_type == "double":
+        wait_for_ids(cluster, [1, 2])
+    else:
+        assert "from double to int32" in wait_for_stop(cluster, "t")
+
+
+def test_connector_that_starts_to_send_source_types_does_not_stop(cluster, kafka, create_topic):
+    topic, parameters = create_topic(), {"__debezium.source.column.type": "NUMERIC"}
+    fields = [{"type": "string"}, {"type": "string", "parameters": parameters}]
+    kafka.send_records(topic, [format_typed_event(index + 1, field, "1.5") for index, field in enumerate(fields)])
+    create_table(cluster, kafka, topic, "id int PRIMARY KEY, v float8", DEBEZIUM)
+    wait_for_ids(cluster, [1, 2])

@@ -103,9 +103,9 @@ public record FieldType(
     }
     TypeKind column =
         (columnType.kind().isArray() ? columnType.getElementType() : columnType).kind();
-    Kind kind = getKind(column);
-    Kind nextKind = next.getKind(column);
     boolean hasSourceTypes = !sourceName.isEmpty() && !next.sourceName.isEmpty();
+    Kind kind = getKind(column, hasSourceTypes);
+    Kind nextKind = next.getKind(column, hasSourceTypes);
     // The source's name can be that of a later type, so equal names prove nothing.
     if (kind != nextKind) {
       return canConvert(kind, nextKind, column)
@@ -158,7 +158,7 @@ public record FieldType(
   }
 
   /** The connector's handling modes can send numbers and binary values as text. */
-  private Kind getKind(TypeKind column) {
+  private Kind getKind(TypeKind column, boolean usesSourceName) {
     return switch (logicalName.replaceFirst("^(micro|nano|iso)|-(millis|micros)$", "")) {
       case "decimal", "variablescaledecimal" -> Kind.DECIMAL;
       case "json" -> Kind.JSON;
@@ -176,8 +176,8 @@ public record FieldType(
             case "bytes" -> Kind.BYTES;
             case "string" ->
                 column == TypeKind.NUMERIC
-                        || sourceName.endsWith("NUMERIC")
-                        || sourceName.startsWith("DECIMAL")
+                        || (usesSourceName
+                            && (sourceName.endsWith("NUMERIC") || sourceName.startsWith("DECIMAL")))
                     ? Kind.DECIMAL
                     : column == TypeKind.BYTEA ? Kind.BYTES : Kind.TEXT;
             default -> Kind.OTHER;
