@@ -111,9 +111,13 @@ public final class KafkaService implements Connection.Handler {
   }
 
   /**
-   * Returns {@code source} with start offsets that its topic retains, unless it is another topic.
+   * Returns {@code source} with start offsets that its topic retains, unless it is another topic. A
+   * table that skips errors keeps its start, and so reports the records that it lacks.
    */
   public static KafkaSource advanceStart(ConnectorContext cluster, KafkaSource source) {
+    if (source.skipsErrors()) {
+      return source;
+    }
     return callBrokers(
         cluster,
         source,
