@@ -27,5 +27,5 @@ and the operator has no more evidence than the file. The restored view equals it
 
 **Cost.** A backup plans each view once.
 
-**Tests.** `tests/backup/`; `DiskFormatTest` saves every stored view of each release. In `reproductions/`: `clients/concurrent_rename_breaks_restore.py`, `operations/view_created_during_alter_breaks_restore.py`, and
+**Tests.** `tests/upgrades/test_undetected_differences.py` is the expected failure for the limit. `tests/backup/`; `DiskFormatTest` saves every stored view of each release. In `reproductions/`: `clients/concurrent_rename_breaks_restore.py`, `operations/view_created_during_alter_breaks_restore.py`, and
 `operations/second_release_misbound_views.py`, which creates such views with `6d0b823e` and restores backups of both versions.

@@ -8,6 +8,6 @@ of most topics does, the restore succeeds, but the table stays empty and is `STO
 **Cause**, read from the source. The backup omits the positions, and keeps `KafkaSource.startOffsets`, to which `CREATE TABLE` resolved `'earliest'`. The restore does
 not resolve the start again.
 
-**Fix.** The restore advances the start offsets to the topic's oldest records. If the brokers do not answer, it warns, and the table stops as before.
+**Fix.** The restore advances the start offsets to the topic's oldest records, if the backup has the topic's id and the table would stop. If the brokers do not answer, it warns, and the table stops as before.
 
 **Test.** `reproductions/operations/restore_without_kafka_rows_stops_table.py`.

@@ -34,6 +34,7 @@ latest value of each time column among the removed rows, which earlier releases 
 A top-N of groups that either release has planned evaluates a later sort key only for its candidates. If that key fails for another group, the view stays `RUNNING` where a new one
 would be suspended, and its replacement fails on that group. Its rows are right, because the first key already excludes the group; only the error is missing. Switching to the failed
 replacement would make a view with right rows unreadable, so the replacement is retried instead.
+That is an expected failure in `tests/upgrades/test_undetected_differences.py`.
 
 **Not chosen.** Continuing from the old state with a new plan is not exact, because the state already contains the defect's results.
 

@@ -111,8 +111,8 @@ public final class KafkaService implements Connection.Handler {
   }
 
   /**
-   * Returns {@code source} with start offsets that its topic retains, unless it is another topic. A
-   * table that skips errors keeps its start, and so reports the records that it lacks.
+   * Returns {@code source} with start offsets that its topic retains, unless it can be another
+   * topic. A table that skips errors keeps its start, and so reports the records that it lacks.
    */
   public static KafkaSource advanceStart(ConnectorContext cluster, KafkaSource source) {
     if (source.skipsErrors()) {
@@ -124,7 +124,7 @@ public final class KafkaService implements Connection.Handler {
         (connection, admin) -> {
           TopicDescription topic = connection.describeTopic(admin).join();
           String topicId = topic.topicId().toString();
-          if (source.topicId() != null && !source.topicId().equals(topicId)) {
+          if (!topicId.equals(source.topicId())) {
             return source;
           }
           List<Integer> indexes = IntStream.range(0, topic.partitions().size()).boxed().toList();
