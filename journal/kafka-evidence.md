@@ -33,4 +33,21 @@ three things that prove nothing: the consumer's cached lag, a leader epoch, and 
 
 ## Cost
 
-Not measured yet.
+Frontend CPU seconds for a new table to read a backlog of one partition, in the last runs of one process each. The machine was overloaded: the CPU time of the
+unchanged log server varied by a factor of 4 between the plain runs, so these figures only bound the cost.
+
+| Backlog | Before | After |
+|---|---|---|
+| 600,000 JSON records, in three pairs of processes | 1.36 to 1.57; 0.59 to 1.70; 0.69 to 1.63 | 1.60 to 2.25; 0.92 to 1.38; 0.86 to 2.31 |
+| The same in 600 transactions, after the code is compiled | 0.60 to 1.05 | 0.72 to 0.82 |
+| 30,000 Debezium events with schemas | 0.77 to 1.04 | 0.53 to 0.75 |
+| The same with `column.propagate.source.type` | 0.88 to 0.99 | 0.73 to 0.87 |
+
+The median of the plain runs was 30 to 50% higher in each pair. The transactional runs do all of that work and more, and show no such difference; the cause was not isolated.
+
+These costs follow from the design, and were not measured separately:
+
+- Each reader sends one request per second to each leader, and has one more connection to it.
+- A new connection of the consumer fetches each partition's last batch again.
+- A table without a key, and a Debezium table, fetch up to 256 KiB at each transaction marker that an earlier such fetch has not covered. That can double the traffic of a transactional topic.
+- A failure of a reader changes the catalog when it starts, changes its cause and ends.
