@@ -15,6 +15,8 @@ and reads the last record as `read_committed`, because a loss can take only the 
 | Store a checksum of the last record | The same with compaction; and the earlier release refuses a longer metadata text |
 | The producer's state in the partition | Expires after a day, and the producer id changes |
 
+The first version missed a lost abort marker ([WRONG-942](wrong-942-kafka-sink-lost-abort-marker.md)).
+
 **Limits.** A position of `4c728174` has no offsets, so a partition is covered from its first record after the upgrade. If the group loses its last commit, the
 topic keeps it, and the sink's frontend fails within the second before the coordinators store that progress, the transaction is repeated. That was not tried.
 

@@ -1,11 +1,11 @@
-# WRONG-942: a Kafka sink repeats records after a partition has lost an abort marker (open)
+# WRONG-942: a Kafka sink repeated records after a partition had lost an abort marker
 
-Found by a tester.
+**Found by** a tester of the fix of [LOSS-820](loss-820-kafka-sink-misses-lost-records.md). The sink's next commit also committed the aborted records.
 
-**Symptom.** A sink aborts a transaction, and the partition then loses its last batch, the abort marker, as after a power loss. The sink continues and is `RUNNING`.
-A `read_committed` consumer receives the ids 0, 1, 1, 2 and 3.
+**Cause.** The sink verified only its last committed record, and the open transaction began after that.
 
-**Cause.** Without its marker, the transaction is open in the partition, and the next commit of the same producer id includes it. `DeliveredRecords.verifyPosition` looks for
-an open transaction only if the last stable offset is below the stored position, and this one starts after that position. A partition without a position is not verified.
+**Fix.** After the fencing, an open transaction of the sink's producer id stops the sink, in any partition that it has not written under the current leader.
+
+**Cost.** One `ListOffsets` request when a writer opens, and two more requests for a partition with an open transaction. A cut-off former leader can show one too; `RESUME` then continues.
 
 **Test.** `tests/sinks/test_lost_abort_marker.py`.

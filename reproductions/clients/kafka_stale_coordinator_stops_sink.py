@@ -1,4 +1,3 @@
-# Expected failure: PROMISE-863 (intermittent)
 """A group coordinator that is cut off from Kafka's controller stops sinks, although nothing is lost (SINK-1, SINK-2).
 
 Broker 2 leads __consumer_offsets and loses its connection to the controller, which elects the in-sync broker 1. Sinks

@@ -16,7 +16,7 @@ from support.servers import LocalCluster
 MAX_MESSAGE_BYTES = 1_000_000
 
 
-@pytest.mark.parametrize("is_marker_lost", [False, pytest.param(True, marks=pytest.mark.open_bug("WRONG-942"))])
+@pytest.mark.parametrize("is_marker_lost", [False, True])
 def test_aborted_records_are_not_delivered_twice(
     start_cluster: Callable[..., LocalCluster], start_kafka: Callable[[], KafkaBroker], is_marker_lost: bool
 ) -> None:

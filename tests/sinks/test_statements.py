@@ -278,7 +278,7 @@ def test_stopped_sink_hides_no_records_of_another(
         options = kafka.format_options(healthy.name)
         cluster.run_sql(f"CREATE SINK {sink.name} FROM {view} WITH ({options}, envelope = 'append')")
         sink.wait_for_delivery()
-    run_epochs(cluster, "INSERT INTO t VALUES (1, 1), (2, 2000000), (3, 1)")
+    run_epochs(cluster, "INSERT INTO t SELECT id, 2000000 * (id = 100)::int FROM generate_series(1, 200) AS id")
     stopped.wait_for_stop()
     run_epochs(cluster, "INSERT INTO t VALUES (0, 1)")
     healthy.check_pairs([(None, {"id": 0})])

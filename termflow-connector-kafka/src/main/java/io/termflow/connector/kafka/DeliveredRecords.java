@@ -67,7 +67,7 @@ final class DeliveredRecords {
     this.admin = admin;
     this.partitions = partitions;
     acknowledgedOffsets = new AtomicLongArray(partitions.size());
-    initialEnds = listEnds();
+    initialEnds = listEnds(IsolationLevel.READ_UNCOMMITTED);
     for (TopicPartition partition : partitions) {
       if (stored.get(partition) instanceof OffsetAndMetadata position && position.offset() > 0) {
         positions.put(
@@ -75,6 +75,7 @@ final class DeliveredRecords {
       }
     }
     verifyPositions();
+    verifyTransactionEnds();
   }
 
   /** Runs on the producer's thread. */
@@ -117,7 +118,7 @@ final class DeliveredRecords {
 
   /** Fails if a partition can have lost records since the start of this writer. */
   void checkLeaders() {
-    listEnds()
+    listEnds(IsolationLevel.READ_UNCOMMITTED)
         .forEach(
             (partition, end) -> {
               if (!end.leaderEpoch().equals(getInitialEnd(partition).leaderEpoch())
@@ -135,13 +136,13 @@ final class DeliveredRecords {
     return requireNonNull(initialEnds.get(partition));
   }
 
-  private Map<TopicPartition, ListOffsetsResultInfo> listEnds() {
+  private Map<TopicPartition, ListOffsetsResultInfo> listEnds(IsolationLevel isolation) {
     return await(
         admin
             .listOffsets(
                 partitions.stream()
                     .collect(Collectors.toMap(partition -> partition, _ -> OffsetSpec.latest())),
-                new ListOffsetsOptions().timeoutMs(TIMEOUT_MILLIS))
+                new ListOffsetsOptions(isolation).timeoutMs(TIMEOUT_MILLIS))
             .all());
   }
 
@@ -150,8 +151,9 @@ final class DeliveredRecords {
     positions.forEach(
         (partition, position) -> {
           ListOffsetsResultInfo end = getInitialEnd(partition);
-          if (end.offset() < position.offset()
-              || end.leaderEpoch().orElse(Integer.MAX_VALUE) < position.leaderEpoch().orElse(0)) {
+          if (end.leaderEpoch().orElse(Integer.MAX_VALUE) < position.leaderEpoch().orElse(0)) {
+            throw createFormerLeaderFailure(partition);
+          } else if (end.offset() < position.offset()) {
             throw createStop(partition, position, "record");
           } else if (!end.leaderEpoch().equals(position.leaderEpoch())) {
             unverified.put(partition, position);
@@ -179,8 +181,10 @@ final class DeliveredRecords {
     try {
       consumer.seek(partition, position);
       consumer.position(partition);
-    } catch (LogTruncationException _) {
-      throw createStop(partition, position, "record");
+    } catch (LogTruncationException truncation) {
+      throw truncation.divergentOffsets().isEmpty()
+          ? createFormerLeaderFailure(partition)
+          : createStop(partition, position, "record");
     }
     if (requireNonNull(consumer.beginningOffsets(assignment).get(partition)) >= position.offset()) {
       return;
@@ -195,6 +199,25 @@ final class DeliveredRecords {
             && isLastRecordStored(partition, position))) {
       throw createStop(partition, position, "commit of the record");
     }
+  }
+
+  /** The next commit would also commit the records of a transaction whose abort marker is lost. */
+  private void verifyTransactionEnds() {
+    listEnds(IsolationLevel.READ_COMMITTED)
+        .forEach(
+            (partition, stableEnd) -> {
+              ListOffsetsResultInfo end = getInitialEnd(partition);
+              boolean isVerified =
+                  positions.get(partition) instanceof OffsetAndMetadata position
+                      && position.leaderEpoch().equals(end.leaderEpoch());
+              if (!isVerified
+                  && stableEnd.offset() < end.offset()
+                  && hasOpenTransaction(partition)) {
+                throw new SinkStoppedException(
+                    "partition %s of topic \"%s\" has lost the end of a transaction of the sink, as after a power loss or an unclean leader election; if a broker was only cut off, run ALTER SINK ... RESUME, and otherwise drop the sink and create it again with a new topic"
+                        .formatted(partition.partition(), partition.topic()));
+              }
+            });
   }
 
   /** The fencing has ended every transaction of the sink that its coordinator knows. */
@@ -250,6 +273,12 @@ final class DeliveredRecords {
 
   private static void closeConsumer(Consumer<ByteBuffer, ByteBuffer> consumer) {
     consumer.close(CloseOptions.timeout(Duration.ZERO));
+  }
+
+  /** A broker that is cut off from its controller keeps answering from its old log. */
+  private static KafkaException createFormerLeaderFailure(TopicPartition partition) {
+    return new KafkaException(
+        "a former leader of partition " + partition.partition() + " has answered");
   }
 
   private static SinkStoppedException createStop(

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
@@ -20,8 +21,11 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConsumerGroupOffsetsOptions;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsResult;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -120,6 +124,14 @@ final class SinkTopic implements AutoCloseable {
         + context.sinkId();
   }
 
+  /**
+   * Kafka selects a group's coordinator by the id's {@link String#hashCode}, which is equal for
+   * "sink" and "tJnk". One request therefore reads both groups, from one log.
+   */
+  private String getProbeGroupId() {
+    return getGroupId().replace("sink", "tJnk");
+  }
+
   /** Returns null if the topic does not exist. */
   @Nullable TopicDescription findTopic() {
     try {
@@ -137,15 +149,7 @@ final class SinkTopic implements AutoCloseable {
 
   /** Follows the fencing. Stops the sink if the topic has lost some of its records. */
   @Nullable String readProgress() {
-    Map<TopicPartition, OffsetAndMetadata> positions =
-        await(
-            admin
-                .listConsumerGroupOffsets(
-                    getGroupId(),
-                    new ListConsumerGroupOffsetsOptions()
-                        .requireStable(true)
-                        .timeoutMs(PROGRESS_TIMEOUT_MILLIS))
-                .partitionsToOffsetAndMetadata());
+    Map<TopicPartition, OffsetAndMetadata> positions = readCurrentOffsets();
     OffsetAndMetadata stored = positions.get(getProgressPartition());
     if (stored == null) {
       return null;
@@ -161,6 +165,43 @@ final class SinkTopic implements AutoCloseable {
         new DeliveredRecords(
             this, admin, listPartitions(checkTopic().partitions().size()), positions);
     return fields.group(4);
+  }
+
+  /**
+   * A former coordinator of the group answers from its old state. So this commits a random offset
+   * in the probe group, and accepts only a response that has it.
+   */
+  private Map<TopicPartition, OffsetAndMetadata> readCurrentOffsets() {
+    Map<TopicPartition, OffsetAndMetadata> probe =
+        findTopic() == null
+            ? Map.of()
+            : Map.of(
+                getProgressPartition(), new OffsetAndMetadata(0, UUID.randomUUID().toString()));
+    if (!probe.isEmpty()) {
+      await(
+          admin
+              .alterConsumerGroupOffsets(
+                  getProbeGroupId(),
+                  probe,
+                  new AlterConsumerGroupOffsetsOptions().timeoutMs(TIMEOUT_MILLIS))
+              .all());
+    }
+    ListConsumerGroupOffsetsResult offsets =
+        admin.listConsumerGroupOffsets(
+            Map.of(
+                getGroupId(),
+                new ListConsumerGroupOffsetsSpec(),
+                getProbeGroupId(),
+                new ListConsumerGroupOffsetsSpec()),
+            new ListConsumerGroupOffsetsOptions()
+                .requireStable(true)
+                .timeoutMs(PROGRESS_TIMEOUT_MILLIS));
+    if (!await(offsets.partitionsToOffsetAndMetadata(getProbeGroupId()))
+        .entrySet()
+        .containsAll(probe.entrySet())) {
+      throw new KafkaException("a former coordinator of the sink's consumer group has answered");
+    }
+    return await(offsets.partitionsToOffsetAndMetadata(getGroupId()));
   }
 
   /** Creates the topic, unless it exists or the sink has a progress in it. */
@@ -259,10 +300,12 @@ final class SinkTopic implements AutoCloseable {
 
   void releaseSink() {
     await(admin.fenceProducers(List.of(getTransactionalId())).all());
-    try {
-      await(admin.deleteConsumerGroups(List.of(getGroupId())).all());
-    } catch (GroupIdNotFoundException _) {
-      // The sink has never committed, or another frontend has deleted its group.
+    for (String groupId : List.of(getProbeGroupId(), getGroupId())) {
+      try {
+        await(admin.deleteConsumerGroups(List.of(groupId)).all());
+      } catch (GroupIdNotFoundException _) {
+        // The sink has never committed, or another frontend has deleted its group.
+      }
     }
   }
 
