@@ -1,10 +1,11 @@
-# PROMISE-941: a PostgreSQL sink stops after a change of type that keeps every value (open)
+# PROMISE-941: a PostgreSQL sink stopped after a change of type that keeps every value
 
-Found by a tester.
+**Found by** a tester of the fix of [WRONG-821](wrong-821-postgres-table-differs.md); no release had it. After `date` became `timestamp`, or an array was widened, the table "differed from the view", also after `RESUME`.
 
-**Symptom.** A column of the target changes from `date` to `timestamp`, from `numeric(4,2)[]` to `numeric(9,4)[]`, or from `numeric` to a domain over it.
-The sink stops with "differs from the view", and again after `RESUME`, although a wider type is the documented remedy for a refused value.
+**Cause.** The checksum is over the values' texts, and only three types were normalized.
 
-**Cause.** The checksum hashes the text of a row. `RowChecksum.formatAggregates` normalizes only the types named `numeric`, `bpchar` and `timestamptz`, and no array, domain or `date`.
+**Fix.** The checksum names its types. After a change, `TableAudit.convertChecksum` checks it through casts to the old ones. See [sink-verification.md](sink-verification.md).
+
+**Cost.** One to three scans of the table at each change of a type, during which the sink delivers nothing.
 
 **Test.** `tests/sinks/test_widened_columns.py`.

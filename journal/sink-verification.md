@@ -15,9 +15,12 @@ only on evidence that its target has what it delivered. [LOSS-820](loss-820-kafk
 | Comparing the table with the view | Needs the view at the delivered epoch, which can be hours old |
 | **A sum of row hashes in the progress row** | Chosen. It follows from the changes alone, and one statement reads it and the table in one snapshot |
 
-The server hashes the staged rows, which have the table's types, so the sink needs no model of its conversions. The old rows of updates are staged too. Hashing them in the
-table instead would make a foreign write permanent in the sum, although the sink has overwritten it.
+The server hashes the staged rows, which have the table's types, so the sink needs no model of its conversions. The replaced rows are hashed in the table.
 
-The hash is over a row's text. Trailing zeros, padding and the zone of a timestamp are removed first, because widening a column is the remedy for a refused value, and must not stop the sink.
+The hash is over a row's text, which a change of type can alter, and widening a column is the remedy for a refused value. The checksum therefore names its types. After a change, the sink
+casts the table back to them, checks the old checksum and that the casts lose nothing, and stores a new one.
+
+**What failed (PROMISE-941, found by a tester).** The first version normalized the texts of three types instead, and so stopped for good after `date` became `timestamp`, or an array was widened.
+It also staged the old rows of updates, whose text need not be what a cast has left in the table, as for `real` in `double precision`.
 
 A scan takes at most a twentieth of the time. Until it ends, a reader can see another program's write; no check outside that program's transaction can prevent that.

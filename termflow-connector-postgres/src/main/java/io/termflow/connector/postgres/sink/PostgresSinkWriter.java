@@ -26,8 +26,8 @@ final class PostgresSinkWriter implements SinkWriter {
   private final TableAudit audit;
   private boolean isInTransaction;
 
-  /** That of the view's rows; null before the snapshot, without one, and in feature version 1. */
-  private @Nullable RowChecksum checksum;
+  /** Null before the snapshot, without one, and in feature version 1. */
+  private @Nullable TableChecksum checksum;
 
   PostgresSinkWriter(TargetSession session, SinkContext context, String tableName) {
     this.session = session;
@@ -60,27 +60,29 @@ final class PostgresSinkWriter implements SinkWriter {
         changes.after() == null
             ? Operation.DELETE
             : isNewKey ? Operation.INSERT : Operation.UPSERT);
-    if (checksum != null && changes.before() != null && changes.after() != null) {
-      staging.addRows(changes.before(), Operation.REPLACE);
-    }
   }
 
   @Override
   public void finishEpoch(Origin origin) {
     beginTransaction();
     List<RowGroup> groups = staging.finishGroups();
+    RowChecksum removed = RowChecksum.EMPTY;
     if (origin.isSnapshot()) {
       deleteOtherRows(groups);
+    } else if (checksum != null) {
+      for (RowGroup group : groups) {
+        if (group.operation != Operation.INSERT) {
+          removed = removed.addRows(computeChecksum(group), 1);
+        }
+      }
     }
     groups.sort(Comparator.comparing(group -> group.operation));
     for (RowGroup group : groups) {
       applyGroup(group, origin.isSnapshot());
     }
     RowChecksum added = RowChecksum.EMPTY;
-    RowChecksum removed = RowChecksum.EMPTY;
     for (RowGroup group : groups) {
-      if (group.operation == Operation.REPLACE || group.operation == Operation.DELETE) {
-        removed = removed.addRows(group.checksum, 1);
+      if (group.operation == Operation.DELETE) {
         continue;
       }
       added = added.addRows(group.checksum, 1);
@@ -94,9 +96,11 @@ final class PostgresSinkWriter implements SinkWriter {
     }
     if (origin.isSnapshot()) {
       checkStoredRows(added, computeChecksum("true"));
-      checksum = FeatureVersion.isActive(2) ? added : null;
+      checksum = FeatureVersion.isActive(2) ? new TableChecksum(added, staging.getTypes()) : null;
     } else if (checksum != null) {
-      checksum = checksum.addRows(added, 1).addRows(removed, -1);
+      checksum =
+          new TableChecksum(
+              checksum.rows().addRows(added, 1).addRows(removed, -1), checksum.types());
     }
   }
 
@@ -104,7 +108,6 @@ final class PostgresSinkWriter implements SinkWriter {
     // A unique index does not compare keys that have a NULL, so several rows can have one.
     boolean hasNullKey = !group.nullColumns.isEmpty();
     switch (group.operation) {
-      case REPLACE -> {}
       case DELETE -> {
         long rowCount =
             session.executeStatement(
@@ -235,6 +238,9 @@ final class PostgresSinkWriter implements SinkWriter {
       session.executeStatement("BEGIN; LOCK ONLY " + target.name() + " IN ROW EXCLUSIVE MODE");
       isInTransaction = true;
       staging.matchTypes();
+      if (checksum != null && !checksum.types().equals(staging.getTypes())) {
+        checksum = audit.convertChecksum(checksum, staging.getTypes());
+      }
     }
   }
 
@@ -257,6 +263,9 @@ final class PostgresSinkWriter implements SinkWriter {
     if (checksum == null && sink.hasSnapshot() && FeatureVersion.isActive(2)) {
       // The snapshot was delivered in feature version 1.
       checksum = audit.verifyTable();
+      commitProgress(requireNonNull(progress.getProgress()));
+    } else if (checksum != null && !checksum.types().equals(target.loadTypes(session))) {
+      // The transaction converts the checksum.
       commitProgress(requireNonNull(progress.getProgress()));
     } else if (checksum != null && isResumed) {
       var _ = audit.verifyTable();

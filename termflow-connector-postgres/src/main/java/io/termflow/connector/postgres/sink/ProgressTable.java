@@ -80,12 +80,12 @@ final class ProgressTable {
   }
 
   @Nullable String getProgress() {
-    return progress == null ? null : RowChecksum.removePrefix(progress);
+    return progress == null ? null : TableChecksum.removePrefix(progress);
   }
 
   /** Returns the checksum that the table must have, or null if none is stored. */
-  @Nullable RowChecksum getChecksum() {
-    return progress == null ? null : RowChecksum.parsePrefix(progress);
+  @Nullable TableChecksum getChecksum() {
+    return progress == null ? null : TableChecksum.parsePrefix(progress);
   }
 
   /** Returns a query for the stored text, which begins with the checksum. It is thread-safe. */
@@ -102,7 +102,7 @@ final class ProgressTable {
   }
 
   /** Runs in the transaction of the changes that lead to {@code deliveryProgress}. */
-  void storeProgress(String deliveryProgress, @Nullable RowChecksum checksum) {
+  void storeProgress(String deliveryProgress, @Nullable TableChecksum checksum) {
     String newProgress = (checksum == null ? "" : checksum.formatPrefix()) + deliveryProgress;
     if (progress == null) {
       insertRow(newProgress);

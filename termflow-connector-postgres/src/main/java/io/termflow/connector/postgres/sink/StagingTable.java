@@ -26,8 +26,6 @@ import org.postgresql.copy.CopyIn;
 final class StagingTable {
   /** In the order in which an epoch applies them, so that a key can replace an equal one. */
   enum Operation {
-    /** The old rows of updates. They only leave the checksum. */
-    REPLACE,
     DELETE,
     UPSERT,
     INSERT
@@ -77,7 +75,10 @@ final class StagingTable {
   private int nextGroupId;
 
   /** The target's column types when this table was created; empty before that. */
-  private List<TargetTable.ColumnType> targetTypes = List.of();
+  private List<List<String>> targetTypes = List.of();
+
+  /** Those of the sink's columns among {@link #targetTypes}. */
+  private List<ColumnType> columnTypes = List.of();
 
   StagingTable(TargetSession session, TargetTable target, Sink sink) {
     this.session = session;
@@ -93,13 +94,18 @@ final class StagingTable {
 
   /** Creates this table again if the target's types have changed, which could round differently. */
   void matchTypes() {
-    List<TargetTable.ColumnType> types = target.loadTypes(session);
+    List<List<String>> types =
+        session.queryRows(
+            "SELECT attrelid, attname, atttypid, atttypmod, attcollation FROM pg_attribute"
+                + " WHERE attrelid = ?::regclass AND attnum > 0 ORDER BY attnum",
+            target.name());
     if (types.equals(targetTypes)) {
       return;
     } else if (!targetTypes.isEmpty()) {
       session.executeStatement("DROP TABLE " + NAME);
     }
     targetTypes = types;
+    columnTypes = target.loadTypes(session);
     session.executeStatement(
         "CREATE TEMP TABLE %s ON COMMIT DELETE ROWS AS SELECT 0 AS group_id, %s FROM %s WITH NO DATA"
             .formatted(
@@ -110,8 +116,8 @@ final class StagingTable {
                 target.name()));
   }
 
-  List<TargetTable.ColumnType> getTypes() {
-    return targetTypes;
+  List<ColumnType> getTypes() {
+    return columnTypes;
   }
 
   void addRows(Batch rows, Operation operation) {
@@ -158,7 +164,7 @@ final class StagingTable {
         session.queryRows(
             "SELECT %s, group_id FROM %s WHERE group_id >= %s GROUP BY group_id"
                 .formatted(
-                    RowChecksum.formatAggregates(targetTypes, index -> "c" + index),
+                    RowChecksum.formatAggregates(columnTypes, index -> "c" + index),
                     NAME,
                     firstId))) {
       finished.get(Integer.parseInt(row.getLast()) - firstId).checksum =

@@ -5,11 +5,12 @@ import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Compares the whole table with the checksum in its progress row, which finds every change that the
- * sink has not made. Its caller's session must be between transactions.
+ * sink has not made. Its scans run between the writer's transactions.
  */
 final class TableAudit implements AutoCloseable {
   /** The pause after a scan, as a multiple of its duration. */
@@ -18,7 +19,7 @@ final class TableAudit implements AutoCloseable {
   /** A longer scan has its own thread and connection, so that it delays no epoch. */
   private static final long MAX_FOREGROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  private record Scan(RowChecksum actual, @Nullable RowChecksum expected, long durationNanos) {}
+  private record Scan(TableChecksum actual, @Nullable TableChecksum expected, long durationNanos) {}
 
   private final TargetSession session;
   private final TargetTable target;
@@ -52,10 +53,44 @@ final class TableAudit implements AutoCloseable {
   }
 
   /** Returns the table's checksum. Stops the sink if the progress row has another one. */
-  RowChecksum verifyTable() {
+  TableChecksum verifyTable() {
     Scan scan = scanTable(session);
     checkScan(scan);
     return scan.actual();
+  }
+
+  /**
+   * Returns the checksum in {@code types}, within a transaction that has locked the table. Stops
+   * the sink unless the values have their old texts, or those result from casts that lose nothing.
+   */
+  TableChecksum convertChecksum(TableChecksum expected, List<ColumnType> types) {
+    RowChecksum actual = computeChecksum(types, _ -> "");
+    if (!actual.equals(expected.rows())) {
+      List<ColumnType> oldTypes = expected.types();
+      IntFunction<String> oldCast = index -> formatCast(types.get(index), oldTypes.get(index));
+      checkRows(expected.rows(), computeChecksum(oldTypes, oldCast));
+      checkRows(
+          actual,
+          computeChecksum(
+              types,
+              index -> oldCast.apply(index) + formatCast(oldTypes.get(index), types.get(index))));
+    }
+    return new TableChecksum(actual, types);
+  }
+
+  private String formatCast(ColumnType source, ColumnType result) {
+    return source.equals(result) ? "" : "::" + result.loadName(session);
+  }
+
+  /**
+   * {@code getCasts} maps the index of a column to the casts that give it that of {@code types}.
+   */
+  private RowChecksum computeChecksum(List<ColumnType> types, IntFunction<String> getCasts) {
+    String aggregates =
+        RowChecksum.formatAggregates(
+            types, index -> target.columnNames().get(index) + getCasts.apply(index));
+    return RowChecksum.fromResult(
+        session.queryRows("SELECT %s FROM %s".formatted(aggregates, target.name())).getFirst());
   }
 
   private Scan scanInOwnSession() {
@@ -69,31 +104,44 @@ final class TableAudit implements AutoCloseable {
     scanSession.executeStatement(
         "BEGIN; SET LOCAL max_parallel_workers_per_gather = 0; LOCK %s IN ACCESS SHARE MODE"
             .formatted(target.name()));
-    String aggregates = target.formatChecksum(target.loadTypes(scanSession));
+    List<ColumnType> types = target.loadTypes(scanSession);
     long startNanos = System.nanoTime();
     List<String> row =
         scanSession
             .queryRows(
                 "SELECT %s, coalesce((%s), '') FROM %s t"
-                    .formatted(aggregates, progress.formatProgressQuery(), target.name()))
+                    .formatted(
+                        target.formatChecksum(types),
+                        progress.formatProgressQuery(),
+                        target.name()))
             .getFirst();
     long durationNanos = System.nanoTime() - startNanos;
     scanSession.executeStatement("COMMIT");
     return new Scan(
-        RowChecksum.fromResult(row), RowChecksum.parsePrefix(row.getLast()), durationNanos);
+        new TableChecksum(RowChecksum.fromResult(row), types),
+        TableChecksum.parsePrefix(row.getLast()),
+        durationNanos);
   }
 
   private void checkScan(Scan scan) {
     isScanShort = scan.durationNanos() <= MAX_FOREGROUND_NANOS;
     nextScanNanos = System.nanoTime() + PAUSE_FACTOR * scan.durationNanos();
-    if (scan.expected() instanceof RowChecksum expected && !expected.equals(scan.actual())) {
+    // The writer verifies a change of the types.
+    if (scan.expected() instanceof TableChecksum expected
+        && expected.types().equals(scan.actual().types())) {
+      checkRows(expected.rows(), scan.actual().rows());
+    }
+  }
+
+  private void checkRows(RowChecksum expected, RowChecksum actual) {
+    if (!expected.equals(actual)) {
       throw new SinkStoppedException(
-          "the target table %s differs from the view: it has %s, as after another program's write, a TRUNCATE, a cascaded deletion, a trigger, or a change of a type that rounds values; undo that and run ALTER SINK ... RESUME, or drop the sink and create it again"
+          "the target table %s differs from the view: it has %s, as after another program's write, a TRUNCATE, a cascaded deletion, a trigger, or a change of a type that alters values; undo that and run ALTER SINK ... RESUME, or drop the sink and create it again"
               .formatted(
                   target.name(),
-                  expected.rowCount() == scan.actual().rowCount()
+                  expected.rowCount() == actual.rowCount()
                       ? "other values"
-                      : scan.actual().rowCount() + " rows instead of " + expected.rowCount()));
+                      : actual.rowCount() + " rows instead of " + expected.rowCount()));
     }
   }
 

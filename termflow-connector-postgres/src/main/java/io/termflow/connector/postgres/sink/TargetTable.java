@@ -16,9 +16,6 @@ import java.util.Set;
  * @param columnNames in the order of the sink's columns
  */
 record TargetTable(String schemaName, String name, List<String> columnNames) {
-  /** {@code definition} differs between any two types that can convert a value differently. */
-  record ColumnType(String name, String definition) {}
-
   private static final String UNIQUE_KEYS =
       """
       SELECT i.indexrelid, quote_ident(coalesce(a.attname, '')) FROM pg_index i
@@ -67,15 +64,15 @@ record TargetTable(String schemaName, String name, List<String> columnNames) {
     return new TargetTable(found.getFirst().getFirst(), name, columnNames);
   }
 
-  /** Returns the types of the sink's columns. The caller must have locked the table. */
+  /** Returns the types of the sink's columns. */
   List<ColumnType> loadTypes(TargetSession session) {
     Map<String, ColumnType> types = new HashMap<>();
     for (List<String> row :
         session.queryRows(
-            "SELECT quote_ident(attname), typname, concat_ws(' ', attrelid, atttypid, atttypmod, attcollation)"
-                + " FROM pg_attribute JOIN pg_type ON pg_type.oid = atttypid WHERE attrelid = ?::regclass AND attnum > 0",
+            "SELECT quote_ident(attname), atttypid, atttypmod FROM pg_attribute WHERE attrelid = ?::regclass AND attnum > 0",
             name)) {
-      types.put(row.get(0), new ColumnType(row.get(1), row.get(2)));
+      types.put(
+          row.get(0), new ColumnType(Long.parseLong(row.get(1)), Integer.parseInt(row.get(2))));
     }
     return columnNames.stream()
         .map(
