@@ -30,7 +30,7 @@ So the caller waits without a limit, and asks on a second connection whether its
 The server stores no progress, so a new task repeats requests, and a repeat must have the same key and body. Requests therefore end at fixed points of the change log, and the sink
 commits whenever its buffer is empty. Committing every 100 ms, as the other sinks do, would make no progress against a server that fails a few percent of requests.
 
-A start from an older copy of the directories cannot be detected, because no party has state that differs.
+A start from an older copy of the directories was thought undetectable; see [WRONG-833](wrong-833-http-sink-after-older-copy.md).
 
 ## A race in new Kafka partitions
 

@@ -2,14 +2,17 @@
 
 import contextlib
 import random
+import shutil
+import subprocess
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import psycopg
 import pytest
 
+from harness import wait_until
 from sinks.http_receiver import HttpReceiver
-from sinks.topics import SinkStatus, create_name, create_view, run_epochs
+from sinks.topics import TIMEOUT_SECONDS, SinkStatus, create_name, create_view, run_epochs
 from support.servers import LocalCluster
 
 
@@ -120,3 +123,37 @@ def test_connection_file_has_the_secrets(
     sink.wait_for_delivery()
     assert [request.headers["Authorization"] for request in receiver.list_accepted()] == ["Bearer rotated"]
     assert not any("hunter2" in path.read_text() for path in Path(cluster.directory, "logs").iterdir())
+
+
+@pytest.mark.parametrize("coordinator_count", [1, 3])
+def test_start_from_a_copy_stops_the_sink(
+    start_cluster: Callable[..., LocalCluster], receiver: HttpReceiver, tmp_path: Path, coordinator_count: int
+) -> None:
+    cluster = start_cluster(workers=1, coordinators=coordinator_count)
+    create_view(cluster)
+    sink = create_sink(cluster, f"url = '{receiver.url}'")
+    nodes = Path(cluster.directory, "nodes")
+
+    def insert_row(row_id: int) -> None:
+        run_epochs(cluster, f"INSERT INTO t VALUES ({row_id}, 0)")
+        sink.wait_for_delivery()
+        cluster.run_command("stop")
+
+    def start_from_copy(directory: Path) -> None:
+        shutil.rmtree(nodes)
+        subprocess.run(["cp", "-a", directory, nodes], check=True)
+        cluster.restart()
+        run_epochs(cluster, "INSERT INTO t VALUES (0, 0)")
+        assert "from a copy" in sink.wait_for_stop()
+
+    insert_row(1)
+    subprocess.run(["cp", "-a", nodes, tmp_path / "first"], check=True)
+    start_from_copy(tmp_path / "first")
+    sink.run_sql(f"ALTER SINK {sink.name} RESUME")
+    # An ordinary restart then needs no RESUME, whichever coordinator leads.
+    assert wait_until(lambda: not list(nodes.glob("coordinator-*/raft-copied")), TIMEOUT_SECONDS)
+    insert_row(2)
+    cluster.restart()
+    insert_row(3)
+    start_from_copy(tmp_path / "first")
+    assert receiver.list_epochs() == [[], *([(1, row_id, 0)] for row_id in (1, 0, 2, 3))]

@@ -3,6 +3,7 @@ package io.termflow.consensus;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.codec.DiskFormat;
+import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.Disk;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -12,6 +13,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,10 +28,15 @@ import org.slf4j.LoggerFactory;
  * the original.
  */
 final class StorageMarker {
+  private interface MarkerContent {
+    @Nullable String formatText(FileTime birthTime) throws IOException;
+  }
+
   private static final Pattern VERSION_PATTERN = Pattern.compile("format (\\d{1,9})");
   private static final String RAFT_DIRECTORY = "raft";
   private static final String IDENTITY_PATH = "raft-identity";
   private static final String RECOVERED_PATH = "raft-recovered";
+  private static final String STARTED_PATH = "raft-started";
   private static final String LINK_PATH = "raft-link";
   private static final String TEMPORARY_PATH = RECOVERED_PATH + ".tmp";
   private static final FileTime UNIX_EPOCH = FileTime.fromMillis(0);
@@ -107,6 +114,7 @@ final class StorageMarker {
    * Returns whether the storage is intact; otherwise removes the marker until the next recovery.
    */
   boolean verifyStorage() throws IOException {
+    recordStart();
     if (disk.exists(RECOVERED_PATH)) {
       String stored = readText(RECOVERED_PATH);
       if (Files.isDirectory(getGroupDirectory())
@@ -120,10 +128,56 @@ final class StorageMarker {
           "The Raft storage in {} was copied or restored: {} does not match its files. This member does not vote until it has caught up",
           dataDirectory,
           RECOVERED_PATH);
+      recordCopy();
     }
     disk.deleteFile(RECOVERED_PATH);
     disk.syncDirectory("");
     return false;
+  }
+
+  /**
+   * Reveals a copy also to a member without peers, which has no marker. Each start replaces a file
+   * that holds its own birth time.
+   */
+  private void recordStart() throws IOException {
+    if (disk.exists(STARTED_PATH)
+        && !readText(STARTED_PATH).equals(readBirthTime(STARTED_PATH).toString())) {
+      recordCopy();
+    }
+    try {
+      replaceMarker(
+          STARTED_PATH, birthTime -> birthTime.equals(UNIX_EPOCH) ? null : birthTime.toString());
+    } catch (TermflowException failure) {
+      // A member can start on a full disk, and the earlier file stays valid.
+      LOGGER.warn("cannot replace {}: {}", STARTED_PATH, failure.getMessage());
+    }
+  }
+
+  private void recordCopy() {
+    disk.replaceFile(ConsensusGroup.COPY_NOTICE_PATH, new byte[0]);
+  }
+
+  private FileTime readBirthTime(String path) throws IOException {
+    return (FileTime) Files.getAttribute(dataDirectory.resolve(path), "creationTime");
+  }
+
+  /** Replaces {@code path} with a new file that has {@code content}, unless that is null. */
+  private void replaceMarker(String path, MarkerContent content) throws IOException {
+    disk.deleteFile(TEMPORARY_PATH);
+    try (Disk.File file = disk.openFile(TEMPORARY_PATH)) {
+      // Without birth times in the file system, Java reports the modification time instead.
+      Files.setLastModifiedTime(dataDirectory.resolve(TEMPORARY_PATH), UNIX_EPOCH);
+      String text = content.formatText(readBirthTime(TEMPORARY_PATH));
+      if (text == null) {
+        disk.deleteFile(path);
+        return;
+      }
+      byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+      file.write(0, bytes, 0, bytes.length);
+      file.sync();
+    }
+    disk.renameFile(TEMPORARY_PATH, path);
+    disk.syncDirectory("");
   }
 
   /** Replaces the marker with a new file, which invalidates every earlier copy of it. */
@@ -135,20 +189,12 @@ final class StorageMarker {
       Files.deleteIfExists(dataDirectory.resolve(LINK_PATH));
       Files.createSymbolicLink(dataDirectory.resolve(LINK_PATH), Path.of(IDENTITY_PATH));
     }
-    disk.deleteFile(TEMPORARY_PATH);
-    try (Disk.File file = disk.openFile(TEMPORARY_PATH)) {
-      // Without birth times in the file system, Java reports the modification time instead.
-      Path path = Files.setLastModifiedTime(dataDirectory.resolve(TEMPORARY_PATH), UNIX_EPOCH);
-      String fingerprint =
-          Files.getAttribute(path, "creationTime").equals(UNIX_EPOCH)
-              ? computeChangeTimeFingerprint()
-              : computeFingerprint(TEMPORARY_PATH);
-      byte[] content = fingerprint.getBytes(StandardCharsets.UTF_8);
-      file.write(0, content, 0, content.length);
-      file.sync();
-    }
-    disk.renameFile(TEMPORARY_PATH, RECOVERED_PATH);
-    disk.syncDirectory("");
+    replaceMarker(
+        RECOVERED_PATH,
+        birthTime ->
+            birthTime.equals(UNIX_EPOCH)
+                ? computeChangeTimeFingerprint()
+                : computeFingerprint(TEMPORARY_PATH));
   }
 
   /** Invalidates earlier copies. Call it between a write and its acknowledgement. */

@@ -41,6 +41,9 @@ final class ChangeTaskSupervisor {
   /** The log servers free space by the segment, so discarding less would gain nothing. */
   private static final long MIN_DISCARDED_BYTES = 32 << 20;
 
+  private static final String COPY_ERROR =
+      "the cluster has started from a copy of its directories, so the target can have changes that it lacks; if the copy is the latest state, run ALTER SINK ... RESUME; after a start from an older copy, drop the sink, clear what the target has derived from it, and create it again";
+
   private record Report(ChangeTaskReport task, long receiptMillis) {}
 
   private final EventLoop loop;
@@ -57,6 +60,11 @@ final class ChangeTaskSupervisor {
 
   private long nextProgressMillis = Long.MIN_VALUE;
 
+  /** Not null until the sinks that {@link #handleCopiedState} stops are stopped. */
+  private @Nullable Runnable copyListener;
+
+  private boolean areCopyStopsProposed;
+
   ChangeTaskSupervisor(
       EventLoop loop, ClusterState state, Proposer proposer, Membership membership) {
     this.loop = loop;
@@ -66,7 +74,47 @@ final class ChangeTaskSupervisor {
     tasks = state.getChangeTasks();
   }
 
+  /**
+   * The state can be an older copy. Stops the sinks whose targets cannot reveal that, before they
+   * run, and then calls {@code listener}.
+   */
+  void handleCopiedState(Runnable listener) {
+    copyListener = listener;
+  }
+
+  private boolean needsCopyStop(ChangeTask task) {
+    return copyListener != null
+        && state.getVersion().featureVersion() >= 2
+        && getLog(task).sink() instanceof Sink sink
+        && !sink.hasProgressInTarget()
+        && task.progress().findStopCause() == null;
+  }
+
+  private void proposeCopyStops(Runnable listener) {
+    areCopyStopsProposed = true;
+    proposer.proposeChange(
+        new Change.RecordChangeProgress(
+            tasks.getTasks().stream()
+                .filter(this::needsCopyStop)
+                .map(
+                    task ->
+                        new Change.RecordChangeProgress.TaskProgress(
+                            task.logId(),
+                            task.term(),
+                            task.progress().withDeliveryError(COPY_ERROR)))
+                .toList()),
+        outcome -> {
+          if (outcome.isApplied()) {
+            copyListener = null;
+            listener.run();
+          }
+        });
+  }
+
   void superviseTasks() {
+    if (copyListener != null && !areCopyStopsProposed) {
+      proposeCopyStops(copyListener);
+    }
     reports.keySet().removeIf(logId -> tasks.findTask(logId) == null);
     for (ChangeTask task : tasks.getTasks()) {
       if (!task.progress().isDiscarded()
@@ -153,10 +201,11 @@ final class ChangeTaskSupervisor {
     return new ChangeTasks(state.getVersion().clusterId(), List.copyOf(keptIds), started, sinkIds);
   }
 
-  private static boolean isRunBy(ChangeTask task, String nodeId) {
+  private boolean isRunBy(ChangeTask task, String nodeId) {
     return task.owner() != null
         && task.owner().nodeId().equals(nodeId)
-        && !task.progress().isDiscarded();
+        && !task.progress().isDiscarded()
+        && !needsCopyStop(task);
   }
 
   /**

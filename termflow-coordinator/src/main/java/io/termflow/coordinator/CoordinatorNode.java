@@ -87,10 +87,13 @@ public final class CoordinatorNode {
   private volatile @Nullable ConsensusGroup group;
   private @Nullable Leader leader;
   private @Nullable LeaderStatus announcedStatus;
+  private final long startMicros;
+  private boolean hasDeletedCopyNotice;
 
   private CoordinatorNode(NodeEnvironment environment) {
     this.environment = environment;
     loop = environment.createEventLoop("coordinator");
+    startMicros = loop.getWallMicros();
     clock = new ClusterClock(loop);
     logPositions = new LogPositionStore(loop, environment.getDisk());
     probeConnections = new ConnectionPool(loop, Connection.Handler.NONE);
@@ -228,6 +231,21 @@ public final class CoordinatorNode {
     return leader != null;
   }
 
+  private void deleteCopyNotice() {
+    hasDeletedCopyNotice = true;
+    loop.observe(
+        loop.runBlocking(
+            () -> {
+              environment.getDisk().deleteFile(ConsensusGroup.COPY_NOTICE_PATH);
+              environment.getDisk().syncDirectory("");
+              return true;
+            }),
+        _ -> {},
+        failure ->
+            LOGGER.warn(
+                "cannot delete {}: {}", ConsensusGroup.COPY_NOTICE_PATH, failure.getMessage()));
+  }
+
   private void adoptVersion() {
     environment.getClusterIdentity().joinCluster(state.getVersion());
   }
@@ -273,6 +291,13 @@ public final class CoordinatorNode {
         adoptVersion();
         if (leader != null) {
           leader.handleOutcome(outcome);
+        } else if (!hasDeletedCopyNotice
+            && change instanceof Change.RecordChangeProgress
+            && entry.wallMicros() > startMicros
+            && !isRecovering()) {
+          // Another leader has the current state, or has stopped the sinks with its first such
+          // change.
+          deleteCopyNotice();
         }
       }
     }
@@ -319,6 +344,9 @@ public final class CoordinatorNode {
               term,
               CoordinatorNode.this::announceStatus);
       leader = started;
+      if (environment.getDisk().exists(ConsensusGroup.COPY_NOTICE_PATH)) {
+        started.handleCopiedState(CoordinatorNode.this::deleteCopyNotice);
+      }
       started.start();
       announceStatus();
     }

@@ -172,6 +172,11 @@ final class Leader {
     membership.setListener(views);
   }
 
+  /** Precedes {@link #start}. See {@link ChangeTaskSupervisor#handleCopiedState}. */
+  void handleCopiedState(Runnable listener) {
+    changeTasks.handleCopiedState(listener);
+  }
+
   void start() {
     storageCheck.start();
     views.adoptViews();

@@ -23,6 +23,11 @@ public record Sink(
     return new Sink(name, connector, options, columns, keyIndexes, mode, hasSnapshot, true);
   }
 
+  /** Returns false if the target cannot reveal that it has changes which this cluster lacks. */
+  public boolean hasProgressInTarget() {
+    return !connector.equals("http");
+  }
+
   /** Returns the position of each of {@code columns} in {@code view}. */
   public List<Integer> mapColumns(Relation.View view) {
     return columns.stream().map(column -> view.findPosition(column.name())).toList();

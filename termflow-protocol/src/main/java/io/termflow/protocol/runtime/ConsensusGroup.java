@@ -12,6 +12,12 @@ public interface ConsensusGroup {
   int MAX_ENTRY_BYTES = 3 << 20;
   int ANY_MEMBER = -1;
 
+  /**
+   * A member creates this file when it finds that its storage is a copy, which can be an older one.
+   * A coordinator deletes it once that is handled.
+   */
+  String COPY_NOTICE_PATH = "raft-copied";
+
   /** A snapshot follows about this many bytes of entries. The property serves the test fixture. */
   long SNAPSHOT_INTERVAL_BYTES = Long.getLong("termflow.snapshot.kib", 64 << 10) << 10;
 
