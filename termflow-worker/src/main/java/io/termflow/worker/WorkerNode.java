@@ -36,6 +36,7 @@ import io.termflow.protocol.message.ReadMessage.ReadChanges;
 import io.termflow.protocol.message.ReadMessage.ReadNextPage;
 import io.termflow.protocol.message.ReadMessage.ReadResult;
 import io.termflow.protocol.message.ReadMessage.ReadResultOrWhole;
+import io.termflow.protocol.message.ReadMessage.ReplayChanges;
 import io.termflow.protocol.message.ReadMessage.RequestIndex;
 import io.termflow.protocol.message.Request;
 import io.termflow.protocol.message.StatusMessage;
@@ -246,6 +247,7 @@ public final class WorkerNode {
         case RequestIndex(long viewId, List<SortKey> keys) ->
             CompletableFuture.completedFuture(new IndexStatus(tasks.requestIndex(viewId, keys)));
         case ReadChanges read -> results.readChanges(connection, read);
+        case ReplayChanges replay -> results.replayChanges(connection, replay);
         case ReadNextPage(long cursorId) -> results.readNextPage(connection, cursorId);
         case GetTaskActivity query ->
             CompletableFuture.completedFuture(tasks.describeActivity(query.task()));

@@ -3,12 +3,14 @@ package io.termflow.client.read;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
+import io.termflow.core.codec.FeatureVersion;
 import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.dataflow.result.RowSlice;
 import io.termflow.protocol.message.ReadMessage.CloseCursor;
 import io.termflow.protocol.message.ReadMessage.ReadChanges;
 import io.termflow.protocol.message.ReadMessage.ReadNextPage;
 import io.termflow.protocol.message.ReadMessage.ReadResult;
+import io.termflow.protocol.message.ReadMessage.ReplayChanges;
 import io.termflow.protocol.message.ReadMessage.ResultPage;
 import io.termflow.protocol.message.Request;
 import io.termflow.protocol.model.Checkpoint;
@@ -21,6 +23,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
@@ -117,8 +120,8 @@ public final class ChangeReader {
 
   /**
    * For a reader that may skip no epoch. It asks for all changes of a task at once, and waits for
-   * the owner about as long as the checkpoints would take. Its memory must limit the size of a
-   * part.
+   * the owner about as long as the checkpoints would take. The owner replays epochs that it lacks.
+   * Its memory must limit the size of a part.
    */
   public void preferUndoLog() {
     prefersUndoLog = step.from() != null;
@@ -220,16 +223,12 @@ public final class ChangeReader {
     void start() {
       CommittedEpoch from = step.from();
       WorkerEndpoint owner =
-          hasOwnerFailed || getTaskCount(from) != getTaskCount(step.to())
-              ? null
-              : views.epochClient.findLiveWorker(step.to().owners().get(taskIndex));
+          hasOwnerFailed || getTaskCount(from) != getTaskCount(step.to()) ? null : findOwner();
       if (from != null && owner != null && !views.silentNodeIds.contains(owner.nodeId())) {
         Runnable readChanges =
             () ->
                 requestPage(
-                    owner.nodeId(),
-                    views.connector.apply(owner),
-                    new ReadChanges(createRequest(from), createRequest(step.to())));
+                    owner.nodeId(), views.connector.apply(owner), createChangeRequest(from));
         if (hasLargeChanges || hasOversizedSlices) {
           runAfter(requestAdmission(), readChanges);
         } else {
@@ -240,6 +239,30 @@ public final class ChangeReader {
       } else {
         runAfter(requestAdmission(), this::readBothEpochs);
       }
+    }
+
+    /** Any holder of the checkpoint can replay its changes in place of a dead owner. */
+    private @Nullable WorkerEndpoint findOwner() {
+      WorkerEndpoint owner = views.epochClient.findLiveWorker(step.to().owners().get(taskIndex));
+      return owner != null || !canReplay()
+          ? owner
+          : listRanges(step.to(), taskIndex).reversed().stream()
+              .flatMap(range -> range.holders().stream())
+              .map(views.epochClient::findLiveWorker)
+              .filter(Objects::nonNull)
+              .findFirst()
+              .orElse(null);
+    }
+
+    private boolean canReplay() {
+      return prefersUndoLog && FeatureVersion.isActive(2);
+    }
+
+    private Request<ResultPage> createChangeRequest(CommittedEpoch from) {
+      ReadChanges changes = new ReadChanges(createRequest(from), createRequest(step.to()));
+      return canReplay()
+          ? new ReplayChanges(changes, from.timeMicros(), step.to().timeMicros())
+          : changes;
     }
 
     private CompletableFuture<?> requestAdmission() {

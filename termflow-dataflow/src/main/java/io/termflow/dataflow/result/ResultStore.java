@@ -35,6 +35,15 @@ public interface ResultStore {
     }
 
     ResultStore finishLoad(long epoch);
+
+    /**
+     * Instead of {@link #finishLoad}: does a part of making the chunks so far readable as {@code
+     * epoch}, and returns null until they are. The chunks of later epochs may follow.
+     */
+    @Nullable ResultStore tryPublishEpoch(long epoch, long timeMicros);
+
+    /** Applies a part of a chunk that follows a published epoch; returns false if none is left. */
+    boolean runChunkStep();
   }
 
   boolean hasEpoch(long epoch);

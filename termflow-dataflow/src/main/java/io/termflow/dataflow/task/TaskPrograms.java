@@ -5,6 +5,7 @@ import io.termflow.dataflow.operator.FailureSites;
 import io.termflow.dataflow.paging.PageSpace;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.result.ResultStore;
+import org.jspecify.annotations.Nullable;
 
 /** Creates the programs that execute plans, and the readers of their checkpointed results. */
 public final class TaskPrograms implements TaskProgram.Factory {
@@ -71,6 +72,16 @@ public final class TaskPrograms implements TaskProgram.Factory {
       @Override
       public ResultStore finishLoad(long epoch) {
         return program.finishResultRestore(epoch);
+      }
+
+      @Override
+      public @Nullable ResultStore tryPublishEpoch(long epoch, long timeMicros) {
+        return program.publishRestoredEpoch(epoch, timeMicros) ? program.getResult() : null;
+      }
+
+      @Override
+      public boolean runChunkStep() {
+        return program.runStep();
       }
     };
   }

@@ -1,6 +1,7 @@
 package io.termflow.protocol.message;
 
 import io.termflow.core.batch.Batch;
+import io.termflow.core.schema.Since;
 import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.dataflow.plan.SortKey;
 import io.termflow.dataflow.result.RowSlice;
@@ -29,6 +30,14 @@ public sealed interface ReadMessage extends Message {
    * error is {@code SERIALIZATION_FAILURE} unless one task has both epochs in memory.
    */
   record ReadChanges(ReadResult from, ReadResult to) implements ReadMessage, Request<ResultPage> {}
+
+  /**
+   * Like {@code changes}, for a reader of every epoch. Any worker answers it, if necessary from the
+   * chunks between both checkpoints, and keeps the result for the next request.
+   */
+  @Since(2)
+  record ReplayChanges(ReadChanges changes, long fromTimeMicros, long toTimeMicros)
+      implements ReadMessage, Request<ResultPage> {}
 
   /**
    * Like {@code read}, but if the task's rows have at most {@code maxValueCount} values of 8 bytes,

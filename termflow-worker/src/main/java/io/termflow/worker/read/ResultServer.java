@@ -7,6 +7,7 @@ import io.termflow.core.batch.Batch;
 import io.termflow.dataflow.result.ResultStore;
 import io.termflow.protocol.message.ReadMessage.ReadChanges;
 import io.termflow.protocol.message.ReadMessage.ReadResult;
+import io.termflow.protocol.message.ReadMessage.ReplayChanges;
 import io.termflow.protocol.message.ReadMessage.ResultPage;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.timing.WorkerTiming;
@@ -39,6 +40,7 @@ public final class ResultServer {
   private final WorkerServices services;
   private final TaskManager tasks;
   private final CheckpointResults checkpointResults;
+  private final ResultReplays replays;
   private final Map<Long, OpenCursor> openCursors = new LinkedHashMap<>();
   private final PageLimiter limiter;
   private long lastCursorId;
@@ -49,6 +51,8 @@ public final class ResultServer {
     limiter = new PageLimiter(services.loop(), services.scheduler());
     checkpointResults = new CheckpointResults(services, coordinator, tasks::getFreeBytes);
     services.memory().getBudget().addReclaimer(checkpointResults);
+    replays = new ResultReplays(services, coordinator, tasks::getFreeBytes);
+    services.memory().getBudget().addReclaimer(replays);
   }
 
   public void startCleanup() {
@@ -58,6 +62,7 @@ public final class ResultServer {
             WorkerTiming.CURSOR_CLEANUP_INTERVAL.getMillis(),
             () -> {
               checkpointResults.evictIdleResults();
+              replays.closeIdleReplays();
               for (Map.Entry<Long, OpenCursor> entry : List.copyOf(openCursors.entrySet())) {
                 OpenCursor open = entry.getValue();
                 if (!open.connection().isOpen()
@@ -110,17 +115,40 @@ public final class ResultServer {
   }
 
   public CompletableFuture<ResultPage> readChanges(Connection connection, ReadChanges read) {
-    ReadResult to = read.to();
-    ResultStore store = tasks.findResult(to);
+    ResultStore store = findBothEpochs(read);
+    if (store == null) {
+      throw new TermflowException(
+          SqlState.SERIALIZATION_FAILURE,
+          "epochs "
+              + read.from().epoch()
+              + " and "
+              + read.to().epoch()
+              + " are not both in memory");
+    }
+    return readChanges(connection, read, store);
+  }
+
+  public CompletableFuture<ResultPage> replayChanges(Connection connection, ReplayChanges replay) {
+    ResultStore resident = findBothEpochs(replay.changes());
+    return resident != null
+        ? readChanges(connection, replay.changes(), resident)
+        : replays
+            .replayEpochs(replay)
+            .thenCompose(store -> readChanges(connection, replay.changes(), store));
+  }
+
+  private @Nullable ResultStore findBothEpochs(ReadChanges read) {
+    ResultStore store = tasks.findResult(read.to());
     if (store != null) {
       // A reader that lags can then use the undo log for its next step.
       store.extendRetention();
     }
-    if (store == null || store != tasks.findResult(read.from())) {
-      throw new TermflowException(
-          SqlState.SERIALIZATION_FAILURE,
-          "epochs " + read.from().epoch() + " and " + to.epoch() + " are not both in memory");
-    }
+    return store != null && store == tasks.findResult(read.from()) ? store : null;
+  }
+
+  private CompletableFuture<ResultPage> readChanges(
+      Connection connection, ReadChanges read, ResultStore store) {
+    ReadResult to = read.to();
     return readPage(
         connection,
         store.openChangeCursor(read.from().epoch(), to.epoch(), to.scan(), to.slice()),
