@@ -69,10 +69,14 @@ final class ChangeAccumulator implements AutoCloseable {
     }
   }
 
-  /** The rows of a key are in one call of {@code consumer}, which may copy them twice. */
+  /**
+   * The rows of a key are in one call of {@code consumer}, which may copy them twice. A huge row is
+   * also copied into a request.
+   */
   void emitShares(Consumer<NetChanges> consumer) {
     if (file == null) {
-      settings.reserveBytes().accept(3 * changes.getMemoryBytes());
+      long byteCount = changes.getMemoryBytes();
+      settings.reserveBytes().accept((byteCount > settings.maxBytes() ? 4 : 3) * byteCount);
       consumer.accept(changes);
       return;
     }

@@ -1,11 +1,12 @@
 package io.termflow.frontend.changelog;
 
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
 import io.termflow.core.budget.Budget;
 import io.termflow.core.budget.Reservation;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Divides a frontend's memory among the tasks of its change logs. Each may hold a few small
@@ -14,14 +15,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ChangeLogMemory {
   static final String CONSUMER = "change_logs";
-  private static final String FRAME_CONSUMER = "sink_frames";
   private static final int PERMIT_COUNT = 2;
-
-  /** A fetch is held as a response and as frames, and one frame also as rows. */
-  private static final int FETCH_COPY_COUNT = 3;
-
-  /** A frame of one row is also copied into a buffer, a record and the connector's client. */
-  private static final int WIDE_ROW_COPY_COUNT = 6;
+  private static final int FRAMES_PER_BUDGET = 5;
 
   private final Budget budget;
   private final Queue<CompletableFuture<Boolean>> waiters = new ArrayDeque<>();
@@ -47,23 +42,17 @@ public final class ChangeLogMemory {
   }
 
   /**
-   * Reserves what it takes to deliver the frames from {@code offset} on, one write at a time.
-   * Returns null while other sinks take half of the memory for that.
+   * Fails with 53200 if one row, or both versions of it, cannot be stored and delivered. Each step
+   * copies them, and no part of a row can be written by itself.
    */
-  public synchronized @Nullable Reservation tryReserveFrames(
-      long offset, RecorderPosition position) {
-    long byteCount =
-        offset < position.largeWrites().endOffset()
-            ? Math.min(
-                WIDE_ROW_COPY_COUNT * position.largeWrites().maxBytes(),
-                budget.getCapacityBytes() / 2)
-            : FETCH_COPY_COUNT * getWriteBytes();
-    long usedBytes = budget.getUsedBytes(FRAME_CONSUMER);
-    Reservation frames = budget.createReservation(FRAME_CONSUMER);
-    return (usedBytes == 0 || usedBytes + byteCount <= budget.getCapacityBytes() / 2)
-            && frames.tryReserveBytes(byteCount)
-        ? frames
-        : null;
+  void checkFrameBytes(long byteCount) {
+    long maxBytes = budget.getCapacityBytes() / FRAMES_PER_BUDGET;
+    if (byteCount > maxBytes) {
+      throw new TermflowException(
+          SqlState.OUT_OF_MEMORY,
+          "the change of one row has about %s MB, but the frontend's memory suffices for %s MB; raise its --memory"
+              .formatted(byteCount / 1_000_000, maxBytes / 1_000_000));
+    }
   }
 
   Reservation createReservation() {

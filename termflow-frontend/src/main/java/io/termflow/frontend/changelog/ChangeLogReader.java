@@ -28,20 +28,25 @@ public final class ChangeLogReader {
   private final ClusterGateway cluster;
   private final Cancellation cancellation;
   private final Relation.Table table;
+  private final FrameMemory memory;
 
   /** Fetched frames, of which the first has {@link #bufferOffset}. */
   private final List<byte[]> buffer = new ArrayList<>();
 
   private long bufferOffset;
 
-  public ChangeLogReader(ClusterGateway cluster, ChangeLog log, Cancellation cancellation) {
+  public ChangeLogReader(
+      ClusterGateway cluster, ChangeLog log, Cancellation cancellation, FrameMemory memory) {
+    this.memory = memory;
     this.cluster = cluster;
     this.cancellation = cancellation;
     table = log.toTable();
   }
 
   /** The result includes every write that was acknowledged before. */
-  public Bounds readBounds() {
+  public static Bounds readBounds(
+      ClusterGateway cluster, ChangeLog log, Cancellation cancellation) {
+    Relation.Table table = log.toTable();
     LogPositions positions = cluster.getPositions(List.of(table), cancellation);
     return new Bounds(
         positions.ranges().getFirst().startOffset(),
@@ -65,7 +70,17 @@ public final class ChangeLogReader {
     if (offset < bufferOffset || offset >= bufferOffset + buffer.size()) {
       buffer.clear();
       bufferOffset = offset;
+      memory.reserveWrite(offset, position, cancellation);
+      fetchWrite(offset, position);
+      memory.shrinkTo(buffer.stream().mapToLong(frame -> frame.length).sum());
     }
+    return new StoredFrame(
+        offset,
+        DiskFormat.CHANGE_LOG.decodeRecord(
+            ChangeFrame.class, buffer.get((int) (offset - bufferOffset)), table.name()));
+  }
+
+  private void fetchWrite(long offset, RecorderPosition position) {
     while (buffer.isEmpty()) {
       PartitionData data =
           cluster.fetch(
@@ -84,15 +99,11 @@ public final class ChangeLogReader {
         }
       }
     }
-
-    return new StoredFrame(
-        offset,
-        DiskFormat.CHANGE_LOG.decodeRecord(
-            ChangeFrame.class, buffer.get((int) (offset - bufferOffset)), table.name()));
   }
 
   /** Frees the fetched frames. */
   public void clearBuffer() {
     buffer.clear();
+    memory.close();
   }
 }

@@ -2,6 +2,8 @@ package io.termflow.frontend.changelog;
 
 import io.termflow.connector.sink.RowChanges;
 import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.BytesDictionary;
+import io.termflow.core.batch.BytesVector;
 import io.termflow.core.batch.Value;
 import io.termflow.core.codec.ByteWriter;
 import io.termflow.core.codec.DiskFormat;
@@ -89,6 +91,16 @@ final class ChangeLogWriter {
     pendingBytes += frame.length;
   }
 
+  /** The frame of a wide row is not copied. */
+  private Batch createBatch() {
+    if (pendingRows.size() > 1) {
+      return Batch.fromRows(table.getColumnTypes(), pendingRows);
+    }
+    byte[] frame = pendingRows.getFirst().getFirst().getBytes();
+    var dictionary = new BytesDictionary(frame, new int[] {0, frame.length}, 1);
+    return new Batch(1, List.of(new BytesVector(new int[] {0}, dictionary, null)), null);
+  }
+
   private void writeFrames(
       @Nullable EpochCursor lastStep, long completeOffset, boolean hasConflict) {
     RecorderPosition next =
@@ -112,7 +124,7 @@ final class ChangeLogWriter {
     encoded.writeLong(recorderId);
     cluster.write(
         table,
-        new InsertRows(List.of(Batch.fromRows(table.getColumnTypes(), pendingRows)), null, "UTC"),
+        new InsertRows(List.of(createBatch()), null, "UTC"),
         new WriteId(
             PRODUCER,
             next.sequence(),

@@ -19,6 +19,7 @@ import org.slf4j.LoggerFactory;
 public final class ChangeRecorder {
   private static final Logger LOGGER = LoggerFactory.getLogger(ChangeRecorder.class);
   private static final long BOUNDS_INTERVAL_MILLIS = 10_000;
+  private static final long MEMORY_RETRY_MILLIS = 5000;
 
   private final ClusterGateway cluster;
   private final ChangeLogMemory sharedMemory;
@@ -59,6 +60,10 @@ public final class ChangeRecorder {
         }
         task.reportRecordingFailure("cannot store the view's changes: " + error.getMessage());
         task.awaitRetry();
+        if (error.getSqlState() == SqlState.OUT_OF_MEMORY) {
+          // Each attempt reads the rows that do not fit.
+          task.awaitFrames(Long.MAX_VALUE, MEMORY_RETRY_MILLIS);
+        }
       }
     }
   }
@@ -91,7 +96,7 @@ public final class ChangeRecorder {
     }
 
     private ChangeLogReader.Bounds readBounds() {
-      ChangeLogReader.Bounds bounds = new ChangeLogReader(cluster, log, cancellation).readBounds();
+      ChangeLogReader.Bounds bounds = ChangeLogReader.readBounds(cluster, log, cancellation);
       task.reportBounds(bounds);
       boundsMillis = cluster.getMonotonicMillis();
       return bounds;

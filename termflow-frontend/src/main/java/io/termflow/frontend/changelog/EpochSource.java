@@ -12,6 +12,7 @@ import io.termflow.frontend.cluster.ClusterGateway;
 import io.termflow.protocol.message.SinkMessage.AwaitSourceEpochs;
 import io.termflow.protocol.message.SinkMessage.SourceEpoch;
 import io.termflow.protocol.message.SinkMessage.SourceEpochs;
+import io.termflow.protocol.model.ChangeMode;
 import io.termflow.protocol.model.EpochCursor;
 import io.termflow.protocol.model.EpochStep;
 import io.termflow.protocol.model.WorkerEndpoint;
@@ -119,6 +120,7 @@ final class EpochSource {
     ChangeReader reader = createReader(from, to, indexes);
     reader.preferUndoLog();
     List<DataType> types = indexes.stream().map(to.types()::get).toList();
+    int versionCount = from != null && task.getLog().getMode() == ChangeMode.ROW_PAIRS ? 2 : 1;
     try {
       while (!reader.isFinished()) {
         memory.finishPart();
@@ -133,6 +135,7 @@ final class EpochSource {
               .forEach(epoch -> awaitEpochs(epoch.getCursor(), true));
           continue;
         }
+        batches.forEach(batch -> memory.checkRowSizes(batch, versionCount));
         task.clearRecordingFailure();
         batches.stream()
             .filter(batch -> batch.rowCount() > 0)

@@ -1,6 +1,7 @@
 package io.termflow.frontend.changelog;
 
 import io.termflow.client.read.PartMemory;
+import io.termflow.core.batch.Batch;
 import io.termflow.core.budget.Reservation;
 import io.termflow.frontend.cluster.Cancellation;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +26,16 @@ final class RecorderMemory implements PartMemory, AutoCloseable {
     this.readLoop = readLoop;
     part = shared.createReservation();
     changes = shared.createReservation();
+  }
+
+  /** Fails with 53200 if {@code versionCount} versions of a row of {@code batch} are too large. */
+  void checkRowSizes(Batch batch, int versionCount) {
+    if (batch.rowCount() == 1) {
+      shared.checkFrameBytes(versionCount * batch.estimateBytes());
+    } else if (batch.estimateBytes() > shared.getMaxShareBytes()) {
+      checkRowSizes(batch.slice(0, batch.rowCount() / 2), versionCount);
+      checkRowSizes(batch.slice(batch.rowCount() / 2, batch.rowCount()), versionCount);
+    }
   }
 
   long getMaxShareBytes() {

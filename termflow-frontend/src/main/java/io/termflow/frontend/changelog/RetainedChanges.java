@@ -31,7 +31,12 @@ public final class RetainedChanges {
     this.cluster = cluster;
     this.log = log;
     this.cancellation = cancellation;
-    reader = new ChangeLogReader(cluster, log, cancellation);
+    reader =
+        new ChangeLogReader(
+            cluster,
+            log,
+            cancellation,
+            new FrameMemory(cluster.getMemoryBudget(), "subscriber_frames", () -> {}));
   }
 
   /**
@@ -39,11 +44,19 @@ public final class RetainedChanges {
    * Returns the last one, or that of {@code from} if the log lacks its successor.
    */
   public long sendEpochs(EpochCursor from, Receiver receiver) {
+    try {
+      return sendStoredEpochs(from, receiver);
+    } finally {
+      reader.clearBuffer();
+    }
+  }
+
+  private long sendStoredEpochs(EpochCursor from, Receiver receiver) {
     RecordedEpoch range = cluster.callCoordinator(new GetRecordedEpoch(log.id()), cancellation);
     if (from.isBefore(range.start()) || range.recorded().viewId() != from.viewId()) {
       return from.epoch();
     }
-    ChangeLogReader.Bounds bounds = reader.readBounds();
+    ChangeLogReader.Bounds bounds = ChangeLogReader.readBounds(cluster, log, cancellation);
     RecorderPosition position = bounds.position();
     ChangeLogReader.StoredFrame next = reader.readFrame(findOffset(from, bounds), position);
     boolean hasGap =

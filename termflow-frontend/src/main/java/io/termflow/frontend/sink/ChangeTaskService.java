@@ -105,8 +105,7 @@ public final class ChangeTaskService {
       SinkContext context = createContext(clusterId, log.id(), log.sink());
       delivery =
           startDaemon(
-              "sink-" + log.id(),
-              new SinkDelivery(cluster, memory, state, context)::deliverChanges);
+              "sink-" + log.id(), new SinkDelivery(cluster, state, context)::deliverChanges);
     }
     tasks.put(log.id(), new RunningTask(state, delivery));
   }

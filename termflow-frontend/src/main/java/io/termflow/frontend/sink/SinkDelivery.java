@@ -7,12 +7,11 @@ import io.termflow.connector.sink.SinkContext;
 import io.termflow.connector.sink.SinkStoppedException;
 import io.termflow.connector.sink.SinkWriter;
 import io.termflow.core.TermflowException;
-import io.termflow.core.budget.Reservation;
 import io.termflow.frontend.changelog.ChangeFrame;
-import io.termflow.frontend.changelog.ChangeLogMemory;
 import io.termflow.frontend.changelog.ChangeLogReader;
 import io.termflow.frontend.changelog.ChangeStep;
 import io.termflow.frontend.changelog.ChangeTaskState;
+import io.termflow.frontend.changelog.FrameMemory;
 import io.termflow.frontend.changelog.RecorderPosition;
 import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.cluster.ClusterGateway;
@@ -23,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Copies a change log to its sink's target, until its task ends. It needs a thread. */
 final class SinkDelivery {
-  private static final long MEMORY_POLL_MILLIS = 50;
   private static final long CHECK_INTERVAL_MILLIS = 2000;
 
   /** Targets can expire a progress that is not written again. */
@@ -32,23 +30,28 @@ final class SinkDelivery {
   private static final String REMEDY = "; drop the sink and create it again";
 
   private final ClusterGateway cluster;
-  private final ChangeLogMemory memory;
   private final ChangeTaskState task;
   private final SinkContext context;
   private final Cancellation cancellation;
+  private final FrameMemory memory;
   private final ChangeLogReader reader;
 
   /** The offset whose frame {@link #checkBacklog} has last reported. */
   private long checkedOffset = -1;
 
-  SinkDelivery(
-      ClusterGateway cluster, ChangeLogMemory memory, ChangeTaskState task, SinkContext context) {
-    this.memory = memory;
+  SinkDelivery(ClusterGateway cluster, ChangeTaskState task, SinkContext context) {
     this.cluster = cluster;
     this.task = task;
     this.context = context;
     cancellation = task.createCancellation();
-    reader = new ChangeLogReader(cluster, task.getLog(), cancellation);
+    memory =
+        new FrameMemory(
+            cluster.getMemoryBudget(),
+            "sink_frames",
+            () ->
+                task.reportDeliveryFailure(
+                    "other sinks or statements hold the memory for the sink's changes; add a frontend, or raise its --memory"));
+    reader = new ChangeLogReader(cluster, task.getLog(), cancellation, memory);
   }
 
   void deliverChanges() {
@@ -64,6 +67,7 @@ final class SinkDelivery {
         task.stopDelivery(stop.getMessage());
       } catch (RuntimeException | OutOfMemoryError failure) {
         task.reportDeliveryFailure(describeFailure(failure));
+        memory.setRetrying(true);
         task.awaitRetry();
       }
     }
@@ -71,7 +75,8 @@ final class SinkDelivery {
 
   /** Reports the age and size of the backlog, also while the target is down. */
   private void checkBacklog() {
-    ChangeLogReader.Bounds bounds = reader.readBounds();
+    ChangeLogReader.Bounds bounds =
+        ChangeLogReader.readBounds(cluster, task.getLog(), cancellation);
     task.publishPosition(bounds.position());
     long offset = task.getProgress().deliveredOffset();
     if (bounds.startOffset() > Math.max(0, offset - 1)) {
@@ -80,8 +85,6 @@ final class SinkDelivery {
               + REMEDY);
     } else if (offset != checkedOffset && offset < bounds.position().completeOffset()) {
       readFrames(
-          offset,
-          bounds.position(),
           () -> {
             task.reportBacklog(requireNonNull(reader.readFrame(offset, bounds.position())).frame());
             return true;
@@ -90,18 +93,11 @@ final class SinkDelivery {
     }
   }
 
-  /** Runs {@code read} once the frontend has memory for the frames from {@code offset} on. */
-  private <T> T readFrames(long offset, RecorderPosition position, Supplier<T> read) {
-    while (true) {
-      try (Reservation frames = memory.tryReserveFrames(offset, position)) {
-        if (frames != null) {
-          return read.get();
-        }
-      } finally {
-        reader.clearBuffer();
-      }
-      cancellation.throwIfRequested();
-      task.awaitFrames(Long.MAX_VALUE, MEMORY_POLL_MILLIS);
+  private <T> T readFrames(Supplier<T> read) {
+    try {
+      return read.get();
+    } finally {
+      reader.clearBuffer();
     }
   }
 
@@ -146,10 +142,10 @@ final class SinkDelivery {
       if (task.hasBacklog() || nowMillis - commitMillis >= REFRESH_INTERVAL_MILLIS) {
         DeliveryProgress start = committed;
         RecorderPosition position = task.getPosition();
-        committed =
-            readFrames(start.offset(), position, () -> writeFrames(writer, start, position));
+        committed = readFrames(() -> writeFrames(writer, start, position));
         commitProgress(writer, committed);
         commitMillis = nowMillis;
+        memory.setRetrying(false);
       }
     }
   }
@@ -184,13 +180,12 @@ final class SinkDelivery {
               + ", so it is unknown which changes it has"
               + REMEDY);
     }
-    ChangeLogReader.Bounds bounds = reader.readBounds();
+    ChangeLogReader.Bounds bounds =
+        ChangeLogReader.readBounds(cluster, task.getLog(), cancellation);
     task.publishPosition(bounds.position());
     if (stored.term() > task.getTerm()
         || (stored.offset() > 0
             && !readFrames(
-                stored.offset() - 1,
-                bounds.position(),
                 () ->
                     reader.readFrame(stored.offset() - 1, bounds.position())
                             instanceof ChangeLogReader.StoredFrame last
