@@ -2,15 +2,12 @@
 
 import os
 import shutil
-import time
 
 from harness import wait_until
 from operator_support import check_setup, run_termflow
 
 LOG_SERVER_IDS = ["l0", "l1", "l2"]
 ROW_COUNT = 10
-# Each log server saves its group's position, and the coordinator's, within 2 s.
-POSITION_SAVE_SECONDS = 3
 
 
 def start_log_servers(cluster):
@@ -44,7 +41,6 @@ def replace_log_group(cluster, election_count=3):
     cluster.run_sql("CREATE TABLE events (id int) WITH (partitions = 1)")
     for row_id in range(ROW_COUNT):
         cluster.run_sql(f"INSERT INTO events VALUES ({row_id})")
-    time.sleep(POSITION_SAVE_SECONDS)
 
 
 def restart_log_servers(cluster, node_ids, *, uses_abandoned_directories):

@@ -1,4 +1,3 @@
-# Expected failure: LOSS-880
 """Exits 1 if the directories of an abandoned log group are accepted after a new group has acknowledged writes.
 
 With --control, the log servers restart with their current directories.

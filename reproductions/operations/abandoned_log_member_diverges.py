@@ -1,4 +1,3 @@
-# Expected failure: LOSS-885
 """Exits 1 if a member with an abandoned log of the same Raft term becomes ALIVE, and then loses writes as the leader.
 
 With --control, that log server restarts with its current directory.

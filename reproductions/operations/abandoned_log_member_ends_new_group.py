@@ -1,4 +1,3 @@
-# Expected failure: CRASH-881
 """Exits 1 if one directory of an abandoned log group ends the other members of the group that has replaced it.
 
 With --control, that log server restarts with its current directory.

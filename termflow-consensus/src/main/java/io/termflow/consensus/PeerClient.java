@@ -14,6 +14,7 @@ import java.util.Deque;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,7 @@ final class PeerClient {
   private final Address address;
   private final Supplier<MemberIdentity> receiver;
   private final ClusterIdentity cluster;
+  private final LongSupplier historyId;
   private final @Nullable NodeTls tls;
   private final Deque<PeerSocket> idleSockets = new ConcurrentLinkedDeque<>();
   private final Set<PeerSocket> openSockets = ConcurrentHashMap.newKeySet();
@@ -32,16 +34,18 @@ final class PeerClient {
   PeerClient(
       GroupLayout layout,
       ClusterIdentity cluster,
+      LongSupplier historyId,
       Address nodeAddress,
       Supplier<MemberIdentity> receiver) {
     address = GroupLayout.toRaftAddress(nodeAddress);
     this.cluster = cluster;
+    this.historyId = historyId;
     tls = layout.tls();
     this.receiver = receiver;
   }
 
   /** The request must be idempotent: it is repeated if an idle connection turns out closed. */
-  byte[] sendRequest(FrameKind kind, byte[] body, int timeoutMillis) throws IOException {
+  Frame sendRequest(FrameKind kind, byte[] body, int timeoutMillis) throws IOException {
     Frame response;
     try {
       response = exchangeWithRetry(kind, body, timeoutMillis);
@@ -53,7 +57,7 @@ final class PeerClient {
     if (response.kind() != FrameKind.RESPONSE) {
       throw new IOException(address + ": " + new String(response.body(), StandardCharsets.UTF_8));
     }
-    return response.body();
+    return response;
   }
 
   /** Fails all calls in progress, including those blocked in a write, which has no timeout. */
@@ -95,7 +99,7 @@ final class PeerClient {
       channel
           .socket()
           .connect(new InetSocketAddress(address.host(), address.port()), CONNECT_TIMEOUT_MILLIS);
-      PeerSocket socket = new PeerSocket(channel.socket(), cluster);
+      PeerSocket socket = new PeerSocket(channel.socket(), cluster, historyId);
       if (tls != null) {
         socket.startTls(tls, true, TLS_TIMEOUT_MILLIS);
       }

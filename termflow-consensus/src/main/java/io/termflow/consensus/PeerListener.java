@@ -14,7 +14,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Predicate;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,12 +26,17 @@ final class PeerListener {
   private static final int IDLE_TIMEOUT_MILLIS = 60_000;
   private static final int HANDSHAKE_TIMEOUT_MILLIS = 5000;
 
+  interface HandshakeCheck {
+    boolean acceptHandshake(MemberIdentity expected, long senderHistoryId);
+  }
+
   interface RequestHandler {
     byte[] handleRequest(Frame request) throws IOException;
   }
 
   private final ServerSocket serverSocket = new ServerSocket();
-  private final Predicate<MemberIdentity> handshakeCheck;
+  private final HandshakeCheck handshakeCheck;
+  private final LongSupplier historyId;
   private final ClusterIdentity cluster;
   private final @Nullable NodeTls tls;
   private final Set<PeerSocket> openSockets = ConcurrentHashMap.newKeySet();
@@ -42,10 +47,12 @@ final class PeerListener {
       Address address,
       ClusterIdentity cluster,
       @Nullable NodeTls tls,
-      Predicate<MemberIdentity> handshakeCheck)
+      LongSupplier historyId,
+      HandshakeCheck handshakeCheck)
       throws IOException {
     this.cluster = cluster;
     this.tls = tls;
+    this.historyId = historyId;
     this.handshakeCheck = handshakeCheck;
     try {
       serverSocket.setReuseAddress(true);
@@ -84,7 +91,7 @@ final class PeerListener {
     while (!serverSocket.isClosed()) {
       try {
         Socket socket = serverSocket.accept();
-        PeerSocket peerSocket = new PeerSocket(socket, cluster);
+        PeerSocket peerSocket = new PeerSocket(socket, cluster, historyId);
         openSockets.add(peerSocket);
         Thread.ofPlatform()
             .daemon()
@@ -103,9 +110,9 @@ final class PeerListener {
       if (tls != null) {
         socket.startTls(tls, false, HANDSHAKE_TIMEOUT_MILLIS);
       }
-      MemberIdentity expected =
-          PeerSocket.decodeHandshake(socket.readFrame(HANDSHAKE_TIMEOUT_MILLIS).body());
-      if (expected == null || !handshakeCheck.test(expected)) {
+      Frame handshake = socket.readFrame(HANDSHAKE_TIMEOUT_MILLIS);
+      MemberIdentity expected = PeerSocket.decodeHandshake(handshake.body());
+      if (expected == null || !handshakeCheck.acceptHandshake(expected, handshake.historyId())) {
         if (!hasLoggedMismatch.getAndSet(true)) {
           LOGGER.warn(
               "refused a Raft connection from another cluster, version or member list; it expected {}",
@@ -124,11 +131,14 @@ final class PeerListener {
     }
   }
 
-  private static Frame createResponse(Frame request, RequestHandler handler) {
+  private Frame createResponse(Frame request, RequestHandler handler) {
     try {
-      return new Frame(FrameKind.RESPONSE, handler.handleRequest(request));
+      return new Frame(FrameKind.RESPONSE, historyId.getAsLong(), handler.handleRequest(request));
     } catch (IOException | RuntimeException failure) {
-      return new Frame(FrameKind.ERROR, failure.toString().getBytes(StandardCharsets.UTF_8));
+      return new Frame(
+          FrameKind.ERROR,
+          historyId.getAsLong(),
+          failure.toString().getBytes(StandardCharsets.UTF_8));
     }
   }
 }

@@ -15,15 +15,18 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A blocking stream of frames between two members; each request frame has one response frame. A
  * flag in a frame's kind marks the sender's identity before the body; see {@link IdentityExchange}.
+ * Another marks the id of the sender's {@link GroupHistory}, unless that is 0.
  */
 final class PeerSocket implements AutoCloseable {
   private static final int PROTOCOL_VERSION = 4;
   private static final int IDENTITY_FLAG = 0x40;
+  private static final int HISTORY_FLAG = 0x20;
   private static final int MAX_FRAME_BYTES = 16 << 20;
 
   /** Encoded by ordinal. */
@@ -50,15 +53,17 @@ final class PeerSocket implements AutoCloseable {
     }
   }
 
-  record Frame(FrameKind kind, byte[] body) {}
+  record Frame(FrameKind kind, long historyId, byte[] body) {}
 
   private final Socket socket;
   private final ClusterIdentity cluster;
   private final IdentityExchange identities;
+  private final LongSupplier historyId;
   private DataInputStream input;
   private DataOutputStream output;
 
-  PeerSocket(Socket socket, ClusterIdentity cluster) throws IOException {
+  PeerSocket(Socket socket, ClusterIdentity cluster, LongSupplier historyId) throws IOException {
+    this.historyId = historyId;
     this.cluster = cluster;
     identities = new IdentityExchange(cluster);
     this.socket = socket;
@@ -96,10 +101,17 @@ final class PeerSocket implements AutoCloseable {
 
   void writeFrame(FrameKind kind, byte[] body) throws IOException {
     PeerIdentity identity = identities.findUnsentIdentity();
-    output.writeByte(identity == null ? kind.getCode() : kind.getCode() | IDENTITY_FLAG);
+    long senderHistoryId = historyId.getAsLong();
+    output.writeByte(
+        kind.getCode()
+            | (identity == null ? 0 : IDENTITY_FLAG)
+            | (senderHistoryId == 0 ? 0 : HISTORY_FLAG));
     if (identity != null) {
       writeBytes(RecordCodec.encode(PeerIdentity.class, identity));
       identities.recordSent(identity);
+    }
+    if (senderHistoryId != 0) {
+      output.writeLong(senderHistoryId);
     }
     writeBytes(body);
     output.flush();
@@ -108,7 +120,7 @@ final class PeerSocket implements AutoCloseable {
   Frame readFrame(int timeoutMillis) throws IOException {
     socket.setSoTimeout(timeoutMillis);
     int code = input.readUnsignedByte();
-    FrameKind kind = FrameKind.fromCode(code & ~IDENTITY_FLAG);
+    FrameKind kind = FrameKind.fromCode(code & ~(IDENTITY_FLAG | HISTORY_FLAG));
     try {
       if ((code & IDENTITY_FLAG) != 0) {
         identities.recordPeer(RecordCodec.decode(PeerIdentity.class, readBytes()));
@@ -120,7 +132,7 @@ final class PeerSocket implements AutoCloseable {
       writeFrame(FrameKind.ERROR, refusal.getMessage().getBytes(StandardCharsets.UTF_8));
       throw new IOException(refusal.getMessage(), refusal);
     }
-    return new Frame(kind, readBytes());
+    return new Frame(kind, (code & HISTORY_FLAG) == 0 ? 0 : input.readLong(), readBytes());
   }
 
   private void writeBytes(byte[] bytes) throws IOException {

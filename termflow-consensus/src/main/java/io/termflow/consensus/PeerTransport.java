@@ -46,7 +46,10 @@ import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorageImpl;
 import org.jspecify.annotations.Nullable;
 
-/** Carries Ratis's calls and the probes between members, subject to the {@link VoteGuard}. */
+/**
+ * Carries Ratis's calls and the probes between members, subject to the {@link VoteGuard} and the
+ * {@link GroupHistory}.
+ */
 final class PeerTransport implements RaftServerRpc, ServerFactory {
   private static final int PROBE_TIMEOUT_MILLIS = 1000;
   private static final int CALL_TIMEOUT_MILLIS = 10_000;
@@ -67,6 +70,7 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
   private final RaftLogFiles logFiles;
   private final StorageMarker marker;
   private final ReplicationStore store;
+  private final GroupHistory history;
   private final VoteGuard guard;
   private final Candidacy candidacy;
   private final Runnable resignationListener;
@@ -92,6 +96,7 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
       RaftLogFiles logFiles,
       StorageMarker marker,
       ReplicationStore store,
+      GroupHistory history,
       VoteGuard guard,
       Candidacy candidacy,
       Runnable resignationListener,
@@ -105,20 +110,22 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
     this.logFiles = logFiles;
     this.marker = marker;
     this.store = store;
+    this.history = history;
     this.guard = guard;
     this.layout = layout;
     this.cluster = cluster;
     this.members = members;
     listener =
-        new PeerListener(layout.listenAddress(), cluster, layout.tls(), this::checkHandshake);
+        new PeerListener(
+            layout.listenAddress(), cluster, layout.tls(), history::getId, this::checkHandshake);
     layout.members().getAddresses().forEach(this::addPeer);
   }
 
-  private boolean checkHandshake(MemberIdentity expected) {
+  private boolean checkHandshake(MemberIdentity expected, long senderHistoryId) {
     boolean isThisMember =
         expected.index() == layout.selfIndex()
             && expected.groupId().equals(layout.groupId().toString());
-    if (isThisMember) {
+    if (isThisMember && history.admitsPeer(requireNonNull(division), senderHistoryId)) {
       members.addReport(expected.members());
       reportListener.run();
     }
@@ -133,6 +140,7 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
             new PeerClient(
                 layout,
                 cluster,
+                history::getId,
                 address,
                 () ->
                     new MemberIdentity(
@@ -169,10 +177,13 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
             .putInt(resignation.successorIndex())
             .array();
     try {
-      MemberStatus status =
-          RecordCodec.decode(
-              MemberStatus.class,
-              client.sendRequest(FrameKind.PROBE, request, PROBE_TIMEOUT_MILLIS));
+      Frame response = client.sendRequest(FrameKind.PROBE, request, PROBE_TIMEOUT_MILLIS);
+      MemberStatus status = RecordCodec.decode(MemberStatus.class, response.body());
+      if (!status.lastEntry().equals(LogPosition.EMPTY)
+          && !history.admitsPeer(requireNonNull(division), response.historyId())) {
+        history.logConflict(peerIndex, response.historyId());
+        throw new IOException("the history id of member " + peerIndex + " is not admitted");
+      }
       LogAppender appender = appenders.get(peerIndex);
       if (status.isLeaseGranted() && appender != null && appendingPeers.contains(peerIndex)) {
         // Without this, a slow sync on the followers would make the leader step down. At other
@@ -190,7 +201,8 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
   boolean sendRecord(int peerIndex, ReplicationRecord replication) throws IOException {
     byte[] request = RecordCodec.encode(ReplicationRecord.class, replication);
     return getClient(peerIndex)
-            .sendRequest(FrameKind.REPLICATION_RECORD, request, CALL_TIMEOUT_MILLIS)[0]
+            .sendRequest(FrameKind.REPLICATION_RECORD, request, CALL_TIMEOUT_MILLIS)
+            .body()[0]
         != 0;
   }
 
@@ -218,6 +230,13 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
   private byte[] handleRequest(Frame frame) throws IOException {
     RaftServer.Division member = requireNonNull(division);
     RaftServer server = member.getRaftServer();
+    if (!history.admitsPeer(member, frame.historyId())) {
+      if (frame.kind() == FrameKind.PROBE && ByteBuffer.wrap(frame.body()).getLong() == 0) {
+        // The sender can be empty, and then needs this status before it can adopt the history.
+        return RecordCodec.encode(MemberStatus.class, describeMember(member));
+      }
+      throw new IOException("the member does not admit the sender's history id");
+    }
     return switch (frame.kind()) {
       case PROBE ->
           RecordCodec.encode(
@@ -238,6 +257,7 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
       case APPEND_ENTRIES -> {
         AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(frame.body());
         checkLeader(request.getLeaderTerm());
+        history.adoptLeader(member, frame.historyId(), request.getLeaderTerm());
         store.checkEntries(member, request);
         AppendEntriesReplyProto reply = server.appendEntries(request);
         marker.recordEntries(LogPosition.getSyncedPosition(member));
@@ -246,6 +266,7 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
       case INSTALL_SNAPSHOT -> {
         InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(frame.body());
         checkLeader(request.getLeaderTerm());
+        history.adoptLeader(member, frame.historyId(), request.getLeaderTerm());
         store.checkSnapshot(request.getLeaderTerm());
         InstallSnapshotReplyProto reply = server.installSnapshot(request);
         marker.recordWrite();
@@ -399,13 +420,16 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
     if (kind == FrameKind.REQUEST_VOTE ? !canStandForElection() : hasResigned()) {
       throw new IOException("the member has resigned");
     }
-    return getClient(getTargetIndex(header)).sendRequest(kind, body, CALL_TIMEOUT_MILLIS);
+    return getClient(getTargetIndex(header)).sendRequest(kind, body, CALL_TIMEOUT_MILLIS).body();
   }
 
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     checkVote(request);
     syncVote(request);
+    if (!request.getPreVote()) {
+      history.prepareElection(requireNonNull(division), request.getCandidateTerm());
+    }
     RequestVoteReplyProto reply =
         RequestVoteReplyProto.parseFrom(
             sendRequest(request.getServerRequest(), FrameKind.REQUEST_VOTE, request.toByteArray()));

@@ -121,7 +121,8 @@ public final class RatisConsensus implements ConsensusGroup.Factory, AutoCloseab
               GroupLayout.toRaftAddress(config.listenAddress()),
               environment.getClusterIdentity(),
               NodeTls.load(config),
-              identity -> {
+              () -> 0,
+              (identity, _) -> {
                 boolean isOwnCluster =
                     GroupLayout.FOUNDING_COUNTS.stream()
                         .anyMatch(

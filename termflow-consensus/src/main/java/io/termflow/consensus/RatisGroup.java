@@ -11,6 +11,7 @@ import io.termflow.protocol.model.Role;
 import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.ConsensusGroup.StateMachine;
 import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.protocol.runtime.HistoryIdentity;
 import io.termflow.protocol.runtime.NodeEnvironment;
 import io.termflow.protocol.runtime.OperatorRequest;
 import java.io.IOException;
@@ -38,7 +39,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One member: its Ratis server, its leadership as the event loop sees it, and its lease. */
-final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener, PeerMonitors.Owner {
+final class RatisGroup
+    implements ConsensusGroup, HistoryIdentity, RatisStateMachine.Listener, PeerMonitors.Owner {
   private static final Logger LOGGER = LoggerFactory.getLogger(RatisGroup.class);
 
   private static final long MARKER_RENEWAL_MILLIS = 1000;
@@ -63,6 +65,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener, Pe
   private final StorageMarker marker;
   private final RaftLogFiles logFiles;
   private final ReplicationStore store;
+  private final GroupHistory history;
   private final ReplicationPublisher publisher;
   private final MemberTracker members;
   private final VoteGuard guard;
@@ -129,6 +132,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener, Pe
             environment.getConfig(),
             marker.getGroupDirectory(),
             this::handleFailure);
+    history = new GroupHistory(environment, marker.getGroupDirectory(), store, target, seed);
     initialVersion = store.getState().replication().version();
     OperatorRequest.ACCEPT_LOSS.discardRequest(environment.getDisk());
     guard =
@@ -152,6 +156,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener, Pe
             logFiles,
             marker,
             store,
+            history,
             guard,
             candidacy,
             this::unparkMonitors,
@@ -207,6 +212,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener, Pe
     server.start();
     openingMillis = loop.getMonotonicMillis() - startMillis;
     members.setDivision(member);
+    history.inspectLog(member);
     guard.refuseVotes(member.getInfo().getCurrentTerm());
     guard.startRecovery();
     hasRecovered = guard.isRecovered();
@@ -630,6 +636,16 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener, Pe
   @Override
   public boolean isStorageCurrent() {
     return guard.isStorageCurrent();
+  }
+
+  @Override
+  public long getHistoryId() {
+    return history.getId();
+  }
+
+  @Override
+  public boolean isHistoryFixed() {
+    return history.isFixed();
   }
 
   private boolean isConfirmed(long round) {

@@ -6,6 +6,7 @@ import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.EntryPosition;
 import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.protocol.runtime.HistoryIdentity;
 import io.termflow.protocol.runtime.NodeEnvironment;
 import java.io.IOException;
 import java.util.List;
@@ -21,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * closed, and a new one recovers from the directory once there is space. To the peers that is a
  * restart of the process; the node's state machine keeps its state.
  */
-final class RestartingGroup implements ConsensusGroup {
+final class RestartingGroup implements ConsensusGroup, HistoryIdentity {
   static final long MIN_FREE_BYTES = 8L << 20;
   private static final long RESUME_FREE_BYTES = 64L << 20;
   private static final long CHECK_INTERVAL_MILLIS = 250;
@@ -123,6 +124,16 @@ final class RestartingGroup implements ConsensusGroup {
   @Override
   public boolean isStorageCurrent() {
     return member.isStorageCurrent();
+  }
+
+  @Override
+  public long getHistoryId() {
+    return member.getHistoryId();
+  }
+
+  @Override
+  public boolean isHistoryFixed() {
+    return member.isHistoryFixed();
   }
 
   private void handleFailure(Throwable failure) {

@@ -111,7 +111,8 @@ final class LeaderWarmUp {
                     true,
                     CoordinatorPosition.NONE,
                     false,
-                    clock.getLocalClock().readTime()),
+                    clock.getLocalClock().readTime(),
+                    null),
                 DURATION_MILLIS)
             .thenCompose(
                 _ ->

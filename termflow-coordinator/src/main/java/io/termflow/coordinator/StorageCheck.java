@@ -165,9 +165,22 @@ final class StorageCheck {
     Change change =
         node == null
             ? null
-            : state.getNodes().planRecord(node.info().address(), request.position());
+            : state
+                .getNodes()
+                .planRecord(node.info().address(), request.position(), request.historyId());
     return (change == null ? proposer.confirmLeadership() : proposer.commitChange(change))
-        .thenApply(_ -> Message.DONE);
+        .thenApply(
+            _ -> {
+              if (node != null) {
+                NodeInfo server = node.info();
+                state
+                    .getNodes()
+                    .getLogLayout()
+                    .describeAssignment(server.address(), false)
+                    .checkHistory(server.nodeId(), server.dataDirectory(), request.historyId());
+              }
+              return Message.DONE;
+            });
   }
 
   /** Completes when the replicated state includes the {@code positions} of the admitted process. */

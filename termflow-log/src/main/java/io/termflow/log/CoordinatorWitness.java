@@ -102,9 +102,9 @@ final class CoordinatorWitness implements LogReplica.Witness {
 
   /** The entry is applied, so a failure must not tell the client that its write was not. */
   @Override
-  public CompletableFuture<Done> recordPosition(EntryPosition position) {
+  public CompletableFuture<Done> recordPosition(EntryPosition position, long historyId) {
     return coordinator
-        .call(new RecordLogPosition(nodeId, position), ADMISSION_TIMEOUT_MILLIS)
+        .call(new RecordLogPosition(nodeId, position, historyId), ADMISSION_TIMEOUT_MILLIS)
         .exceptionally(
             failure -> {
               throw new TermflowException(

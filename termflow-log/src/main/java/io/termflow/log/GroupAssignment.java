@@ -12,6 +12,7 @@ final class GroupAssignment {
   private volatile int group = LogAssignment.NONE.group();
   private volatile @Nullable EntryPosition recordedPosition;
   private volatile boolean isRecordIndependent;
+  private volatile @Nullable Long recordedHistoryId;
 
   /** A server without a session accepts the requests for any group. */
   GroupAssignment(boolean hasSession) {
@@ -25,6 +26,7 @@ final class GroupAssignment {
       group = assignment.group();
     }
     isRecordIndependent = assignment.isRecordIndependent();
+    recordedHistoryId = assignment.findHistoryId();
     recordedPosition = assignment.recordedPosition();
   }
 
@@ -39,6 +41,11 @@ final class GroupAssignment {
   /** Returns null before the first registration. */
   @Nullable EntryPosition getRecordedPosition() {
     return recordedPosition;
+  }
+
+  /** Returns null while the group may begin a new history. */
+  @Nullable Long getRecordedHistoryId() {
+    return recordedHistoryId;
   }
 
   /** The error is retryable, because either the client's layout or this assignment is outdated. */

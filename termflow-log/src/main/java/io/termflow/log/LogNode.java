@@ -31,6 +31,7 @@ import io.termflow.protocol.runtime.NodeEnvironment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Starts a log server: one loop that orders the writes, and several that serve connections. */
 public final class LogNode {
@@ -91,7 +92,12 @@ public final class LogNode {
 
           @Override
           public void handleLogAssignment(LogAssignment assignment) {
-            replica.getAssignment().updateAssignment(assignment);
+            replica.updateAssignment(assignment);
+          }
+
+          @Override
+          public @Nullable Long findLogHistoryId() {
+            return replica.findHistoryId();
           }
 
           @Override

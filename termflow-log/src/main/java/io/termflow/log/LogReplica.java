@@ -27,6 +27,7 @@ import io.termflow.protocol.message.LogMessage.GetLogProgress;
 import io.termflow.protocol.message.LogMessage.GetRecoveryTarget;
 import io.termflow.protocol.message.LogMessage.LogProgress;
 import io.termflow.protocol.message.LogMessage.StoreBlock;
+import io.termflow.protocol.message.MembershipMessage.LogAssignment;
 import io.termflow.protocol.message.MembershipMessage.LogStatus;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.ReconfigurationMessage.CopyPartition;
@@ -42,6 +43,8 @@ import io.termflow.protocol.runtime.ConnectionPool;
 import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.Disk;
 import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.protocol.runtime.HistoryIdentity;
+import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.protocol.runtime.NodeEnvironment;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -52,7 +55,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * This server's copy of the log, on the main loop: the state machine, and its role in the group.
  */
-final class LogReplica implements ConsensusGroup.StateMachine {
+final class LogReplica implements ConsensusGroup.StateMachine, HistoryIdentity.Witness {
   private static final long PROGRESS_TIMEOUT_MILLIS = 2_000;
   private static final long MAX_LEADER_CATCH_UP_MILLIS = 300;
 
@@ -81,7 +84,7 @@ final class LogReplica implements ConsensusGroup.StateMachine {
     }
 
     /** Makes durable that this server's group has committed {@code position}. */
-    default CompletableFuture<?> recordPosition(EntryPosition position) {
+    default CompletableFuture<?> recordPosition(EntryPosition position, long historyId) {
       return CompletableFuture.completedFuture(Message.DONE);
     }
   }
@@ -172,7 +175,7 @@ final class LogReplica implements ConsensusGroup.StateMachine {
               group,
               AcknowledgementGate.Quorum.COORDINATORS,
               witness::savePosition,
-              witness::recordPosition);
+              position -> witness.recordPosition(position, 0));
       startReclaiming(address, List::of);
       return;
     }
@@ -189,7 +192,7 @@ final class LogReplica implements ConsensusGroup.StateMachine {
             loop,
             group,
             AcknowledgementGate.Quorum.LOG_SERVERS,
-            group::awaitAllMembers,
+            this::awaitAllMembers,
             this::recordGroupPosition);
     repair = new StoreRepair(loop, state, stores, this::updatePeers);
     repair.startWhen(lease::wasGranted);
@@ -204,10 +207,17 @@ final class LogReplica implements ConsensusGroup.StateMachine {
                     .toList());
   }
 
+  /** The members' disks suffice only once the coordinator would refuse those of another history. */
+  private CompletableFuture<?> awaitAllMembers(EntryPosition position) {
+    return findHistoryId() != null && assignment.getRecordedHistoryId() == null
+        ? new CompletableFuture<>()
+        : requireNonNull(group).awaitAllMembers(position);
+  }
+
   /** A leader that reaches no coordinator cannot acknowledge writes, but a follower may. */
   private CompletableFuture<?> recordGroupPosition(EntryPosition position) {
     return witness
-        .recordPosition(position)
+        .recordPosition(position, getHistory().getHistoryId())
         .whenComplete(
             (_, failure) -> {
               if (failure != null && !requireNonNull(gate).isReleased(position)) {
@@ -268,7 +278,32 @@ final class LogReplica implements ConsensusGroup.StateMachine {
     long term = leaderTerm;
     return term == 0
         ? LogStatus.NONE
-        : new LogStatus(term, requireNonNull(group).getAppliedPosition());
+        : new LogStatus(
+            term, requireNonNull(group).getAppliedPosition(), getHistory().getHistoryId());
+  }
+
+  private HistoryIdentity getHistory() {
+    return HistoryIdentity.fromGroup(group);
+  }
+
+  /** Returns null unless the history id is fixed. May be called from any thread. */
+  @Nullable Long findHistoryId() {
+    HistoryIdentity history = getHistory();
+    return history.isHistoryFixed() ? history.getHistoryId() : null;
+  }
+
+  /** Stops a server whose log belongs to another history. May be called from any thread. */
+  void updateAssignment(LogAssignment received) {
+    Long historyId = findHistoryId();
+    NodeConfig config = environment.getConfig();
+    try {
+      if (historyId != null) {
+        received.checkHistory(config.nodeId(), config.dataDirectory().toString(), historyId);
+      }
+      assignment.updateAssignment(received);
+    } catch (TermflowException failure) {
+      environment.halt(failure);
+    }
   }
 
   GroupAssignment getAssignment() {
@@ -278,6 +313,11 @@ final class LogReplica implements ConsensusGroup.StateMachine {
   @Override
   public @Nullable EntryPosition getWitnessedPosition() {
     return assignment.getRecordedPosition();
+  }
+
+  @Override
+  public @Nullable Long getWitnessedHistoryId() {
+    return assignment.getRecordedHistoryId();
   }
 
   @Override
@@ -581,6 +621,14 @@ final class LogReplica implements ConsensusGroup.StateMachine {
         .call(
             hasRecoveryTarget ? new GetLogProgress() : new GetRecoveryTarget(),
             PROGRESS_TIMEOUT_MILLIS)
+        .thenApply(
+            progress -> {
+              if (progress.historyId() != getHistory().getHistoryId()) {
+                throw new TermflowException(
+                    SqlState.CANNOT_CONNECT_NOW, "the log leader has another history id");
+              }
+              return progress;
+            })
         .whenComplete(
             (_, failure) -> {
               hasRecoveryTarget |= failure == null;

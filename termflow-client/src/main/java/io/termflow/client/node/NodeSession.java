@@ -60,6 +60,11 @@ public final class NodeSession {
       return true;
     }
 
+    /** Returns the history id of a replicated log server, or null until it is fixed. */
+    default @Nullable Long findLogHistoryId() {
+      return null;
+    }
+
     /** Follows each registration and heartbeat, and may be called on the heartbeat thread. */
     default void handleLogAssignment(LogAssignment assignment) {}
 
@@ -214,7 +219,8 @@ public final class NodeSession {
             listener.isStorageCurrent(),
             witness.getPosition(),
             hasLegacyDirectory,
-            clock.getLocalClock().readTime());
+            clock.getLocalClock().readTime(),
+            listener.findLogHistoryId());
     loop.schedule(SUSPICION_MILLIS, this::searchIfUnregistered);
     loop.observe(
         target.call(request, REGISTRATION_TIMEOUT_MILLIS),

@@ -47,7 +47,10 @@ final class LogStatusTracker {
       return;
     }
     logTerms.put(nodeId, status.leaderTerm());
-    Change change = state.getNodes().planRecord(getAddress(nodeId), status.appliedPosition());
+    Change change =
+        state
+            .getNodes()
+            .planRecord(getAddress(nodeId), status.appliedPosition(), status.historyId());
     if (change != null) {
       proposer.proposeChange(change, false, _ -> {});
     }

@@ -79,6 +79,7 @@ final class RegistrationCheck {
         throw createAddressRefusal(previous);
       }
     } else if (node.role() == Role.LOG) {
+      checkLogHistory();
       boolean hasKnownStorage = previous != null && previous.storageId() == node.storageId();
       Integer previousGroup = previous == null ? null : layout.findGroup(previous.address());
       if (!request.isJoining() && !layout.isManaged()) {
@@ -90,6 +91,20 @@ final class RegistrationCheck {
       } else if (!hasKnownStorage) {
         checkSharedAddresses();
       }
+    }
+  }
+
+  /** A refused server must not change the layout, which it does if its list has other addresses. */
+  private void checkLogHistory() {
+    Long historyId = request.logHistoryId();
+    Integer group =
+        request.isJoining() || layout.isManaged()
+            ? layout.findGroup(node.address())
+            : Integer.valueOf(LogGroups.getServerGroup(request.logServers(), node.address()));
+    if (historyId != null && group != null) {
+      layout
+          .describeAssignment(group, false)
+          .checkHistory(node.nodeId(), node.dataDirectory(), historyId);
     }
   }
 

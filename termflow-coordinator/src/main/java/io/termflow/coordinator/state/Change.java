@@ -234,7 +234,8 @@ public sealed interface Change {
 
   /** The replicated {@code group} has committed the entry at {@code position}. */
   @StoredName("RecordGroupPosition")
-  record RecordGroupPosition(int group, EntryPosition position) implements LogChange {}
+  record RecordGroupPosition(int group, EntryPosition position, @Added @Since(2) long historyId)
+      implements LogChange {}
 
   /** Precedes the seal of the source. */
   @StoredName("StartPartitionMove")

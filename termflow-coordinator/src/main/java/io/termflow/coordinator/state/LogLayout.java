@@ -3,6 +3,7 @@ package io.termflow.coordinator.state;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.schema.Added;
+import io.termflow.core.schema.Since;
 import io.termflow.protocol.catalog.RelationCatalog;
 import io.termflow.protocol.message.MembershipMessage.LogAssignment;
 import io.termflow.protocol.message.MembershipMessage.LogServers;
@@ -46,7 +47,8 @@ public final class LogLayout {
       List<Integer> drainingGroups,
       Map<Long, TableLayout> tables,
       List<PartitionMove> moves,
-      @Added Map<Integer, EntryPosition> positions) {}
+      @Added Map<Integer, EntryPosition> positions,
+      @Added @Since(2) Map<Integer, Long> historyIds) {}
 
   /** By group id. A removed group has no servers. */
   private final List<List<Address>> groups = new ArrayList<>();
@@ -57,6 +59,9 @@ public final class LogLayout {
 
   /** By group id: an entry that every later leader of the group must have. */
   private final Map<Integer, EntryPosition> positions = new TreeMap<>();
+
+  /** By group id: the history that the entry in {@link #positions} belongs to, unless it is 0. */
+  private final Map<Integer, Long> historyIds = new TreeMap<>();
 
   private long version;
   private boolean isManaged;
@@ -157,21 +162,28 @@ public final class LogLayout {
    * Returns whether {@code position} differs from the record of {@code group}, and would replace
    * it.
    */
-  boolean isNewPosition(int group, EntryPosition position) {
+  boolean isNewPosition(int group, EntryPosition position, long historyId) {
     EntryPosition recorded = positions.getOrDefault(group, EntryPosition.NONE);
-    return position.isAfter(recorded) || (!position.equals(recorded) && !storesPartitions(group));
+    boolean isSameHistory = historyId == historyIds.getOrDefault(group, 0L);
+    if (!storesPartitions(group)) {
+      return !position.equals(recorded) || !isSameHistory;
+    }
+    return position.isAfter(recorded) && (isSameHistory || !positions.containsKey(group));
   }
 
   public LogAssignment describeAssignment(Address server, boolean isRecordIndependent) {
     Integer group = findGroup(server);
-    return group == null
-        ? LogAssignment.NONE
-        : new LogAssignment(
+    return group == null ? LogAssignment.NONE : describeAssignment(group, isRecordIndependent);
+  }
+
+  public LogAssignment describeAssignment(int group, boolean isRecordIndependent) {
+    return storesPartitions(group)
+        ? new LogAssignment(
             group,
-            storesPartitions(group)
-                ? positions.getOrDefault(group, EntryPosition.NONE)
-                : EntryPosition.NONE,
-            isRecordIndependent);
+            positions.getOrDefault(group, EntryPosition.NONE),
+            isRecordIndependent,
+            historyIds.getOrDefault(group, 0L))
+        : new LogAssignment(group, EntryPosition.NONE, isRecordIndependent, 0);
   }
 
   public LogServers describeLog(RelationCatalog catalog) {
@@ -201,6 +213,7 @@ public final class LogLayout {
     tables.keySet().retainAll(current.stream().map(Relation.Table::id).collect(Collectors.toSet()));
     moves.removeIf(move -> !tables.containsKey(move.tableId()));
     positions.keySet().removeIf(group -> !storesPartitions(group));
+    historyIds.keySet().retainAll(positions.keySet());
     if (!groups.isEmpty()) {
       List<Integer> groupIds = listActiveGroups();
       current.forEach(table -> assignPartitions(table, groupIds));
@@ -229,8 +242,8 @@ public final class LogLayout {
           case Change.AddLogGroup addition -> addGroup(addition.servers());
           case Change.DrainLogGroup drain -> drainGroup(drain.group());
           case Change.SetLogMembers update -> setMembers(update);
-          case Change.RecordGroupPosition(int group, EntryPosition position) ->
-              recordPosition(group, position);
+          case Change.RecordGroupPosition(int group, EntryPosition position, long historyId) ->
+              recordPosition(group, position, historyId);
           case Change.StartPartitionMove(PartitionMove move) -> canStart(move) && moves.add(move);
           case Change.SwitchPartitionGroup(PartitionMove move) -> switchGroup(move);
           case Change.FinishPartitionMove(PartitionMove move) -> moves.remove(move);
@@ -247,10 +260,11 @@ public final class LogLayout {
     return version;
   }
 
-  private boolean recordPosition(int group, EntryPosition position) {
-    boolean isNew = isNewPosition(group, position);
+  private boolean recordPosition(int group, EntryPosition position, long historyId) {
+    boolean isNew = isNewPosition(group, position, historyId);
     if (isNew) {
       positions.put(group, position);
+      historyIds.compute(group, (_, _) -> historyId == 0 ? null : historyId);
     }
     return isNew;
   }
@@ -325,7 +339,8 @@ public final class LogLayout {
         List.copyOf(drainingGroups),
         tables,
         moves,
-        positions);
+        positions,
+        historyIds);
   }
 
   void loadImage(Image image) {
@@ -337,5 +352,6 @@ public final class LogLayout {
     tables.putAll(image.tables());
     moves.addAll(image.moves());
     positions.putAll(image.positions());
+    historyIds.putAll(image.historyIds());
   }
 }

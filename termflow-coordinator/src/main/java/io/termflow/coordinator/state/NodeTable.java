@@ -134,15 +134,15 @@ public final class NodeTable {
    * Returns the change that records that the log of {@code server} has reached {@code position}, or
    * null if none is needed. A single server's index is its entry count.
    */
-  public @Nullable Change planRecord(Address server, EntryPosition position) {
+  public @Nullable Change planRecord(Address server, EntryPosition position, long historyId) {
     if (logLayout.isSingleServer(server)) {
       return position.index() > logEntryCount
           ? new Change.RecordLogProgress(position.index())
           : null;
     }
     Integer group = logLayout.findGroup(server);
-    return group != null && logLayout.isNewPosition(group, position)
-        ? new Change.RecordGroupPosition(group, position)
+    return group != null && logLayout.isNewPosition(group, position, historyId)
+        ? new Change.RecordGroupPosition(group, position, historyId)
         : null;
   }
 

@@ -29,6 +29,7 @@ import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.protocol.runtime.HistoryIdentity;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -176,7 +177,11 @@ public final class LogLeader {
   }
 
   public CompletableFuture<LogProgress> getProgress() {
-    return confirmLeadership().thenApply(_ -> new LogProgress(state.getEntryCount()));
+    return confirmLeadership()
+        .thenApply(
+            _ ->
+                new LogProgress(
+                    state.getEntryCount(), HistoryIdentity.fromGroup(group).getHistoryId()));
   }
 
   public CompletableFuture<LogProgress> getRecoveryTarget() {

@@ -6,6 +6,7 @@ import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Value;
 import io.termflow.core.codec.RecordCodec;
 import io.termflow.core.schema.Added;
+import io.termflow.core.schema.Since;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.ScanSpec;
@@ -718,7 +719,9 @@ public sealed interface LogMessage extends Message {
    */
   record GetRecoveryTarget() implements LogMessage, Request<LogProgress> {}
 
-  record LogProgress(long appliedEntryCount) implements LogMessage {}
+  /** An entry count is comparable only with those of the same {@code historyId}. */
+  record LogProgress(long appliedEntryCount, @Added @Since(2) long historyId)
+      implements LogMessage {}
 
   /** The leader appends no entry for {@code durationMillis}; 0 ends an earlier pause. */
   record PauseWrites(long durationMillis) implements LogMessage, Request<Done> {}

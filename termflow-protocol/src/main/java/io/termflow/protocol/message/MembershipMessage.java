@@ -1,6 +1,9 @@
 package io.termflow.protocol.message;
 
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
 import io.termflow.core.schema.Added;
+import io.termflow.core.schema.Since;
 import io.termflow.protocol.message.Message.Done;
 import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.ClockReading;
@@ -106,6 +109,7 @@ public sealed interface MembershipMessage extends Message {
    * @param observedPosition the latest one that the node has received with a heartbeat
    * @param hasLegacyDirectory whether its directory can have a cluster's data without a leadership
    *     id
+   * @param logHistoryId from a replicated log server whose history id is fixed, otherwise null
    */
   record Register(
       NodeInfo node,
@@ -117,7 +121,8 @@ public sealed interface MembershipMessage extends Message {
       boolean isStorageCurrent,
       CoordinatorPosition observedPosition,
       boolean hasLegacyDirectory,
-      ClockReading clock)
+      ClockReading clock,
+      @Added @Since(value = 2, isOptional = true) @Nullable Long logHistoryId)
       implements MembershipMessage, Request<Registered> {}
 
   /** The leader sends nothing on a session before this response. */
@@ -130,9 +135,30 @@ public sealed interface MembershipMessage extends Message {
    * @param recordedPosition the latest entry that the group is known to have committed
    * @param isRecordIndependent whether {@code recordedPosition} survives a rollback of the log
    *     server's machine
+   * @param historyId the history that {@code recordedPosition} belongs to, unless that is NONE
    */
-  record LogAssignment(int group, EntryPosition recordedPosition, boolean isRecordIndependent) {
-    public static final LogAssignment NONE = new LogAssignment(-1, EntryPosition.NONE, false);
+  record LogAssignment(
+      int group,
+      EntryPosition recordedPosition,
+      boolean isRecordIndependent,
+      @Added @Since(2) long historyId) {
+    public static final LogAssignment NONE = new LogAssignment(-1, EntryPosition.NONE, false, 0);
+
+    /** Returns the only history that the group may have, or null if it may begin a new one. */
+    public @Nullable Long findHistoryId() {
+      return recordedPosition.equals(EntryPosition.NONE) ? null : historyId;
+    }
+
+    /** Throws if the log in {@code dataDirectory} belongs to another history than the record. */
+    public void checkHistory(String nodeId, String dataDirectory, long storedHistoryId) {
+      if (findHistoryId() != null && storedHistoryId != historyId) {
+        throw new TermflowException(
+            SqlState.DATA_CORRUPTED,
+            ("log server %s has the data directory of an abandoned or another log group: %s has history id %x, but log group %d has %x;"
+                    + " start the node with its current directory, or with an empty one")
+                .formatted(nodeId, dataDirectory, storedHistoryId, group, historyId));
+      }
+    }
   }
 
   /**
@@ -207,15 +233,16 @@ public sealed interface MembershipMessage extends Message {
   record PartitionCopyStatus(boolean isAbandoned) implements MembershipMessage {}
 
   /** The term that a log server leads, and its last applied entry, or {@link #NONE}. */
-  record LogStatus(long leaderTerm, EntryPosition appliedPosition) {
-    public static final LogStatus NONE = new LogStatus(0, EntryPosition.NONE);
+  record LogStatus(
+      long leaderTerm, EntryPosition appliedPosition, @Added @Since(2) long historyId) {
+    public static final LogStatus NONE = new LogStatus(0, EntryPosition.NONE, 0);
   }
 
   /**
    * From a log server, before it acknowledges a write. It is answered once {@code position} is
    * committed.
    */
-  record RecordLogPosition(String nodeId, EntryPosition position)
+  record RecordLogPosition(String nodeId, EntryPosition position, @Added @Since(2) long historyId)
       implements MembershipMessage, Request<Done> {}
 
   /** The process of the single log server with {@code admissionId} has synced that many entries. */

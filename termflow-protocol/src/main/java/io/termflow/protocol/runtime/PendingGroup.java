@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A member that starts later. Only a leader appends or reads, and it has started by then. */
-public final class PendingGroup implements ConsensusGroup {
+public final class PendingGroup implements ConsensusGroup, HistoryIdentity {
   private volatile @Nullable ConsensusGroup member;
 
   public void setMember(ConsensusGroup started) {
@@ -80,5 +80,15 @@ public final class PendingGroup implements ConsensusGroup {
   public boolean isStorageCurrent() {
     ConsensusGroup started = member;
     return started != null && started.isStorageCurrent();
+  }
+
+  @Override
+  public long getHistoryId() {
+    return HistoryIdentity.fromGroup(member).getHistoryId();
+  }
+
+  @Override
+  public boolean isHistoryFixed() {
+    return HistoryIdentity.fromGroup(member).isHistoryFixed();
   }
 }
