@@ -11,6 +11,6 @@ a warning. Once it resumed, the warning ended before it had caught up: a count o
 | Warn at `FLUSH`, wait once the view has resumed, and fail on request | Chosen |
 
 `ViewWaiter` compares the committed offsets with the required ones, because a view's state can change between the wait and the check.
-That costs `FLUSH` one more request to the coordinator. Another connection has no such wait; it is a reader of a stale view like any other.
+That costs `FLUSH` one more request to the coordinator. Another connection has no such wait, but [a warning](wrong-744-resumed-view-lacks-flushed-writes.md).
 
 **Tests.** `tests/flush/`.

@@ -49,3 +49,21 @@ def test_read_waits_for_a_skipped_view_that_has_resumed(connection):
     connection.execute("ALTER MATERIALIZED VIEW ids RESET")
     warnings = collect_warnings(connection)
     assert (connection.execute("SELECT count(*) FROM ids").fetchall(), warnings) == ([(500_000,)], [])
+
+
+def test_other_connection_is_warned_until_a_skipped_view_has_caught_up(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.run_sql("CREATE TABLE events (id int)")
+    cluster.run_sql("CREATE MATERIALIZED VIEW ids WITH (state_limit = '1MB') AS SELECT DISTINCT id FROM events")
+    cluster.run_sql("INSERT INTO events SELECT generate_series(1, 500000)")
+    cluster.run_sql("FLUSH")
+    cluster.run_sql("CALL termflow.hold_channels('ids', 1000)")
+    cluster.run_sql("ALTER MATERIALIZED VIEW ids RESET (state_limit)")
+    cluster.run_sql("ALTER MATERIALIZED VIEW ids RESET")
+    with cluster.connect() as reader:
+        warnings = collect_warnings(reader)
+        assert reader.execute("SELECT count(*) FROM ids").fetchall() != [(500_000,)]
+        assert ["still lacks a write" in warning for warning in warnings] == [True]
+        cluster.run_sql("CALL termflow.release_channels('ids')")
+        cluster.run_sql("FLUSH", 120)
+        assert (reader.execute("SELECT count(*) FROM ids").fetchall(), len(warnings)) == ([(500_000,)], 1)

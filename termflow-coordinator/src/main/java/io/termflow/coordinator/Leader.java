@@ -278,7 +278,10 @@ final class Leader {
       case GetEpochs(List<Long> viewIds) ->
           readState(
               () ->
-                  sources.getStaleness().addErrors(timeCheck.addErrors(state.getEpochs(viewIds))));
+                  waiters.markUnflushedViews(
+                      sources
+                          .getStaleness()
+                          .addErrors(timeCheck.addErrors(state.getEpochs(viewIds)))));
       case CatalogMessage.GetViewsAhead _ -> readState(timeCheck::listViewsAhead);
       case Heartbeat heartbeat -> {
         clocks.recordReading(heartbeat.nodeId(), heartbeat.clock());

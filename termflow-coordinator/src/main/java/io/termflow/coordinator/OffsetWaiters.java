@@ -5,6 +5,7 @@ import io.termflow.coordinator.state.SourceTaskTable;
 import io.termflow.coordinator.state.ViewInputs;
 import io.termflow.coordinator.state.ViewRecord;
 import io.termflow.protocol.message.CatalogMessage.AwaitOffsets;
+import io.termflow.protocol.message.CatalogMessage.Epochs;
 import io.termflow.protocol.message.CatalogMessage.PendingViews;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.PartitionRange;
@@ -31,11 +32,13 @@ final class OffsetWaiters {
 
   private final EventLoop loop;
   private final ClusterState state;
+  private final SkippedFlushes skippedFlushes;
   private final List<Waiter> waiters = new ArrayList<>();
 
   OffsetWaiters(EventLoop loop, ClusterState state) {
     this.loop = loop;
     this.state = state;
+    skippedFlushes = new SkippedFlushes(state);
   }
 
   /** Calls {@code requestEpoch} for each view that does not contain the offsets yet. */
@@ -43,7 +46,7 @@ final class OffsetWaiters {
     Waiter waiter =
         new Waiter(
             request.offsets(), new LinkedHashSet<>(request.viewIds()), new CompletableFuture<>());
-    waiter.pendingViewIds().removeIf(viewId -> isSatisfied(viewId, request.offsets()));
+    waiter.pendingViewIds().removeIf(viewId -> tryEndWait(viewId, request.offsets()));
     if (waiter.pendingViewIds().isEmpty()) {
       return CompletableFuture.completedFuture(new PendingViews(List.of()));
     }
@@ -53,9 +56,15 @@ final class OffsetWaiters {
     return waiter.response();
   }
 
+  /** Marks the views that still lack the offsets of a wait which their suspension has ended. */
+  Epochs markUnflushedViews(Epochs epochs) {
+    return skippedFlushes.markViews(epochs);
+  }
+
   void handleViewChange(long viewId) {
+    skippedFlushes.handleViewChange(viewId);
     for (Waiter waiter : List.copyOf(waiters)) {
-      if (waiter.pendingViewIds().contains(viewId) && isSatisfied(viewId, waiter.offsets())) {
+      if (waiter.pendingViewIds().contains(viewId) && tryEndWait(viewId, waiter.offsets())) {
         waiter.pendingViewIds().remove(viewId);
         if (waiter.pendingViewIds().isEmpty()) {
           sendResponse(waiter);
@@ -67,6 +76,18 @@ final class OffsetWaiters {
   private void sendResponse(Waiter waiter) {
     waiter.response().complete(new PendingViews(List.copyOf(waiter.pendingViewIds())));
     waiters.removeIf(other -> other.response().isDone());
+  }
+
+  private boolean tryEndWait(long viewId, List<PartitionRange> offsets) {
+    if (!isSatisfied(viewId, offsets)) {
+      return false;
+    }
+    if (state.findView(viewId) instanceof ViewRecord view
+        && (view.state() == ViewState.SUSPENDED
+            || ViewInputs.findSuspendedInput(state, viewId) != null)) {
+      skippedFlushes.recordOffsets(view, offsets);
+    }
+    return true;
   }
 
   /** Offsets of partitions that the view does not read are ignored. */

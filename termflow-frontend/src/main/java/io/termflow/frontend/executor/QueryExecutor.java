@@ -397,6 +397,11 @@ final class QueryExecutor {
         session.client.sendWarning(
             SqlState.WARNING,
             "materialized view \"" + view.name() + "\" is stale: " + epoch.lastError());
+      } else if (epoch.isUnflushed()) {
+        reportStaleView(
+            "materialized view \""
+                + view.name()
+                + "\" is stale: it has resumed, but still lacks a write that preceded a FLUSH");
       }
     }
   }

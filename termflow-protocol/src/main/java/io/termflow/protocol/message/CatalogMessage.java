@@ -455,6 +455,7 @@ public sealed interface CatalogMessage extends Message {
    * @param hasStoppedInput whether the connector of one of the view's base tables has stopped
    * @param furtherRanges those of upstream views that start elsewhere than the offsets of {@code
    *     committed}
+   * @param isUnflushed whether it still lacks a write for which a FLUSH has skipped it
    */
   record ViewEpoch(
       long viewId,
@@ -465,7 +466,31 @@ public sealed interface CatalogMessage extends Message {
       @Nullable CommittedEpoch committed,
       boolean isLost,
       boolean hasStoppedInput,
-      List<PartitionRange> furtherRanges) {
+      List<PartitionRange> furtherRanges,
+      @Added @Since(value = 2, isOptional = true) boolean isUnflushed) {
+    public ViewEpoch(
+        long viewId,
+        ViewState state,
+        long term,
+        @Nullable String lastError,
+        @Nullable SqlState errorState,
+        @Nullable CommittedEpoch committed,
+        boolean isLost,
+        boolean hasStoppedInput,
+        List<PartitionRange> furtherRanges) {
+      this(
+          viewId,
+          state,
+          term,
+          lastError,
+          errorState,
+          committed,
+          isLost,
+          hasStoppedInput,
+          furtherRanges,
+          /* isUnflushed= */ false);
+    }
+
     /** The status of a view whose inputs have one range of each partition. */
     public ViewEpoch(
         long viewId,
@@ -509,7 +534,22 @@ public sealed interface CatalogMessage extends Message {
           committed,
           isLost,
           hasStoppedInput,
-          furtherRanges);
+          furtherRanges,
+          isUnflushed);
+    }
+
+    public ViewEpoch markUnflushed() {
+      return new ViewEpoch(
+          viewId,
+          state,
+          term,
+          lastError,
+          errorState,
+          committed,
+          isLost,
+          hasStoppedInput,
+          furtherRanges,
+          /* isUnflushed= */ true);
     }
   }
 
