@@ -20,6 +20,6 @@ The first version missed a lost abort marker ([WRONG-942](wrong-942-kafka-sink-l
 **Limits.** A position of `4c728174` has no offsets, so a partition is covered from its first record after the upgrade. If the group loses its last commit, the
 topic keeps it, and the sink's frontend fails within the second before the coordinators store that progress, the transaction is repeated. That was not tried.
 
-**Cost.** One `ListOffsets` request before each commit and every 2 s. A change of a leader aborts one transaction. The rates are in [sink-verification.md](sink-verification.md).
+**Cost.** One `ListOffsets` request before each commit and every 2 s. A change of a leader aborts one transaction. The CPU times are in [sink-verification.md](sink-verification.md).
 
 **Tests.** `tests/sinks/test_lost_records.py`, `test_upgrade.py`.

@@ -24,3 +24,16 @@ casts the table back to them, checks the old checksum and that the casts lose no
 It also staged the old rows of updates, whose text need not be what a cast has left in the table, as for `real` in `double precision`.
 
 A scan takes at most a twentieth of the time. Until it ends, a reader can see another program's write; no check outside that program's transaction can prevent that.
+
+## Cost
+
+CPU time on a machine that other jobs saturated, in one run of three rounds per version. Throughput was not measured.
+
+| Work | `4c728174` | Verifying every epoch | Chosen |
+|---|---|---|---|
+| PostgreSQL's backend, µs per update: epochs of 10,000 in 200,000 rows of three columns, without the background scans | 6.0, 5.0, 5.4 | 18.2, 17.0, 15.8 | 11.8, 11.2, 11.2 |
+| Kafka, ms per epoch of one record in six partitions: frontend, with the `UPDATE` and `FLUSH` | 17, 20, 16 | | 17, 16, 16 |
+| The same, broker | 15, 14, 14 | | 14, 13, 12 |
+
+A table without triggers, rules and partitions stores what a statement says, so its rows are read back only if a row count differs or a key has a NULL. A table with a
+foreign key has triggers, and pays the middle column. The rest of the cost is the hashes of the staged and the replaced rows, so a PostgreSQL sink that its backend limits has about half of its former rate.

@@ -11,6 +11,7 @@ import io.termflow.connector.sink.SinkStoppedException;
 import io.termflow.connector.sink.SinkWriter;
 import io.termflow.core.codec.FeatureVersion;
 import io.termflow.protocol.model.Sink;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -25,6 +26,7 @@ final class PostgresSinkWriter implements SinkWriter {
   private final StagingTable staging;
   private final TableAudit audit;
   private boolean isInTransaction;
+  private boolean canTableAlterRows;
 
   /** Null before the snapshot, without one, and in feature version 1. */
   private @Nullable TableChecksum checksum;
@@ -76,9 +78,12 @@ final class PostgresSinkWriter implements SinkWriter {
         }
       }
     }
+    List<RowGroup> exactGroups = new ArrayList<>();
     groups.sort(Comparator.comparing(group -> group.operation));
     for (RowGroup group : groups) {
-      applyGroup(group, origin.isSnapshot());
+      if (applyGroup(group, origin.isSnapshot())) {
+        exactGroups.add(group);
+      }
     }
     RowChecksum added = RowChecksum.EMPTY;
     for (RowGroup group : groups) {
@@ -86,7 +91,7 @@ final class PostgresSinkWriter implements SinkWriter {
         continue;
       }
       added = added.addRows(group.checksum, 1);
-      if (!origin.isSnapshot()) {
+      if (!origin.isSnapshot() && !exactGroups.contains(group)) {
         RowChecksum stored = computeChecksum(group);
         if (group.operation == Operation.UPSERT) {
           checkFoundRows(group, stored.rowCount());
@@ -104,26 +109,35 @@ final class PostgresSinkWriter implements SinkWriter {
     }
   }
 
-  private void applyGroup(RowGroup group, boolean isSnapshot) {
+  /** Returns whether the row count proves that the table has the rows of {@code group}. */
+  private boolean applyGroup(RowGroup group, boolean isSnapshot) {
     // A unique index does not compare keys that have a NULL, so several rows can have one.
     boolean hasNullKey = !group.nullColumns.isEmpty();
+    long rowCount =
+        switch (group.operation) {
+          case DELETE ->
+              session.executeStatement(
+                  "DELETE FROM %s t USING %s s WHERE s.group_id = %s AND %s"
+                      .formatted(target.name(), StagingTable.NAME, group.id, formatMatch(group)));
+          case UPSERT -> updateRows(group);
+          case INSERT -> insertRows(group, hasNullKey);
+        };
+    if (rowCount == group.rowCount && !hasNullKey && !canTableAlterRows) {
+      return true;
+    }
     switch (group.operation) {
       case DELETE -> {
-        long rowCount =
-            session.executeStatement(
-                "DELETE FROM %s t USING %s s WHERE s.group_id = %s AND %s"
-                    .formatted(target.name(), StagingTable.NAME, group.id, formatMatch(group)));
         checkStoredRows(RowChecksum.EMPTY, computeChecksum(group));
         checkFoundRows(group, rowCount);
       }
       case UPSERT -> {
-        if ((updateRows(group) < group.rowCount || hasNullKey)
-            && (isSnapshot || !sink.hasSnapshot())) {
+        if ((rowCount < group.rowCount || hasNullKey) && (isSnapshot || !sink.hasSnapshot())) {
           insertRows(group, true);
         }
       }
-      case INSERT -> checkRowCount(group.rowCount, insertRows(group, hasNullKey));
+      case INSERT -> checkRowCount(group.rowCount, rowCount);
     }
+    return false;
   }
 
   /** Rows that stay are not deleted, because a foreign key could cascade from them. */
@@ -238,6 +252,7 @@ final class PostgresSinkWriter implements SinkWriter {
       session.executeStatement("BEGIN; LOCK ONLY " + target.name() + " IN ROW EXCLUSIVE MODE");
       isInTransaction = true;
       staging.matchTypes();
+      canTableAlterRows = target.canAlterRows(session);
       if (checksum != null && !checksum.types().equals(staging.getTypes())) {
         checksum = audit.convertChecksum(checksum, staging.getTypes());
       }

@@ -85,6 +85,17 @@ record TargetTable(String schemaName, String name, List<String> columnNames) {
         .toList();
   }
 
+  /**
+   * Returns false if no trigger, rule or partition takes part in a write. It needs a write lock.
+   */
+  boolean canAlterRows(TargetSession session) {
+    return !session
+        .queryRows(
+            "SELECT 1 FROM pg_class WHERE oid = ?::regclass AND (relhastriggers OR relhasrules OR relhassubclass)",
+            name)
+        .isEmpty();
+  }
+
   /** Returns the aggregates of a {@link RowChecksum} of this table, whose alias is t. */
   String formatChecksum(List<ColumnType> types) {
     return RowChecksum.formatAggregates(types, index -> "t." + columnNames.get(index));
