@@ -274,6 +274,19 @@ def test_batch_reads_like_separate_statements(client, rows, script, mode):
     assert [name for name in read_state(client)[1] if "replacement" in name] == []
 
 
+def test_batch_returns_after_the_placement_of_its_parallelism(start_cluster):
+    """With replicated coordinators, the placement's entry takes longer than the batch's next statement."""
+    connection = start_cluster(coordinators=3).connect()
+    connection.execute("CREATE TABLE t (id int); CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM t")
+    for index in range(40):
+        task_count = 1 + index % 2
+        cursor = connection.execute(
+            f"ALTER MATERIALIZED VIEW total SET (parallelism = {task_count}); SELECT count(*) FROM termflow.tasks"
+        )
+        cursor.nextset()
+        assert cursor.fetchall() == [(task_count,)], index
+
+
 def test_block_writes_and_reads_a_table_that_was_renamed_before_begin(client):
     script = "ALTER TABLE t RENAME TO u; BEGIN; UPDATE u SET n = 9 WHERE id = 1; TABLE u; COMMIT"
     assert run_script(client, script, "query")[-2] == [(1, 9), (2, 5)]

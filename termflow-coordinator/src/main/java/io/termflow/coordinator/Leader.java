@@ -418,7 +418,7 @@ final class Leader {
             views.handleCatalogChange(request.change(), changed.relationId());
             drains.removeEndedHandovers();
           }
-          response.complete(changed);
+          views.runAfterPlacement(request.change(), () -> response.complete(changed));
         });
     return response;
   }

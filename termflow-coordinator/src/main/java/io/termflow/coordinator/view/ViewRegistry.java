@@ -194,6 +194,30 @@ public final class ViewRegistry implements Membership.Listener {
     updateFreshness();
   }
 
+  /**
+   * Runs {@code action} once each view whose parallelism {@code change} has set is placed, or
+   * cannot be placed at the moment. Never runs it if the leadership ends first.
+   */
+  public void runAfterPlacement(CatalogChange change, Runnable action) {
+    if (!isPlacing(change)) {
+      action.run();
+    } else if (!isStopped) {
+      context.loop().schedule(1, () -> runAfterPlacement(change, action));
+    }
+  }
+
+  private boolean isPlacing(CatalogChange change) {
+    return switch (change) {
+      case CatalogMessage.PublishDefinitions publication ->
+          publication.actions().stream().anyMatch(this::isPlacing);
+      case SetParallelism(long viewId, _) ->
+          supervisors.get(viewId) instanceof ViewSupervisor supervisor
+              && (supervisor.isProposing()
+                  || (isPlacementScheduled && supervisor.needsPlacement()));
+      default -> false;
+    };
+  }
+
   private void updateFreshness() {
     Map<Long, Freshness> freshnessByView = ViewFreshness.computeFreshness(context.state());
     supervisors.forEach(

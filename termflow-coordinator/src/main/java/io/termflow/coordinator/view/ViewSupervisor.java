@@ -201,6 +201,10 @@ final class ViewSupervisor {
     return move == null && findActiveDriver() != null && getView().state() == ViewState.RUNNING;
   }
 
+  boolean isProposing() {
+    return isProposing;
+  }
+
   boolean needsPlacement() {
     return findActiveDriver() == null
         && !isProposing
