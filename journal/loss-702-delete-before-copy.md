@@ -10,6 +10,6 @@ A copy into a new table or column had the same mistake without any fault: an err
 **Fix.** `CommitOrder` commits a table before the later changes of those that it has read. A statement that would close a cycle commits the earlier ones first.
 Changes whose copy is in a new table or column follow the publication, and precede its drops.
 
-**Cost.** Such a change fails with `25001` if a size limit, `SHOW termflow.last_write` or `DISCARD` would commit it before the definitions.
+**Cost.** Such a change fails with `25001` if a size limit, `SHOW termflow.last_write` or a second write id would commit it before the definitions.
 
-**Tests.** `tests/transactions/test_commit_order.py`.
+**Tests.** `tests/transactions/test_commit_order.py`, `BatchFaultTest`.

@@ -22,10 +22,13 @@ all writes and that evidence discards its definitions. Without the evidence it r
 
 **Wrong guess.** The definitions were first part of the writes' digest. A client that retries only the `INSERT` of `CREATE TABLE; INSERT` would then get `22023`.
 
+**Found by the property test.** `BatchFaultTest` failed on 8 of its first 40 seeds. A record claimed the definitions although their drops were deferred, so a retry succeeded and left `"NAME (dropped)"`;
+and a `DELETE` committed before the publication of the added column that had its rows' values. After both fixes 36 seeds passed.
+
 **Upgrade.** Records of `4c728174`, also under derived producers, are matched by their per-table digest. Until feature version 2 is active, a later commit also
 stores records under the derived producers, so that an old frontend refuses a retry instead of repeating it.
 
-**Limits.** A partial retry is refused if it would change a table that a stored write has read, even if that table is unchanged.
+**Limits.** A partial retry that would change a table which a stored write has read needs all tables that were read to have their old offsets. Before feature version 2 no record has them, and it is refused.
 A fault between the publication and its record also leaves a retry with `22023`.
 
 **Cost.** One lookup per written table of a batch with an id, as before. One more log entry for a batch with an id and definitions that creates no written table.

@@ -1,4 +1,4 @@
-# WRONG-855: a reused write id accepts a parameter of another type as a repeat (open)
+# WRONG-855: a reused write id accepts a parameter of another type as a repeat
 
 Found by a tester.
 
@@ -7,4 +7,6 @@ Found by a tester.
 
 **Cause.** `RequestDigest.fromStatement` hashes each parameter's physical value without its type.
 
-**Test.** `reproductions/clients/write_id_ignores_parameter_type.py` is an expected failure.
+**Fix.** From feature version 2, `WriteDigest.typeValue` covers the types of the parameters that are stored as 64 bits, with all integer types as one. It is a separate value, so earlier records still match.
+
+**Test.** `reproductions/clients/write_id_ignores_parameter_type.py`.

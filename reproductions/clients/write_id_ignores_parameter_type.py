@@ -1,4 +1,3 @@
-# Expected failure: WRONG-855
 """Exits 1 if a write id that is reused with the parameter true instead of 1 reports success and stores nothing.
 
 With --control the second parameter is 2.

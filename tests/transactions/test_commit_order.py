@@ -8,6 +8,9 @@ import pytest
 
 from transactions.test_random_batches import read_state
 
+# The writes commit without the definitions, and BEGIN keeps the error from being found first.
+EARLY_COMMIT = "SHOW termflow.last_write; BEGIN; ROLLBACK; SELECT 1 / 0"
+
 
 @pytest.mark.parametrize(
     "restriction",
@@ -41,7 +44,7 @@ def test_reader_never_sees_a_row_that_the_narrowed_view_excludes(cluster, connec
     assert connection.execute("SELECT count(*) FROM notes").fetchone() == (30,)
 
 
-@pytest.mark.parametrize("rest", ["FLUSH; SELECT 1 / 0", "DISCARD PLANS; SELECT 1 / 0"], ids=["flush", "discard"])
+@pytest.mark.parametrize("rest", ["FLUSH; SELECT 1 / 0", EARLY_COMMIT], ids=["flush", "last_write"])
 def test_failed_batch_keeps_the_rows_that_it_moves_to_a_new_table(connection, rest):
     connection.execute(
         "CREATE TABLE inbox (id int PRIMARY KEY); INSERT INTO inbox VALUES (1); CREATE TABLE old (id int)"
@@ -56,8 +59,17 @@ def test_failed_batch_keeps_the_rows_that_it_moves_to_a_new_table(connection, re
 def test_failed_batch_keeps_the_values_that_it_moves_to_a_new_column(connection):
     connection.execute("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 7)")
     with pytest.raises(psycopg.Error):
-        connection.execute("ALTER TABLE t ADD m int; UPDATE t SET m = n, n = NULL; DISCARD PLANS; SELECT 1 / 0")
+        connection.execute(f"ALTER TABLE t ADD m int; UPDATE t SET m = n, n = NULL; {EARLY_COMMIT}")
     assert 7 in connection.execute("TABLE t").fetchone()
+
+
+@pytest.mark.parametrize("target", ["PLANS", "ALL"])
+def test_discard_commits_nothing(connection, target):
+    connection.execute("CREATE TABLE t (id int)")
+    with pytest.raises(psycopg.errors.DivisionByZero):
+        connection.execute(f"INSERT INTO t VALUES (1); DISCARD {target}; SELECT 1 / 0")
+    connection.execute(f"INSERT INTO t VALUES (2); DISCARD {target}; SELECT 1")
+    assert connection.execute("TABLE t").fetchall() == [(2,)]
 
 
 def test_tables_can_exchange_their_rows(connection):

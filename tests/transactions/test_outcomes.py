@@ -79,3 +79,11 @@ def test_interrupted_statements_report_what_they_have_applied(start_cluster):
             assert wait_until(lambda: cluster.run_sql("SELECT freshness_ms FROM termflow.views") == [(3600_000,)], 60)
             replacer.cancel_safe()
         assert get_sqlstate(replacement) in (None, "40003")
+
+
+@pytest.mark.open_bug("PROMISE-710")
+def test_error_after_a_procedure_changes_nothing(connection):
+    connection.execute("CREATE TABLE t (id int); CREATE MATERIALIZED VIEW v AS TABLE t")
+    with pytest.raises(psycopg.Error) as failure:
+        connection.execute("INSERT INTO t VALUES (1); CALL termflow.release_channels('v'); SELECT 1 / 0")
+    assert (failure.value.sqlstate, connection.execute("TABLE t").fetchall()) == ("22012", [])

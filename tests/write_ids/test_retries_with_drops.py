@@ -3,6 +3,7 @@
 import psycopg
 import pytest
 
+from transactions.test_commit_order import EARLY_COMMIT
 from transactions.test_random_batches import read_state
 
 SET_ID = "SET termflow.write_id = 'loader:1'"
@@ -18,6 +19,8 @@ SCRIPTS = {
     "staging": f"INSERT INTO prices VALUES (1); INSERT INTO events SELECT id FROM prices; {RELOAD}",
     "migration": "ALTER TABLE prices ADD COLUMN wide bigint; UPDATE prices SET wide = n + 1;"
     " ALTER TABLE prices DROP COLUMN n; ALTER TABLE prices RENAME COLUMN wide TO n",
+    "archive": "DROP TABLE IF EXISTS archive; CREATE TABLE archive (id int, n int); INSERT INTO archive TABLE prices;"
+    " DELETE FROM prices; DROP TABLE events; CREATE TABLE events (id int)",
     "rotation": "DROP TABLE IF EXISTS old; ALTER TABLE prices RENAME TO old; CREATE TABLE prices (id int, n int);"
     " INSERT INTO events SELECT id FROM old",
 }
@@ -73,11 +76,19 @@ def test_partial_retry_removes_no_row_that_was_not_copied(client, removal):
 
 
 def test_partial_retry_does_not_add_a_column_without_its_values(client):
-    script = f"{SET_ID}; ALTER TABLE prices ADD m int; UPDATE prices SET m = n; DISCARD PLANS; SELECT 1 / {{}}"
+    script = f"{SET_ID}; ALTER TABLE prices ADD m int; UPDATE prices SET m = n"
+    with pytest.raises(psycopg.errors.StatementCompletionUnknown):
+        client.execute(f"{script}; {EARLY_COMMIT}")
+    with pytest.raises(psycopg.errors.InvalidParameterValue):
+        client.execute(script)
+
+
+def test_partial_retry_completes_a_move_if_its_source_is_unchanged(client):
+    script = f"{SET_ID}; INSERT INTO events SELECT n FROM prices; FLUSH; SELECT 1 / {{}}; DELETE FROM prices"
     with pytest.raises(psycopg.errors.StatementCompletionUnknown):
         client.execute(script.format(0))
-    with pytest.raises(psycopg.errors.InvalidParameterValue):
-        client.execute(script.format(1))
+    client.execute(script.format(1))
+    assert read_state(client)[1] == {"events": [(7,)], "prices": []}
 
 
 def test_retry_after_the_upgrade_changes_nothing(start_cluster, fourth_release):

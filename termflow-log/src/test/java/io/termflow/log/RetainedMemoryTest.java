@@ -50,7 +50,7 @@ class RetainedMemoryTest {
   }
 
   @Test
-  void refusesWritesBeforeOutcomesExceedTheBudget() {
+  void refusesOnlyTheBatchesOfATableWhoseOutcomesFillTheirShare() {
     SimulatedLog log = new SimulatedLog(1, 1);
     log.servers.getFirst().setMemoryBytes(4 << 20);
     log.restartAfterPowerLoss();
@@ -68,10 +68,13 @@ class RetainedMemoryTest {
     }
     Relation.Table other = SimulatedLog.createTable(2, 1, false, -1);
     var insert = SimulatedLog.createInsert(other, SimulatedLog.createRows(0, 1));
-    assertEquals(SqlState.OUT_OF_MEMORY, log.awaitError(log.client.write(other, insert, null)));
-    log.setRetention(other, 0, 0);
-    log.cluster.runFor(3_000);
-    log.insertRows(other, 0, 1);
+    assertEquals(
+        SqlState.PROGRAM_LIMIT_EXCEEDED,
+        log.awaitError(log.client.write(TABLE, largeWrite, new WriteId("new", 1))));
+    log.await(log.client.write(TABLE, largeWrite, new WriteId("reused", 21)));
+    log.insertRows(TABLE, 1, 1);
+    log.await(log.client.write(other, insert, null));
+    log.await(log.client.write(other, largeWrite, new WriteId("new", 1)));
   }
 
   @Test

@@ -144,8 +144,14 @@ record StagedChange(
         || (change instanceof AlterSchema alter
             && !ProvisionalIds.isProvisional(alter.relationId())
             && (!alter.name().equals(boundRelations.getFirst().name())
-                || alter.columns().size() > boundRelations.getFirst().columns().size()
+                || addsColumn(alter.relationId())
                 || removesColumnName(alter.relationId())));
+  }
+
+  boolean addsColumn(long relationId) {
+    return change instanceof AlterSchema alter
+        && alter.relationId() == relationId
+        && alter.columns().size() > boundRelations.getFirst().columns().size();
   }
 
   /** Returns whether it drops or renames a column of the relation. */

@@ -79,6 +79,12 @@ public final class StagedDefinitions implements TableResolver {
     return changes.stream().anyMatch(StagedChange::isUnrepeatable);
   }
 
+  /** Returns whether the transaction creates the table, or adds a column to it. */
+  public boolean hasNewColumn(long tableId) {
+    return ProvisionalIds.isProvisional(tableId)
+        || changes.stream().anyMatch(change -> change.addsColumn(tableId));
+  }
+
   /** Returns whether a change drops or renames a column of {@code table}. */
   public boolean removesColumnName(Relation.Table table) {
     return changes.stream().anyMatch(change -> change.removesColumnName(table.id()));

@@ -22,6 +22,7 @@ import io.termflow.frontend.statement.Result;
 import io.termflow.frontend.write.PendingWrites;
 import io.termflow.frontend.write.TransactionLimitException;
 import io.termflow.frontend.write.WriteCommitter;
+import io.termflow.frontend.write.WriteRequest;
 import io.termflow.logclient.EncodedBatches;
 import io.termflow.protocol.message.LogMessage.ConflictAction;
 import io.termflow.protocol.message.LogMessage.DeleteRows;
@@ -365,11 +366,11 @@ final class WriteExecutor {
       Function<PendingWrites, Result> statement) {
     boolean hasReturning = !execution.plan.binding().statement().returning().isEmpty();
     List<Relation> inputs = hasQueryInput() ? listInputs() : List.of();
-    Long requestDigest = digest == null ? null : digest.getValue();
+    WriteRequest request = digest == null ? null : createRequest(digest, inputs);
     Supplier<Result> addition =
         () -> {
-          if (requestDigest != null
-              && transaction.tryRepeatWrite(table, writeId, requestDigest, inputs)
+          if (request != null
+              && transaction.tryRepeatWrite(table, writeId, request, inputs)
                   instanceof Long rowCount) {
             if (hasReturning) {
               throw TermflowException.createUnsupported(
@@ -382,7 +383,7 @@ final class WriteExecutor {
             writes.markExclusive();
           }
           Result result = statement.apply(writes);
-          transaction.finishWrite(writes, requestDigest, inputs, isMutation);
+          transaction.finishWrite(writes, request, inputs, isMutation);
           return result;
         };
     execution.cancellation.throwIfCanceled();
@@ -399,6 +400,14 @@ final class WriteExecutor {
     }
   }
 
+  private WriteRequest createRequest(RequestDigest statementDigest, List<Relation> inputs) {
+    return new WriteRequest(
+        statementDigest.getValue(),
+        WriteRequest.computeTypeValue(
+            execution.parameters, execution.plan.binding().parameterTypes()),
+        transaction.getFences().computeInputValue(inputs));
+  }
+
   private Result addStatement(
       PendingWrites writes, Mutation mutation, String tag, Function<String, Result> resultFactory) {
     // The query of a repeated INSERT can yield other rows than that of its original.
@@ -411,11 +420,13 @@ final class WriteExecutor {
 
   private long writeMutation(Relation.Table table, Mutation mutation) {
     execution.cancellation.throwIfCanceled();
-    WriteId id =
-        writeId == null
-            ? null
-            : writeId.withDigest(
-                WriteDigest.fromStatement(Objects.requireNonNull(digest).getValue()));
+    WriteId id = null;
+    if (writeId != null) {
+      WriteRequest request = createRequest(Objects.requireNonNull(digest), List.of());
+      id =
+          writeId.withDigest(
+              WriteDigest.fromStatement(request.value()).withContext(request.typeValue(), 0));
+    }
     if (id != null && !session.getCreatedTables().containsTable(table)) {
       session
           .services
@@ -425,6 +436,20 @@ final class WriteExecutor {
     WriteResult result =
         WriteCommitter.commitWrite(
             session.services, table, table.name(), mutation, id, execution.cancellation);
+    if (id != null && result.returned() != null && !hasQueryInput()) {
+      switch (mutation) {
+        case InsertRows insert when insert.onConflict() == null ->
+            UnverifiedRepeat.checkRows(execution, table, insert.rows(), id, result);
+        case InsertEncodedRows copy ->
+            UnverifiedRepeat.checkRows(
+                execution,
+                table,
+                copy.rows().stream().map(EncodedBatches::decodeBatch).toList(),
+                id,
+                result);
+        default -> {}
+      }
+    }
     session.getSettings().setLastWrite(result);
     return result.rowCount();
   }

@@ -10,6 +10,7 @@ import io.termflow.frontend.definition.StagedDefinitions;
 import io.termflow.frontend.service.Services;
 import io.termflow.frontend.write.PendingWrites;
 import io.termflow.frontend.write.WriteIdScope;
+import io.termflow.frontend.write.WriteRequest;
 import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.model.Relation;
 import java.util.ArrayList;
@@ -40,6 +41,9 @@ final class BatchWriteIds {
 
   /** The id of an earlier attempt. It outlasts a replay, which then publishes nothing early. */
   private @Nullable WriteId repeatedId;
+
+  /** Whether {@link WriteIdScope#hasOtherInput} holds for a scope that has ended. */
+  private boolean hasOtherInput;
 
   private boolean retainsScope;
 
@@ -90,6 +94,7 @@ final class BatchWriteIds {
     scopes.clear();
     uncopiedTableIds.clear();
     repeatedId = null;
+    hasOtherInput = false;
   }
 
   void beginScope(WriteId id, List<PendingWrites> pendingWrites) {
@@ -98,6 +103,7 @@ final class BatchWriteIds {
           || (definitions.isEmpty()
               && pendingWrites.stream().noneMatch(pending -> pending.getScope() == scope))) {
         scope.checkRecordsAreReached();
+        hasOtherInput |= scope.hasOtherInput();
         scopes.remove(scope);
       }
     }
@@ -109,7 +115,7 @@ final class BatchWriteIds {
    * statements can read its rows; the commit then discards that table.
    */
   WriteIdScope.@Nullable Repeat tryRepeatStatement(
-      Relation.Table table, long requestDigest, Set<Long> inputIds) {
+      Relation.Table table, WriteRequest request, Set<Long> inputIds) {
     WriteIdScope scope = scopes.getLast();
     if (ProvisionalIds.isProvisional(table)) {
       scope.getStagedTableIds().add(table.id());
@@ -117,11 +123,11 @@ final class BatchWriteIds {
       return null;
     }
     WriteIdScope.Repeat repeat =
-        scope.tryRepeatStatement(definitions.getStoredTable(table), requestDigest);
+        scope.tryRepeatStatement(definitions.getStoredTable(table), request.value());
     if (repeat != null) {
       repeatedId = scope.getId();
       uncopiedTableIds.addAll(inputIds);
-      scope.addStatement(requestDigest);
+      scope.addStatement(request);
     }
     return repeat;
   }
@@ -197,7 +203,9 @@ final class BatchWriteIds {
     }
     for (PendingWrites pending : visibleWrites) {
       Relation.Table table = requireNonNull(pending.getTable());
-      if (pending.hasChangedRows() && uncopiedTableIds.contains(table.id())) {
+      if (pending.hasChangedRows()
+          && uncopiedTableIds.contains(table.id())
+          && (hasOtherInput || scopes.stream().anyMatch(WriteIdScope::hasOtherInput))) {
         throw createPartialRetryError(
             "change rows of table \"" + table.name() + "\" that the stored writes have not read");
       }
@@ -265,7 +273,8 @@ final class BatchWriteIds {
    */
   void recordPublication(List<WriteIdScope> recorded, long definitionDigest, boolean isFinal) {
     for (WriteIdScope scope : scopes) {
-      if (!recorded.contains(scope)
+      if (definitionDigest != 0
+          && !recorded.contains(scope)
           && !scope.hasPublished(definitionDigest)
           && findRecordedTable(scope) instanceof Relation.Table table) {
         try {

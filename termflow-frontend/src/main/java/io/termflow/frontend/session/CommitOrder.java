@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 
 /**
  * Orders the commits of a transaction's tables, all of which it identifies by id. A table that has
@@ -71,10 +72,10 @@ final class CommitOrder {
     return found;
   }
 
-  /** Follows a commit of the writes. The copies in new tables still await their publication. */
-  void retainStagedTables() {
+  /** Follows a commit of the writes. Some tables' copies still await their publication. */
+  void retainTables(LongPredicate isUnpublished) {
     predecessorsByTable.clear();
-    inputsByTable.keySet().removeIf(tableId -> !ProvisionalIds.isProvisional(tableId));
+    inputsByTable.keySet().removeIf(tableId -> !isUnpublished.test(tableId));
   }
 
   void clear() {

@@ -56,7 +56,8 @@ final class CommitPoints {
       return;
     }
     switch (statement) {
-      case UtilityStatement.Deallocate _ -> session.batch.releaseResponses();
+      case UtilityStatement.Deallocate _, UtilityStatement.Discard _ ->
+          session.batch.releaseResponses();
       // A release could commit writes that exceed a limit, so their error is raised first.
       case UtilityStatement.Rollback _ -> {
         transaction.checkOutcomes();
@@ -64,7 +65,6 @@ final class CommitPoints {
       }
       case UtilityStatement.Commit _ -> transaction.commitBatch();
       case UtilityStatement.Flush _ -> prepareFlush();
-      case UtilityStatement.Discard _ -> transaction.commitWritesEarly();
       case UtilityStatement.ShowVariable show ->
           skipsLastWrite =
               show.name().equals("termflow.last_write")

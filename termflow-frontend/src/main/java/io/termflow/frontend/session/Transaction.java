@@ -17,6 +17,7 @@ import io.termflow.frontend.write.TransactionLimitException;
 import io.termflow.frontend.write.UnknownOutcomes;
 import io.termflow.frontend.write.WriteFences;
 import io.termflow.frontend.write.WriteIdScope;
+import io.termflow.frontend.write.WriteRequest;
 import io.termflow.protocol.message.CatalogMessage.CatalogChange;
 import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.model.Relation;
@@ -247,7 +248,7 @@ public final class Transaction {
   /** Precedes the query of a write to {@code target}, which a later drop must not outrun. */
   public void recordInputs(Relation.Table target, List<Relation> inputs) {
     if (block == null
-        ? session.batch.isKnownLastStatement() && definitions.isEmpty()
+        ? session.batch.isKnownLastStatement() && definitions.isEmpty() && !isCoveredByWriteId()
         : !ProvisionalIds.isProvisional(target)) {
       return;
     }
@@ -320,7 +321,10 @@ public final class Transaction {
    * original, or null if the statement must run.
    */
   public @Nullable Long tryRepeatWrite(
-      Relation.Table table, @Nullable WriteId writeId, long requestDigest, List<Relation> inputs) {
+      Relation.Table table,
+      @Nullable WriteId writeId,
+      WriteRequest request,
+      List<Relation> inputs) {
     if (block != null) {
       return null;
     }
@@ -331,8 +335,7 @@ public final class Transaction {
     if (findWrites(table.id()) instanceof PendingWrites pending && pending.getScope() == null) {
       return null;
     }
-    WriteIdScope.Repeat repeat =
-        writeIds.tryRepeatStatement(table, requestDigest, expandInputs(inputs));
+    WriteIdScope.Repeat repeat = writeIds.tryRepeatStatement(table, request, expandInputs(inputs));
     if (repeat == null) {
       return null;
     }
@@ -379,25 +382,25 @@ public final class Transaction {
   /**
    * Follows a write statement.
    *
-   * @param requestDigest null unless a write id covers it
+   * @param request null unless a write id covers it
    * @param inputs the relations that its query reads
    */
   public void finishWrite(
       PendingWrites pending,
-      @Nullable Long requestDigest,
+      @Nullable WriteRequest request,
       List<Relation> inputs,
       boolean isMutation) {
     Relation.Table table = requireNonNull(pending.getTable());
     writes
         .getOrder()
         .addStatement(table.id(), expandInputs(inputs), isMutation || pending.getScope() != null);
-    if (requestDigest == null) {
+    if (request == null) {
       return;
     }
     if (block != null && pending != findIdentifiedWrites()) {
-      otherDigest = RequestDigest.combineValues(otherDigest, requestDigest);
+      otherDigest = RequestDigest.combineValues(otherDigest, request.value());
     }
-    pending.recordRequest(requestDigest, session.getCreatedTables().containsTable(table));
+    pending.recordRequest(request, session.getCreatedTables().containsTable(table));
   }
 
   /** Follows a definition, also one that IF EXISTS has skipped. */
@@ -586,6 +589,9 @@ public final class Transaction {
       hasVisibleEffect = commit.hasVisibleEffect();
     } else if (isFinal) {
       writeIds.checkCommit(List.of(), otherDigest, publishesDefinitions, /* isFinal= */ true);
+      if (hasDeferredDrops && definitions.isEmpty()) {
+        writeIds.recordPublication(List.of(), otherDigest, /* isFinal= */ true);
+      }
     }
     fences.markCommitted();
     if (publishesDefinitions) {

@@ -97,7 +97,8 @@ final class TransactionCommit {
               || (publishesDefinitions
                   && (TransactionWrites.isStaged(pending) || lateWrites.contains(pending)));
       pending.setProgress(
-          isPublished ? definitionDigest : 0, transaction.getWriteIds().isFinal(pending, isFinal));
+          isPublished ? getPublishedDigest() : 0,
+          transaction.getWriteIds().isFinal(pending, isFinal));
     }
     if (!visibleWrites.isEmpty()
         && (visibleWrites.size() > 1 || !definitions.isEmpty() || !isFinal)) {
@@ -129,8 +130,13 @@ final class TransactionCommit {
     if (isFinal || !fencedTables.isEmpty()) {
       transaction.getFences().releaseFences();
     }
-    transaction.getWriteIds().recordPublication(recordedScopes, definitionDigest, isFinal);
+    transaction.getWriteIds().recordPublication(recordedScopes, getPublishedDigest(), isFinal);
     IndexBuilds.awaitNewIndexes(session.services, catalog, session.getCancellation());
+  }
+
+  /** A retry must not take a publication without its drops for the whole. */
+  private long getPublishedDigest() {
+    return deferredDrops == null ? transaction.getOtherDigest() : 0;
   }
 
   private void fenceTables() {
@@ -154,9 +160,7 @@ final class TransactionCommit {
       views.awaitViews();
     }
     recordedScopes =
-        transaction
-            .getWriteIds()
-            .recordInStagedTables(stagedWrites, transaction.getOtherDigest(), isFinal);
+        transaction.getWriteIds().recordInStagedTables(stagedWrites, getPublishedDigest(), isFinal);
     if (!visibleWrites.isEmpty()) {
       definitions.getCatalog(session.services.catalogCache().getCurrent(cancellation));
       commitVisibleWrites(visibleWrites, /* publishesDefinitions= */ true);

@@ -180,7 +180,7 @@ final class TransactionWrites {
               || predecessors.stream()
                   .anyMatch(
                       id ->
-                          ProvisionalIds.isProvisional(id)
+                          definitions.hasNewColumn(id)
                               || (restrictedIds.contains(id) && findWrites(id) != null)))) {
         lateWrites.add(writes);
       }
@@ -245,7 +245,7 @@ final class TransactionWrites {
   /** Keeps the reservation of a block, which also covers its savepoints. */
   void clear() {
     writesByTable.clear();
-    order.retainStagedTables();
+    order.retainTables(definitions::hasNewColumn);
   }
 
   void close() {

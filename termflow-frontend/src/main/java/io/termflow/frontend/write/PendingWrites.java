@@ -49,11 +49,12 @@ import org.jspecify.annotations.Nullable;
 /** The writes of a transaction to one table, which commit as one mutation. */
 public final class PendingWrites {
   /** What a savepoint restores. */
-  public record Position(int statementCount, long rowCount, long byteCount, long digest) {}
+  public record Position(
+      int statementCount, long rowCount, long byteCount, long digest, long typeValue) {}
 
   private record DryRun(KeySteps.Selection selection, List<List<Value>> returned) {}
 
-  public static final Position START = new Position(0, 0, 0, 0);
+  public static final Position START = new Position(0, 0, 0, 0, 0);
 
   /** A dry run can repeat all earlier steps, so this allows 1,000 statements that each need one. */
   private static final int MAX_DRY_RUN_STEP_COUNT = 500_500;
@@ -99,6 +100,8 @@ public final class PendingWrites {
 
   /** The {@link RequestDigest} of all statements of a block. */
   private long digest;
+
+  private long typeValue;
 
   /** The digest to store, if it covers more than the statements of a block on this table. */
   private @Nullable WriteDigest commitDigest;
@@ -155,16 +158,20 @@ public final class PendingWrites {
     long value = otherDigest == 0 ? digest : RequestDigest.combineValues(digest, otherDigest);
     // A block stores its outcomes in another layout, so it never repeats several implicit
     // statements.
-    return WriteDigest.fromStatement(statementCount == 1 ? value : ~value);
+    return WriteDigest.fromStatement(statementCount == 1 ? value : ~value)
+        .withContext(typeValue, 0);
   }
 
   /** Follows the addition of each statement, if the transaction has a write id. */
-  public void recordRequest(long requestDigest, boolean isCreatedBySession) {
+  public void recordRequest(WriteRequest request, boolean isCreatedBySession) {
     isTableCreatedBySession = isCreatedBySession;
     digest =
-        statementCount == 1 ? requestDigest : RequestDigest.combineValues(digest, requestDigest);
+        statementCount == 1
+            ? request.value()
+            : RequestDigest.combineValues(digest, request.value());
+    typeValue += request.typeValue();
     if (scope != null) {
-      scope.addStatement(requestDigest);
+      scope.addStatement(request);
       if (steps != null) {
         scopeDigests.add(scope.getDigest());
       }
@@ -179,7 +186,7 @@ public final class PendingWrites {
   /** Precedes the commit outside a block; see {@link WriteDigest#create}. */
   public void setProgress(long definitionDigest, boolean isFinal) {
     if (scope != null) {
-      commitDigest = WriteDigest.create(scope.getDigest(), definitionDigest, isFinal);
+      commitDigest = scope.createDigest(definitionDigest, isFinal);
     }
   }
 
@@ -649,7 +656,7 @@ public final class PendingWrites {
   }
 
   public Position getPosition() {
-    return new Position(statementCount, rows.getRowCount(), byteCount, digest);
+    return new Position(statementCount, rows.getRowCount(), byteCount, digest, typeValue);
   }
 
   public void restorePosition(Position position) {
@@ -657,6 +664,7 @@ public final class PendingWrites {
     statementCount = position.statementCount();
     byteCount = position.byteCount();
     digest = position.digest();
+    typeValue = position.typeValue();
     if (statementCount == 0) {
       if (steps != null) {
         steps.releaseIndex();

@@ -5,6 +5,7 @@ import io.termflow.core.TermflowException;
 import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.service.Services;
+import io.termflow.frontend.statement.RequestDigest;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import java.util.HashMap;
@@ -74,6 +75,17 @@ public final class WriteFences {
 
   private static long sumOffsets(List<PartitionRange> ranges) {
     return ranges.stream().mapToLong(PartitionRange::endOffset).sum();
+  }
+
+  /** Covers the offsets at which the transaction has first read each of {@code inputs}. */
+  public long computeInputValue(List<Relation> inputs) {
+    return inputs.stream()
+        .mapToLong(
+            input ->
+                observations.get(input.id()) instanceof Observation observation
+                    ? RequestDigest.combineValues(input.id(), observation.offsetSum())
+                    : 0)
+        .sum();
   }
 
   public boolean hasObservations() {

@@ -89,7 +89,10 @@ public final class WriteIdScope {
   private final Set<WriteDigest> reachedDigests = new HashSet<>();
 
   private long digest;
+  private long typeValue;
+  private long inputValue;
   private boolean isEmpty = true;
+  private boolean hasOtherInput;
   private boolean hasOriginal;
 
   /** Names a table whose record ends the original. */
@@ -107,6 +110,9 @@ public final class WriteIdScope {
     copy.stagedTableIds.addAll(stagedTableIds);
     copy.reachedDigests.addAll(reachedDigests);
     copy.digest = digest;
+    copy.typeValue = typeValue;
+    copy.inputValue = inputValue;
+    copy.hasOtherInput = hasOtherInput;
     copy.isEmpty = isEmpty;
     copy.hasOriginal = hasOriginal;
     copy.finalTableName = finalTableName;
@@ -119,6 +125,16 @@ public final class WriteIdScope {
 
   long getDigest() {
     return digest;
+  }
+
+  /** Returns the digest of the statements so far; see {@link WriteDigest#create}. */
+  WriteDigest createDigest(long definitionDigest, boolean isFinal) {
+    return WriteDigest.create(digest, definitionDigest, isFinal).withContext(typeValue, inputValue);
+  }
+
+  /** Returns whether a table can have changed since a repeated statement's original has read it. */
+  public boolean hasOtherInput() {
+    return hasOtherInput;
   }
 
   public boolean isEmpty() {
@@ -219,11 +235,13 @@ public final class WriteIdScope {
   }
 
   /** Follows each write statement, also a repeated one. */
-  public void addStatement(long requestDigest) {
+  public void addStatement(WriteRequest request) {
     if (finalTableName != null) {
       throw id.createReuseError(finalTableName);
     }
-    digest = isEmpty ? requestDigest : RequestDigest.combineValues(digest, requestDigest);
+    digest = isEmpty ? request.value() : RequestDigest.combineValues(digest, request.value());
+    typeValue += request.typeValue();
+    inputValue += request.inputValue();
     isEmpty = false;
     if (hasOriginal) {
       states.values().forEach(this::matchRecords);
@@ -240,8 +258,10 @@ public final class WriteIdScope {
             && state.statementCount > 0
             && (stored == null || stored.value() == state.legacyDigest)) {
           reachedCount = 1;
+          hasOtherInput = true;
         }
-      } else if (requireNonNull(stored).value() == digest) {
+      } else if (createDigest(0, false).isRepeatOf(requireNonNull(stored))) {
+        hasOtherInput |= stored.inputValue() == 0 || stored.inputValue() != inputValue;
         reachedCount = index + 1;
         reachedDigests.add(stored);
         finalTableName = stored.isFinal() ? state.table.name() : finalTableName;
@@ -310,7 +330,7 @@ public final class WriteIdScope {
 
   /** Stores a record without rows, which says that the definitions are published. */
   public void recordDefinitions(Relation.Table table, long definitionDigest, boolean isFinal) {
-    WriteDigest stored = WriteDigest.create(digest, definitionDigest, isFinal);
+    WriteDigest stored = createDigest(definitionDigest, isFinal);
     cluster.write(table, new RecordWriteId(0, List.of()), getNextId(table.id()).withDigest(stored));
     countRecord(table, stored, /* isVisible= */ false);
   }

@@ -57,6 +57,9 @@ final class StatementWriter {
   /** How long a request can have been on its way; a client abandons it after this time. */
   private static final long MAX_TRANSIT_MILLIS = 30_000;
 
+  /** This many outcomes take less memory than the rest of their producer's record. */
+  private static final int MAX_UNCHECKED_OUTCOME_COUNT = 16;
+
   /** An error can quote a value of any size. */
   private static final int MAX_REFUSAL_LENGTH = 4096;
 
@@ -176,6 +179,7 @@ final class StatementWriter {
     }
     checkContinuation(statement);
     checkWriteFence(statement);
+    checkOutcomeMemory(statement);
     if (state.getUnwrittenBytes() > MAX_UNWRITTEN_BYTES) {
       throw new TermflowException(
           SqlState.CANNOT_CONNECT_NOW,
@@ -272,6 +276,10 @@ final class StatementWriter {
                   .map(outcome -> List.of(Value.of(outcome.rowCount())))
                   .toList()));
     }
+    if (writeId.digest() != null && last.digest() == null && last.outcomes().isEmpty()) {
+      // Tells the frontend that no digest has verified the repeat.
+      return result.withReturned(new ReturnedRows(List.of()));
+    }
     // A single statement can repeat a block, which has stored its row count as an outcome.
     return mutation.listOutcomes().isEmpty()
             && !last.outcomes().isEmpty()
@@ -328,6 +336,38 @@ final class StatementWriter {
         && !statement.request().mutation().isDryRun()) {
       throw new TermflowException(
           SqlState.STALE_CATALOG, "table \"" + table.name() + "\" was renamed during the write");
+    }
+  }
+
+  /**
+   * A table's outcomes can grow while they take less than what remains of the limit for all tables,
+   * so its producers leave memory for every other table.
+   */
+  private void checkOutcomeMemory(Statement statement) {
+    Mutation mutation = statement.request().mutation();
+    int outcomeCount =
+        mutation.listOutcomes().size()
+            + (mutation instanceof LogMessage.MutationSequence sequence
+                    && mutation.storesRowCounts()
+                ? sequence.steps().size()
+                : 0);
+    if (statement.request().isGeneratedId() || outcomeCount <= MAX_UNCHECKED_OUTCOME_COUNT) {
+      return;
+    }
+    ProducerTable producers = state.getProducers();
+    ProducerTable.LastWrite last = producers.getLastWrite(statement.getProducer());
+    long tableBytes = producers.getOutcomeBytes(statement.getTable().id());
+    if ((last == null || outcomeCount > last.outcomes().size())
+        && tableBytes > statement.memory().getMaxOutcomeBytes() - producers.getOutcomeBytes()) {
+      throw new TermflowException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the row counts of the latest batches of the producers of table \""
+              + statement.getTable().name()
+              + "\" fill their share of the log server's memory, "
+              + tableBytes
+              + " bytes; reuse a producer's name in termflow.write_id, send at most "
+              + (MAX_UNCHECKED_OUTCOME_COUNT - 1)
+              + " statements per id, or raise the server's --memory");
     }
   }
 

@@ -27,6 +27,11 @@ public final class StatementMemory implements AutoCloseable {
             - outcomeBytes;
   }
 
+  /** Returns the most memory that stored outcomes may take from the statements: half of it. */
+  public long getMaxOutcomeBytes() {
+    return (limitBytes + outcomeBytes) / 2;
+  }
+
   /** Reserves what it takes to log {@code encodedBytes} of rows. */
   public void reserveRows(long encodedBytes) {
     reserveBytes(ROW_COPY_COUNT * encodedBytes);

@@ -15,6 +15,7 @@ import io.termflow.protocol.model.LegacyPosition;
 import io.termflow.protocol.model.WriteDigest;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -90,6 +91,9 @@ public final class ProducerTable {
   private long evictedMillis = Long.MIN_VALUE;
 
   private long outcomeBytes;
+
+  /** The part of {@link #outcomeBytes} that each table's named producers take. */
+  private final Map<Long, Long> outcomeBytesByTable = new HashMap<>();
 
   ProducerTable(LongSupplier monotonicClock) {
     this.monotonicClock = monotonicClock;
@@ -171,7 +175,9 @@ public final class ProducerTable {
 
   void recordWrite(LastWrite write) {
     if (write.producer().tableId() != ProducerKey.GENERATED) {
-      outcomeBytes += estimateBytes(write) - estimateBytes(named.put(write.producer(), write));
+      long addedBytes = estimateBytes(write) - estimateBytes(named.put(write.producer(), write));
+      outcomeBytes += addedBytes;
+      outcomeBytesByTable.merge(write.producer().tableId(), addedBytes, Long::sum);
       return;
     }
     GeneratedWrite replaced =
@@ -200,15 +206,18 @@ public final class ProducerTable {
   }
 
   void removeTable(long tableId) {
-    for (LastWrite write : named.values()) {
-      outcomeBytes -= write.producer().tableId() == tableId ? estimateBytes(write) : 0;
-    }
+    outcomeBytes -= getOutcomeBytes(tableId);
+    outcomeBytesByTable.remove(tableId);
     named.keySet().removeIf(producer -> producer.tableId() == tableId);
   }
 
   /** Returns the memory of the stored outcomes, with their copies while a snapshot is taken. */
   public long getOutcomeBytes() {
     return outcomeBytes;
+  }
+
+  public long getOutcomeBytes(long tableId) {
+    return outcomeBytesByTable.getOrDefault(tableId, 0L);
   }
 
   private static long estimateBytes(@Nullable LastWrite write) {

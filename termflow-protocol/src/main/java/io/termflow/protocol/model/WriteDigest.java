@@ -1,5 +1,8 @@
 package io.termflow.protocol.model;
 
+import io.termflow.core.schema.Added;
+import io.termflow.core.schema.Since;
+
 /**
  * Identifies what a client sent under a write id: the text, parameters and COPY data of each write
  * statement. It excludes the values of now(), defaults and queries, which differ in a retry.
@@ -8,8 +11,15 @@ package io.termflow.protocol.model;
  *     digest it covers only those of one commit to one table
  * @param progress a format tag, {@link #isFinal}, and the digest of the published definitions
  * @param isDivisible true only in a legacy digest
+ * @param typeValue covers the parameters' types; 0 if it is unknown
+ * @param inputValue covers the offsets at which the writes have read tables; 0 if it is unknown
  */
-public record WriteDigest(long value, long progress, boolean isDivisible) {
+public record WriteDigest(
+    long value,
+    long progress,
+    boolean isDivisible,
+    @Added @Since(value = 2, isOptional = true) long typeValue,
+    @Added @Since(value = 2, isOptional = true) long inputValue) {
   private static final int TAG_SHIFT = Integer.SIZE + 1;
   private static final long TAG = 0x2F1D6B35;
   private static final long FINAL_FLAG = 1L << Integer.SIZE;
@@ -24,7 +34,13 @@ public record WriteDigest(long value, long progress, boolean isDivisible) {
         TAG << TAG_SHIFT
             | (isFinal ? FINAL_FLAG : 0)
             | Integer.toUnsignedLong(Long.hashCode(definitionDigest)),
-        false);
+        false,
+        0,
+        0);
+  }
+
+  public WriteDigest withContext(long newTypeValue, long newInputValue) {
+    return new WriteDigest(value, progress, isDivisible, newTypeValue, newInputValue);
   }
 
   public static WriteDigest fromStatement(long value) {
@@ -47,6 +63,7 @@ public record WriteDigest(long value, long progress, boolean isDivisible) {
 
   /** Returns whether {@code original} has applied the same statements as this write. */
   public boolean isRepeatOf(WriteDigest original) {
-    return value == original.value;
+    return value == original.value
+        && (typeValue == original.typeValue || typeValue == 0 || original.typeValue == 0);
   }
 }
