@@ -8,4 +8,6 @@ leaves the rows in no table. `4c728174` has it too.
 **Cause**, read from the source. `CommitOrder.addStatement` gives a table only the copies that exist at its `DELETE` as predecessors. A later copy of such a copy adds none, and
 `listLateWrites` ignores the dropped scratch table. An existing `archive` thus also commits after the `DELETE`.
 
+**Fix.** `CommitOrder` replaces a dropped copy by that table's own copies.
+
 **Test.** `tests/transactions/test_indirect_copies.py`.

@@ -7,4 +7,6 @@
 
 **Cause**, read from the source. `listLateWrites` knows copies in new tables, and `movesValuesToNewColumn` those within one table. A predecessor that writes a staged column is neither.
 
+**Fix.** A predecessor with an added column counts as unpublished, so the `DELETE` follows the definitions.
+
 **Test.** `tests/transactions/test_indirect_copies.py`.

@@ -8,4 +8,6 @@
 **Cause**, read from the source. The block inherits the definitions and writes an existing table. `tryRepeatBlock` returns false for such a table unless `isBlockRepeat` is set,
 so the log discards the write as a repeat, and the definitions are published.
 
+**Fix.** The repeat of a block fails with `22023` if it inherits a drop, rename or replacement.
+
 **Test.** `tests/write_ids/test_retries_with_early_definitions.py`.

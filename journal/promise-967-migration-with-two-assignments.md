@@ -8,4 +8,6 @@ the column `"n (dropped)"`. Its hint says to send one query. A copy of the table
 **Cause**, read from the source. The `UPDATE` is a late write, so `commitAll` publishes twice. The first publication ends the fence, and `recordMutation` then observes the table again.
 The second one fences the table for the deferred drop, and finds the writes that came in between.
 
+**Fix.** The table's observation ends after the late writes, so the deferred drop needs no fence.
+
 **Test.** `tests/transactions/test_migrations_beside_batches.py`.

@@ -17,13 +17,11 @@ AMOUNT = 700
         pytest.param(
             f"{ARCHIVE}; {SCRATCH}; DELETE FROM inbox; {TRANSFER}; DROP TABLE scratch",
             id="scratch_table",
-            marks=pytest.mark.open_bug("LOSS-960"),
         ),
         pytest.param(f"{ARCHIVE}; {SCRATCH}; {TRANSFER}; DELETE FROM inbox; DROP TABLE scratch", id="delete_last"),
         pytest.param(
             "ALTER TABLE orders ADD amount int; INSERT INTO orders TABLE inbox; DELETE FROM inbox",
             id="new_column_of_another_table",
-            marks=pytest.mark.open_bug("LOSS-961"),
         ),
     ],
 )

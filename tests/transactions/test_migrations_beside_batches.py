@@ -20,9 +20,7 @@ MIGRATION = (
 @pytest.mark.parametrize(
     ("assignments", "write"),
     [
-        pytest.param(
-            "wide = n, version = version + 1", WRITE, id="two_assignments", marks=pytest.mark.open_bug("PROMISE-967")
-        ),
+        pytest.param("wide = n, version = version + 1", WRITE, id="two_assignments"),
         pytest.param(
             "wide = n",
             "INSERT INTO history VALUES ({0}); " + WRITE,

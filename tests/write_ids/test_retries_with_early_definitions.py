@@ -29,15 +29,15 @@ def client(connection):
 @pytest.mark.parametrize(
     "script",
     [
-        create_case("LOSS-962", "drop_before_begin", f"{RECREATION}; BEGIN; INSERT INTO history VALUES (1); COMMIT"),
-        create_case("LOSS-962", "rotation_before_begin", f"{ROTATION}; BEGIN; INSERT INTO history VALUES (1); COMMIT"),
+        create_case(None, "drop_before_begin", f"{RECREATION}; BEGIN; INSERT INTO history VALUES (1); COMMIT"),
+        create_case(None, "rotation_before_begin", f"{ROTATION}; BEGIN; INSERT INTO history VALUES (1); COMMIT"),
         create_case(None, "drop_without_begin", f"{RECREATION}; INSERT INTO history VALUES (1)"),
-        create_case("LOSS-963", "delete_and_flush", f"DELETE FROM prices; FLUSH; {LOG_WRITE}; {RECREATION}"),
-        create_case("LOSS-963", "insert_and_flush", f"INSERT INTO prices VALUES (1); FLUSH; {LOG_WRITE}; {RECREATION}"),
+        create_case(None, "delete_and_flush", f"DELETE FROM prices; FLUSH; {LOG_WRITE}; {RECREATION}"),
+        create_case(None, "insert_and_flush", f"INSERT INTO prices VALUES (1); FLUSH; {LOG_WRITE}; {RECREATION}"),
         create_case(None, "delete_without_flush", f"DELETE FROM prices; {LOG_WRITE}; {RECREATION}"),
         create_case("WRONG-964", "swap_and_flush", f"{SWAP}; FLUSH; {LOG_WRITE}"),
         create_case(None, "swap_without_flush", f"{SWAP}; {LOG_WRITE}"),
-        create_case("WRONG-965", "scratch_and_flush", f"{SCRATCH}; FLUSH; DROP TABLE scratch"),
+        create_case(None, "scratch_and_flush", f"{SCRATCH}; FLUSH; DROP TABLE scratch"),
         create_case(None, "scratch_without_flush", f"{SCRATCH}; DROP TABLE scratch"),
     ],
 )

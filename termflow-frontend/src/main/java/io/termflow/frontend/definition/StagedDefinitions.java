@@ -348,7 +348,11 @@ public final class StagedDefinitions implements TableResolver {
 
   /** Returns whether the transaction has dropped {@code table}. */
   public boolean isDropped(Relation.Table table) {
-    return changes.stream().anyMatch(change -> change.affectedIds().contains(table.id()));
+    return isDropped(table.id());
+  }
+
+  public boolean isDropped(long tableId) {
+    return changes.stream().anyMatch(change -> change.affectedIds().contains(tableId));
   }
 
   /** Returns the first committed table among {@code relations} whose new name is only staged. */

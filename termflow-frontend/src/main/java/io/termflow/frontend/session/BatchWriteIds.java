@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +30,8 @@ import org.slf4j.LoggerFactory;
  */
 final class BatchWriteIds {
   private static final Logger LOGGER = LoggerFactory.getLogger(BatchWriteIds.class);
+
+  static final String UNREPEATABLE_EFFECT = "drop, rename or replace something, or add a column";
 
   private final Services services;
   private final StagedDefinitions definitions;
@@ -141,12 +144,21 @@ final class BatchWriteIds {
     }
   }
 
-  /** Returns the new tables that {@code scope} has written and that are not dropped again. */
+  /**
+   * Returns the remaining new tables that {@code scope} has written, or that take the name of a
+   * table with its record, which a retry would write in that one's place.
+   */
   private List<Relation.Table> listStagedTables(WriteIdScope scope) {
     CatalogVersion catalog = definitions.getCatalog(services.catalogCache().getCached());
-    return scope.getStagedTableIds().stream()
-        .map(tableId -> (Relation.Table) catalog.findRelation(tableId))
-        .filter(Objects::nonNull)
+    return Stream.concat(
+            scope.getStagedTableIds().stream().map(tableId -> catalog.findRelation(tableId)),
+            scope.listRecordedTableNames().stream().map(name -> catalog.findRelation(name)))
+        .filter(
+            relation ->
+                relation instanceof Relation.Table && ProvisionalIds.isProvisional(relation))
+        .map(Relation.Table.class::cast)
+        .filter(table -> table.kafka() == null && table.source() == null)
+        .distinct()
         .toList();
   }
 
@@ -199,7 +211,7 @@ final class BatchWriteIds {
       return true;
     }
     if (withholdsDefinitions() && (publishesDefinitions || isFinal || !visibleWrites.isEmpty())) {
-      throw createPartialRetryError("drop, rename or replace something, or add a column");
+      throw createPartialRetryError(repeatedId, UNREPEATABLE_EFFECT);
     }
     for (PendingWrites pending : visibleWrites) {
       Relation.Table table = requireNonNull(pending.getTable());
@@ -207,6 +219,7 @@ final class BatchWriteIds {
           && uncopiedTableIds.contains(table.id())
           && (hasOtherInput || scopes.stream().anyMatch(WriteIdScope::hasOtherInput))) {
         throw createPartialRetryError(
+            repeatedId,
             "change rows of table \"" + table.name() + "\" that the stored writes have not read");
       }
     }
@@ -221,11 +234,11 @@ final class BatchWriteIds {
             + "\", because the transaction drops every table that it writes, so a retry would repeat its drops; omit the id, or write to a table that remains");
   }
 
-  private TermflowException createPartialRetryError(String effect) {
+  static TermflowException createPartialRetryError(WriteId id, String effect) {
     return new TermflowException(
         SqlState.INVALID_PARAMETER_VALUE,
         "an earlier attempt with write_id \""
-            + requireNonNull(repeatedId).formatValue()
+            + id.formatValue()
             + "\" has stored writes of this query or pipeline, but is not known to have applied the rest, and the retry would "
             + effect
             + "; check which statements took effect, and send the others as a new query");

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 
 /**
  * Orders the commits of a transaction's tables, all of which it identifies by id. A table that has
@@ -21,6 +22,12 @@ final class CommitOrder {
 
   /** The tables that must commit before each existing table. */
   private final Map<Long, Set<Long>> predecessorsByTable = new HashMap<>();
+
+  private final LongPredicate isDropped;
+
+  CommitOrder(LongPredicate isDropped) {
+    this.isDropped = isDropped;
+  }
 
   /** Returns {@code tableIds} with the tables from which they have received rows. */
   Set<Long> expandInputs(Collection<Long> tableIds) {
@@ -65,7 +72,11 @@ final class CommitOrder {
     Set<Long> found = new HashSet<>();
     Deque<Long> remaining = new ArrayDeque<>(Set.of(tableId));
     while (!remaining.isEmpty()) {
-      predecessorsByTable.getOrDefault(remaining.pop(), Set.of()).stream()
+      long laterId = remaining.pop();
+      // The rows of a dropped copy remain only in its own copies.
+      predecessorsByTable.getOrDefault(laterId, Set.of()).stream()
+          .flatMap(id -> isDropped.test(id) ? listCopies(id).stream() : Stream.of(id))
+          .filter(id -> id != laterId)
           .filter(found::add)
           .forEach(remaining::add);
     }

@@ -176,7 +176,9 @@ final class CommitPoints {
    */
   private void commitWithoutDrops() {
     transaction.getWriteIds().loadRenamedTables();
-    if (transaction.getWriteIds().withholdsDefinitions()) {
+    if (transaction.getWriteIds().withholdsDefinitions()
+        || (transaction.getWriteIds().isRetry() && !transaction.hasLateWrites())) {
+      // Only the final commit knows whether the original has published the definitions.
       transaction.commitWritesEarly();
       transaction.buildViews();
     } else if (!definitions.hasDestructiveChange() || transaction.hasLateWrites()) {

@@ -127,6 +127,7 @@ final class TransactionCommit {
             .toList(),
         () -> writeAndPublish(views, stagedWrites, earlyWrites, isFinal));
     commitLateWrites(views, visibleWrites.stream().filter(lateWrites::contains).toList());
+    fencedTables.forEach(table -> transaction.getFences().forgetTable(table.id()));
     if (isFinal || !fencedTables.isEmpty()) {
       transaction.getFences().releaseFences();
     }
@@ -145,7 +146,14 @@ final class TransactionCommit {
   }
 
   private void checkFences(CatalogVersion committed) {
-    fencedTables.forEach(table -> transaction.getFences().checkFence(table, committed));
+    for (Relation.Table table : fencedTables) {
+      transaction.getFences().checkFence(table, committed);
+      // Another migration can share the fence. Its writes count only if it has changed the columns.
+      if (definitions.isDropped(table)
+          && !committed.getRelation(table.id()).columns().equals(table.columns())) {
+        throw StatementBatch.createConflictError();
+      }
+    }
   }
 
   private void writeAndPublish(
@@ -180,7 +188,6 @@ final class TransactionCommit {
     }
     AuditLog.recordCommit(session.getSettings(), "ok");
     hasVisibleEffect = true;
-    fencedTables.forEach(table -> transaction.getFences().forgetTable(table.id()));
     transaction.clearDefinitions();
   }
 
@@ -241,11 +248,15 @@ final class TransactionCommit {
             requireNonNull(pending.getTable()).name(), writeId.withDigest(blockDigest))) {
           return true;
         }
-      } else if (pending.findOriginal() instanceof ProducerPosition original
-          && original.digest() instanceof WriteDigest stored
-          && blockDigest.isRepeatOf(stored)) {
+      } else if (pending.findOriginal() instanceof ProducerPosition original) {
+        if (definitions.hasUnrepeatableChange()) {
+          // The definitions precede BEGIN, and no record tells whether they took effect.
+          throw BatchWriteIds.createPartialRetryError(writeId, BatchWriteIds.UNREPEATABLE_EFFECT);
+        }
         // Any other block on an existing table stores only the digest of its writes.
-        pending.setCommitDigest(blockDigest);
+        if (original.digest() instanceof WriteDigest stored && blockDigest.isRepeatOf(stored)) {
+          pending.setCommitDigest(blockDigest);
+        }
       }
     }
     if (transaction.isBlockRepeat()) {

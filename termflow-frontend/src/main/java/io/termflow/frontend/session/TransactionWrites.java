@@ -33,7 +33,7 @@ final class TransactionWrites {
   private final StagedDefinitions definitions;
 
   private final WriteFences fences;
-  private final CommitOrder order = new CommitOrder();
+  private final CommitOrder order;
 
   /** In the order of their first statements. */
   private final SequencedMap<Long, PendingWrites> writesByTable = new LinkedHashMap<>();
@@ -45,6 +45,7 @@ final class TransactionWrites {
 
   TransactionWrites(Session session, StagedDefinitions definitions, WriteFences fences) {
     this.fences = fences;
+    order = new CommitOrder(definitions::isDropped);
     this.session = session;
     this.definitions = definitions;
   }

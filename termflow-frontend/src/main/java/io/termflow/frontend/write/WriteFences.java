@@ -112,11 +112,16 @@ public final class WriteFences {
                 .getOffsets(
                     List.of(table.withSchema(table.name(), table.columns(), fenceCount)),
                     new Cancellation()));
+    // Only the transaction's own commits may have changed the offsets under the fence.
     if (observations.get(table.id()) instanceof Observation observation
-        && observation.offsetSum() == offsetSum) {
+        && (observation.offsetSum() == offsetSum || !observation.isCommitted())) {
       observations.put(
           table.id(),
-          new Observation(offsetSum, observation.isRead(), observation.isCommitted(), fenceCount));
+          new Observation(
+              observation.offsetSum(),
+              observation.isRead(),
+              observation.isCommitted(),
+              observation.offsetSum() == offsetSum ? fenceCount : 0));
     }
   }
 

@@ -159,6 +159,14 @@ public final class WriteIdScope {
         .toList();
   }
 
+  /** Returns the names by which the batch has written the tables that have a record. */
+  public List<String> listRecordedTableNames() {
+    return states.values().stream()
+        .filter(state -> state.nextPart > 0)
+        .map(state -> state.table.name())
+        .toList();
+  }
+
   public boolean hasPublished(long definitionDigest) {
     return reachedDigests.stream().anyMatch(reached -> reached.hasPublished(definitionDigest));
   }
