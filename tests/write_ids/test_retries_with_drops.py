@@ -75,6 +75,13 @@ def test_partial_retry_removes_no_row_that_was_not_copied(client, removal):
     assert read_state(client)[1] == {"events": [(7,)], "prices": [(2, 2), (7, 7)]}
 
 
+def test_id_is_refused_for_a_migration_whose_update_follows_its_definitions(client):
+    expected = read_state(client)
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="assign only the new columns"):
+        client.execute(f"{SET_ID}; " + SCRIPTS["migration"].replace("n + 1", "n, id = id + 1"))
+    assert read_state(client) == expected
+
+
 def test_partial_retry_does_not_add_a_column_without_its_values(client):
     script = f"{SET_ID}; ALTER TABLE prices ADD m int; UPDATE prices SET m = n"
     with pytest.raises(psycopg.errors.StatementCompletionUnknown):

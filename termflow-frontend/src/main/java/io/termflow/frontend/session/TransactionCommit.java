@@ -107,6 +107,19 @@ final class TransactionCommit {
     }
     List<PendingWrites> earlyWrites =
         visibleWrites.stream().filter(pending -> !lateWrites.contains(pending)).toList();
+    for (PendingWrites pending : lateWrites) {
+      Relation.Table table = requireNonNull(pending.getTable());
+      if (pending.getScope() != null
+          && earlyWrites.isEmpty()
+          && definitions.removesColumnName(table)) {
+        // No record would precede the publication, so a retry could migrate the table again.
+        throw new TermflowException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "a write id cannot cover this migration of table \""
+                + table.name()
+                + "\", whose writes must follow its definitions; assign only the new columns in it, and send the other changes separately");
+      }
+    }
     visibleWrites.stream().skip(lateWrites.isEmpty() ? 1 : 0).forEach(PendingWrites::checkCommit);
     if (!publishesDefinitions || definitions.isEmpty()) {
       // A view that starts later would miss the rows that retention removes meanwhile.

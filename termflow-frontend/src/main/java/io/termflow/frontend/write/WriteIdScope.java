@@ -2,6 +2,8 @@ package io.termflow.frontend.write;
 
 import static java.util.Objects.requireNonNull;
 
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
 import io.termflow.core.codec.FeatureVersion;
 import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.cluster.ClusterGateway;
@@ -222,7 +224,7 @@ public final class WriteIdScope {
     TableState state = requireNonNull(states.get(table.id()));
     if (state.records.isEmpty()) {
       if (state.isLegacy) {
-        throw id.createReuseError(table.name());
+        throw createMismatchError(state);
       }
       return null;
     }
@@ -286,7 +288,7 @@ public final class WriteIdScope {
   public void checkRecordsAreReached() {
     for (TableState state : states.values()) {
       if (!state.records.isEmpty()) {
-        throw id.createReuseError(state.table.name());
+        throw createMismatchError(state);
       }
     }
   }
@@ -295,9 +297,22 @@ public final class WriteIdScope {
   public void checkNoRecordIsDivided() {
     for (TableState state : states.values()) {
       if (state.statementCount > 0) {
-        throw id.createReuseError(state.table.name());
+        throw createMismatchError(state);
       }
     }
+  }
+
+  /** A legacy record can differ from an identical retry, which must not get a new sequence. */
+  private TermflowException createMismatchError(TableState state) {
+    return state.isLegacy
+        ? new TermflowException(
+            SqlState.INVALID_PARAMETER_VALUE,
+            "an earlier release stored write_id \""
+                + id.formatValue()
+                + "\" in table \""
+                + state.table.name()
+                + "\" with a digest that this query or pipeline does not match; if this is a retry, check which of its statements took effect, and send only the others with a higher sequence")
+        : id.createReuseError(state.table.name());
   }
 
   /** Returns the id of the next record of the table with the cluster's id {@code tableId}. */
