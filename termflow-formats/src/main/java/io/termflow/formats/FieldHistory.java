@@ -92,7 +92,7 @@ public final class FieldHistory {
     List<TypeChange> earlier = new ArrayList<>();
     List<TypeChange> later = new ArrayList<>();
     for (TypeChange change : typesByColumn.getOrDefault(column, Set.of())) {
-      // A failover can restart the offsets. If they contradict the times, both orders are checked.
+
       int byOffset =
           change.position().log() == position.log()
               ? Long.compare(position.offset(), change.position().offset())
@@ -101,6 +101,14 @@ public final class FieldHistory {
           position.timeMicros() == 0 || change.position().timeMicros() == 0
               ? 0
               : Long.compare(position.timeMicros(), change.position().timeMicros());
+      // A failover can restart the offsets. The emissions then decide, or both orders are checked.
+      if (byOffset == -byTime
+          && byOffset != 0
+          && position.emissionNanos() != 0
+          && change.position().emissionNanos() != 0) {
+        byOffset = Long.compare(position.emissionNanos(), change.position().emissionNanos());
+        byTime = byOffset;
+      }
       if (byOffset < 0 || byTime < 0) {
         later.add(change);
       }

@@ -140,6 +140,11 @@ public record FieldType(
         + (labels.isEmpty() ? "" : " with the labels " + labels);
   }
 
+  /** MySQL's REAL is a DOUBLE, which Debezium encodes as a float until its next snapshot. */
+  private boolean isDoubleAlias() {
+    return sourceName.equals("REAL");
+  }
+
   private boolean canConvert(Kind kind, Kind nextKind, TypeKind column) {
     return switch (kind) {
       case INTEGER ->
@@ -147,7 +152,7 @@ public record FieldType(
       case DECIMAL ->
           nextKind == Kind.INTEGER
               && (decimalScale == 0 || (!sourceName.isEmpty() && getSourceLimit(kind) == 0));
-      case REAL -> nextKind == Kind.DOUBLE && column == TypeKind.REAL;
+      case REAL -> nextKind == Kind.DOUBLE && (column == TypeKind.REAL || isDoubleAlias());
       case DATE -> nextKind == Kind.TIMESTAMP && column == TypeKind.TIMESTAMP;
       case JSON, UUID -> nextKind == Kind.TEXT;
       case TEXT ->
@@ -211,6 +216,9 @@ public record FieldType(
           ? UNLIMITED
           : Math.max(0, sourceScale);
     }
-    return sourceLength <= 0 ? UNLIMITED : sourceLength;
+    // MySQL's binlog has the text of a statement, which can omit a length of 1.
+    return sourceLength > 0
+        ? sourceLength
+        : sourceName.matches("N?CHAR|CHARACTER|BINARY") ? 1 : UNLIMITED;
   }
 }
