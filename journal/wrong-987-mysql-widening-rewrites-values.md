@@ -12,4 +12,6 @@ Found by a tester.
 
 **Cause.** `FieldType.keepsValues` knows only PostgreSQL's `BPCHAR` as a type that pads or strips, accepts every higher length, and ignores the order of labels.
 
+**Fix.** `FieldType` refuses another length of a `BINARY`, a change from variable-length text to `CHAR`, and another order of a `SET`.
+
 **Test.** `test_change_of_type_that_rewrites_values` in `tests/debezium/test_mysql_type_changes.py`.

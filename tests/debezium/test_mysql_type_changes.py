@@ -55,9 +55,9 @@ def test_snapshot_of_a_table_from_the_binlog(pipeline, name, source_type, table_
 @pytest.mark.parametrize(
     ("name", "source_type", "text", "next_type"),
     [
-        pytest.param("padded", "binary(2)", "ab", "binary(4)", marks=pytest.mark.open_bug("WRONG-987")),
-        pytest.param("stripped", "varchar(5)", "a  ", "char(5)", marks=pytest.mark.open_bug("WRONG-987")),
-        pytest.param("reordered", "set('a', 'b')", "a,b", "set('b', 'a')", marks=pytest.mark.open_bug("WRONG-987")),
+        ("padded", "binary(2)", "ab", "binary(4)"),
+        ("stripped", "varchar(5)", "a  ", "char(5)"),
+        ("reordered", "set('a', 'b')", "a,b", "set('b', 'a')"),
         ("widened", "varbinary(2)", "ab", "varbinary(4)"),
     ],
 )

@@ -98,7 +98,9 @@ public record FieldType(
    * columnType}. The source converts its rows without an event.
    */
   boolean keepsValues(FieldType next, DataType columnType) {
-    if (isArray != next.isArray || (!next.labels.isEmpty() && !next.labels.containsAll(labels))) {
+    if (isArray != next.isArray
+        || (!next.labels.isEmpty() && !next.labels.containsAll(labels))
+        || rewritesMysqlValues(next)) {
       return false;
     }
     TypeKind column =
@@ -143,6 +145,20 @@ public record FieldType(
   /** MySQL's REAL is a DOUBLE, which Debezium encodes as a float until its next snapshot. */
   private boolean isDoubleAlias() {
     return sourceName.equals("REAL");
+  }
+
+  /** MySQL pads a BINARY, strips the spaces of a CHAR, and orders a SET by its labels. */
+  private boolean rewritesMysqlValues(FieldType next) {
+    if (next.logicalName.equals("enumset")) {
+      return !next.labels.stream().filter(labels::contains).toList().equals(labels);
+    } else if (sourceName.isEmpty()) {
+      return false;
+    }
+    return next.sourceName.equals("BINARY")
+        ? !sourceName.equals("BINARY")
+            || getSourceLimit(Kind.BYTES) != next.getSourceLimit(Kind.BYTES)
+        : next.sourceName.equals("CHAR")
+            && (sourceName.contains("VAR") || sourceName.endsWith("TEXT"));
   }
 
   private boolean canConvert(Kind kind, Kind nextKind, TypeKind column) {
