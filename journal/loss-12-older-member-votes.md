@@ -33,12 +33,29 @@ both histories if it has recorded that C was missing. So the leader sends a `Rep
 |---|---|
 | From after C's failure | B's record lists only A and B as holders, so B waits for A |
 | From before C's failure | C's record has a version that B had saved and now lacks |
-| From within 2 s of it, or of a B that stayed stopped until then | None; this is the limit. The bytes equal those after a power loss of all three, or after B was down while C failed |
+| From within 2 s of it, or of a B that stayed stopped until then | None on the disks. The bytes equal those after a power loss of all three, or after B was down while C failed |
 
 `model/rollback.pml` came first. Its first run found that the evidence for the second row needs two consecutive records of one leader, because
 a new leader does not know what the members saved last. It also fails without the bound from the peers' committed entries: B can hear A,
 end its wait, and then vote for C after A has failed. The peers' last entries would be a wrong bound there, because an
 uncommitted one can vanish with its member and block every election.
+
+**The third row.** It argued that a majority must resume after a power loss of all three. No promise needs that: every view has lost its members, and waiting
+for the third machine, or for `accept-loss`, costs only time. A holder that has itself restarted therefore no longer confirms a disk, unless all members have answered or, for a
+coordinator, a log server has kept running (`WitnessReport.isNewProcess`). A holder on the same host still counts, so a cluster on one machine resumes as before. That covers every image if C's processes have ended, including one of a machine that stayed stopped.
+The cost is that a full outage from which one machine does not return needs one command. `test_group_waits_for_the_missing_machine[False]` and
+`test_write_survives_an_undetected_rollback_of_the_only_coordinator` take the image immediately after C's failure, and both failed before.
+At first any recovered holder counted. The second test then lost its write once: a log server on another host had recovered by its timeout, and confirmed the image before the third had
+opened its log. A holder now counts only if its process has had a leader, or after `accept-loss`.
+
+**Open: C keeps running.** These two histories leave B with the same disk, and C with the same disk and memory:
+
+1. C is partitioned at time t, and B's disk is copied at t. A and B acknowledge a write and fail. B starts from the copy, and the partition ends.
+2. A and B lose power at t, and B starts again.
+
+In the second, C's views have no failed member and a quorum is back, so P4 requires that they go on. Nothing that A and B do after t reaches the copy or C, so recording the holders
+before an acknowledgement does not help either. Only waiting for all three disks before each acknowledgement would, and that breaks P4 for a single failure.
+It has no test. One run with a frozen C lost nothing, probably because its log server read the coordinators' positions from its socket when it resumed; a partition was not tried.
 
 `copy_from_before_growth_hides_coordinators.py` killed all coordinators half a second after one was added, and the group waited, because
 no record listed that member yet. A member therefore counts as recovered only once it is a holder, which takes up to a second longer.

@@ -11,6 +11,7 @@
  * after it, without a round in between. WITHOUT_THE_EXCEPTION shows that such a history loses the write.
  * Progress: an intact disk never counts as an image, and a member waits for a missing peer only if the latest
  * record was written without some member.
+ * VoteGuard also waits if the holder and all witnesses have restarted, which only removes timeouts from this model.
  *
  * model/check runs it, and also checks that each WITHOUT_* variant is rejected.
  */

@@ -50,9 +50,24 @@ def insert_row(cluster, row_id):
     assert wait_until(lambda: cluster.run_sql(statement), 60)
 
 
-def stop_lagging_machine(cluster):
-    """Returns once the others have recorded its failure. An image from before that is a documented limit."""
+def restart_lagging_machine(cluster):
+    """Inserts the row 0. The machine then leads no group, so no election follows its next failure."""
+    nodes = list_machine(cluster, LAGGING_INDEX)
+    cluster.kill_nodes(*nodes)
+    insert_row(cluster, 0)
+    for node in nodes:
+        restart_node(cluster, node)
+    state_query = "SELECT DISTINCT state FROM termflow.nodes WHERE role IN ('coordinator', 'log')"
+    assert wait_until(lambda: cluster.run_sql(state_query) == [("ALIVE",)], 90)
+
+
+def stop_lagging_machine(cluster, *, awaits_record=True):
+    """With awaits_record, returns only once the others have recorded its failure."""
     cluster.run_sql("CREATE TABLE t (id int)")
+    if not awaits_record:
+        restart_lagging_machine(cluster)
+        cluster.kill_nodes(*list_machine(cluster, LAGGING_INDEX))
+        return
     cluster.kill_nodes(*list_machine(cluster, LAGGING_INDEX))
     insert_row(cluster, 0)
     for role in list_replicated_roles(cluster):
@@ -74,12 +89,12 @@ def read_terms(cluster):
     return [raft_files.read_term(get_directory(cluster, node)) for node in nodes]
 
 
-def write_after_image(cluster):
+def write_after_image(cluster, *, awaits_record=True):
     """Returns the rows of t, of which the image lacks only the last.
 
     An election starts a new segment, which overwriting in place cannot undo, so it requires another image.
     """
-    stop_lagging_machine(cluster)
+    stop_lagging_machine(cluster, awaits_record=awaits_record)
     for row_id in range(1, MAX_IMAGE_COUNT + 1):
         terms = read_terms(cluster)
         take_image(cluster)
@@ -109,9 +124,10 @@ def assert_only_coordinator_waits(cluster):
     assert cluster.try_sql("SELECT count(*) FROM termflow.nodes", 5).startswith("ERROR")
 
 
-def test_group_waits_for_the_missing_machine(start_cluster):
+@pytest.mark.parametrize("awaits_record", [True, False])
+def test_group_waits_for_the_missing_machine(awaits_record, start_cluster):
     cluster = start_cluster(workers=3, coordinators=3, log_servers=3)
-    rows = write_after_image(cluster)
+    rows = write_after_image(cluster, awaits_record=awaits_record)
     roll_back_machine(cluster)
     assert wait_until(lambda: ACCEPT_LOSS_COMMAND in read_log(cluster, "coordinator-0"), 90)
     assert cluster.try_sql("TABLE t", 2).startswith("ERROR")
@@ -140,7 +156,7 @@ def test_only_coordinator_never_answers_after_the_rollback_of_its_machine(lost_e
 def test_write_survives_an_undetected_rollback_of_the_only_coordinator(start_cluster):
     """log-1 fails before its periodic save, so only its Raft log has evidence of the last write."""
     cluster = start_cluster(workers=3, log_servers=3)
-    rows = write_after_image(cluster)
+    rows = write_after_image(cluster, awaits_record=False)
     roll_back_machine(cluster)
     copy_files(get_image_directory(cluster, "log-1"), get_directory(cluster, "log-1"), "coordinator-position")
     assert_only_coordinator_waits(cluster)

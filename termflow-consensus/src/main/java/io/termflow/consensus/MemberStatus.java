@@ -1,5 +1,7 @@
 package io.termflow.consensus;
 
+import io.termflow.core.schema.Added;
+import io.termflow.core.schema.Since;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param isLeadershipRequested whether it asks the leader that sent the probe for a transfer
  * @param members the latest that it knows; null in the answer to a leader
  * @param stored empty in the answer to a leader
+ * @param hostId null in the answer to a leader
+ * @param canConfirmPeers see {@link VoteGuard#canConfirmPeers}
  */
 record MemberStatus(
     long term,
@@ -23,4 +27,30 @@ record MemberStatus(
     boolean canTakeOver,
     boolean isLeadershipRequested,
     @Nullable MemberSet members,
-    ReplicationStore.State stored) {}
+    ReplicationStore.State stored,
+    @Added @Since(value = 2, isOptional = true) @Nullable String hostId,
+    @Added @Since(value = 2, isOptional = true) boolean canConfirmPeers) {
+  MemberStatus(
+      long term,
+      LogPosition lastEntry,
+      boolean isRecovered,
+      boolean isLeaseGranted,
+      boolean isLeaderSilent,
+      boolean canTakeOver,
+      boolean isLeadershipRequested,
+      @Nullable MemberSet members,
+      ReplicationStore.State stored) {
+    this(
+        term,
+        lastEntry,
+        isRecovered,
+        isLeaseGranted,
+        isLeaderSilent,
+        canTakeOver,
+        isLeadershipRequested,
+        members,
+        stored,
+        null,
+        isRecovered);
+  }
+}

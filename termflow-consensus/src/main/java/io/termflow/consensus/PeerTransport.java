@@ -78,6 +78,7 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
   private final Runnable progressListener;
   private final PeerListener listener;
   private final GroupLayout layout;
+  private final String hostId;
   private final ClusterIdentity cluster;
   private final MemberTracker members;
   private final Map<Integer, PeerClient> clients = new ConcurrentHashMap<>();
@@ -91,6 +92,7 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
 
   PeerTransport(
       GroupLayout layout,
+      String hostId,
       ClusterIdentity cluster,
       MemberTracker members,
       RaftLogFiles logFiles,
@@ -113,6 +115,7 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
     this.history = history;
     this.guard = guard;
     this.layout = layout;
+    this.hostId = hostId;
     this.cluster = cluster;
     this.members = members;
     listener =
@@ -352,7 +355,9 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
         canTakeOver(),
         false,
         members.getLatestMembers(),
-        store.getState());
+        store.getState(),
+        hostId,
+        guard.canConfirmPeers());
   }
 
   /** Adds the request to the next response to the leader of {@code term}. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.termflow.core.Checks;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.core.codec.FeatureVersion;
 import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.EntryPosition;
 import io.termflow.protocol.model.Role;
@@ -143,6 +144,7 @@ final class RatisGroup
             store.getState(),
             target::getWitnessedPosition,
             target::hasIndependentWitness,
+            this::isRestartHarmless,
             target::canStartEmpty,
             environment.getConfig().role() == Role.LOG,
             loop::getMonotonicMillis);
@@ -151,6 +153,7 @@ final class RatisGroup
     transport =
         new PeerTransport(
             layout,
+            environment.getConfig().hostId(),
             environment.getClusterIdentity(),
             members,
             logFiles,
@@ -218,6 +221,16 @@ final class RatisGroup
     hasRecovered = guard.isRecovered();
     transport.startServing(member);
     monitors.start(member);
+  }
+
+  /**
+   * Returns whether a {@code holder} that has restarted may confirm this member's disk. One on the
+   * same host may, because the rollback of that machine would be one of a whole majority.
+   */
+  private boolean isRestartHarmless(MemberStatus holder) {
+    return !FeatureVersion.isActive(2)
+        || HistoryIdentity.Witness.fromStateMachine(target).hasSurvivingWitness()
+        || environment.getConfig().hostId().equals(holder.hostId());
   }
 
   private void handleReport() {

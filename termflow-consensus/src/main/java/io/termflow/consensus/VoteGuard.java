@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,8 +31,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Images: the witnesses can be rolled back together with this member's machine. Unless they are
  * independent of it, the timeout also needs the answers of a majority, among them another holder of
- * the latest {@link ReplicationRecord}, and no record of a version that this disk has lost. An
- * operator can waive these conditions on the disk, but not the witnessed entry.
+ * the latest {@link ReplicationRecord}, and no record of a version that this disk has lost. A
+ * holder that has restarted too can have missed any number of entries after its last record, so it
+ * counts only together with all other members, unless {@code isRestartHarmless}. An operator can
+ * waive these conditions on the disk, but not the witnessed entry.
  *
  * <p>Leases: after granting a lease to a leader, the member refuses all votes for a while, or until
  * it learns of that leader's {@link Resignation}. That only prevents needless elections; reads use
@@ -56,6 +59,7 @@ final class VoteGuard {
   private final Supplier<@Nullable EntryPosition> witnessedPosition;
   private final ReplicationStore.State stored;
   private final BooleanSupplier hasIndependentWitness;
+  private final Predicate<MemberStatus> isRestartHarmless;
   private final BooleanSupplier canStartEmpty;
   private final boolean isWitnessRequired;
   private final LongSupplier clock;
@@ -92,11 +96,13 @@ final class VoteGuard {
       ReplicationStore.State stored,
       Supplier<@Nullable EntryPosition> witnessedPosition,
       BooleanSupplier hasIndependentWitness,
+      Predicate<MemberStatus> isRestartHarmless,
       BooleanSupplier canStartEmpty,
       boolean isWitnessRequired,
       LongSupplier clock) {
     this.stored = stored;
     this.hasIndependentWitness = hasIndependentWitness;
+    this.isRestartHarmless = isRestartHarmless;
     this.canStartEmpty = canStartEmpty;
     this.witnessedPosition = witnessedPosition;
     this.isWitnessRequired = isWitnessRequired;
@@ -118,6 +124,14 @@ final class VoteGuard {
 
   synchronized boolean isRecovered() {
     return isRecovered;
+  }
+
+  /**
+   * Returns whether this process has had a leader, or an operator has accepted a loss. A recovery
+   * by the timeout is evidence only for this member's own disk.
+   */
+  synchronized boolean canConfirmPeers() {
+    return isRecovered && (highestLeaderTerm > 0 || isLossAccepted);
   }
 
   /** Returns the time since a leader's last message, or 0 while the member cannot vote. */
@@ -224,15 +238,19 @@ final class VoteGuard {
         .reduce(stored.replication(), ReplicationRecord::mergeRecord);
   }
 
-  /** A holder whose directory was emptied has nothing to compare this one with. */
   private boolean hasHeardHolder() {
     ReplicationRecord latest = mergeRecords();
     return peerStatuses.entrySet().stream()
         .anyMatch(
             peer ->
                 latest.isHolder(peer.getKey())
-                    && (!peer.getValue().lastEntry().equals(LogPosition.EMPTY)
-                        || haveAllPeersAnswered()));
+                    && (canConfirmAlone(peer.getValue()) || haveAllPeersAnswered()));
+  }
+
+  /** A holder whose directory was emptied has nothing to compare this one with. */
+  private boolean canConfirmAlone(MemberStatus holder) {
+    return !holder.lastEntry().equals(LogPosition.EMPTY)
+        && (holder.canConfirmPeers() || isRestartHarmless.test(holder));
   }
 
   private boolean haveAllPeersAnswered() {

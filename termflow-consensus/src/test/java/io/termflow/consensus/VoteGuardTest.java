@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class VoteGuardTest {
   private static final LogPosition LATEST_ENTRY = new LogPosition(4, 90);
@@ -21,6 +22,7 @@ class VoteGuardTest {
   private long nowMillis;
   private boolean canStartEmpty;
   private boolean hasIndependentWitness = true;
+  private boolean hasSurvivingWitness = true;
   private ReplicationRecord storedRecord = ReplicationRecord.NONE;
   private boolean isWitnessRequired = true;
   private EntryPosition witnessedPosition = EntryPosition.NONE;
@@ -34,6 +36,7 @@ class VoteGuardTest {
             new ReplicationStore.State(storedRecord, LogPosition.EMPTY),
             () -> witnessedPosition,
             () -> hasIndependentWitness,
+            _ -> hasSurvivingWitness,
             () -> canStartEmpty,
             isWitnessRequired,
             () -> nowMillis);
@@ -137,6 +140,33 @@ class VoteGuardTest {
     assertFalse(guard.finishRecovery(LogPosition.EMPTY));
     reportRecord(guard, 4, createRecord(3, "0 1 2 3 4", 2));
     assertTrue(guard.finishRecovery(LogPosition.EMPTY));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"witness", "holder", "member", "operator"})
+  void restartedHolderDoesNotConfirmTheStorageAlone(String evidence) {
+    hasIndependentWitness = false;
+    hasSurvivingWitness = false;
+    storedRecord = createRecord(10, "0 1 2", 9);
+    VoteGuard guard = createGuard(3, true);
+    nowMillis += VoteGuard.RECOVERY_TIMEOUT_MILLIS;
+    reportRecord(guard, 2, storedRecord);
+    assertFalse(guard.finishRecovery(LogPosition.EMPTY));
+    assertFalse(guard.isStorageCurrent());
+    assertTrue(guard.canAcceptLoss());
+
+    var stored = new ReplicationStore.State(storedRecord, LATEST_ENTRY);
+    switch (evidence) {
+      case "witness" -> hasSurvivingWitness = true;
+      case "holder" ->
+          guard.addPeerStatus(
+              2, new MemberStatus(4, LATEST_ENTRY, true, false, false, false, false, null, stored));
+      case "member" -> reportRecord(guard, 1, storedRecord);
+      default -> guard.acceptLoss();
+    }
+    assertTrue(guard.isStorageCurrent());
+    assertTrue(guard.finishRecovery(LogPosition.EMPTY));
+    assertEquals(evidence.equals("operator"), guard.canConfirmPeers());
   }
 
   private static ReplicationRecord createRecord(long version, String holders, long savedVersion) {

@@ -29,6 +29,7 @@ import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.ConnectionPool;
 import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.protocol.runtime.HistoryIdentity;
 import io.termflow.protocol.runtime.NodeEnvironment;
 import io.termflow.protocol.runtime.OperatorRequest;
 import java.util.ArrayList;
@@ -282,7 +283,7 @@ public final class CoordinatorNode {
     }
   }
 
-  private final class Replica implements ConsensusGroup.StateMachine {
+  private final class Replica implements ConsensusGroup.StateMachine, HistoryIdentity.Witness {
     @Override
     public void applyEntry(long index, byte[] bytes) {
       LogEntry entry = LogEntry.decodeEntry(bytes);
@@ -324,6 +325,11 @@ public final class CoordinatorNode {
     @Override
     public boolean hasIndependentWitness() {
       return false;
+    }
+
+    @Override
+    public boolean hasSurvivingWitness() {
+      return reports.hasSurvivingLogServer();
     }
 
     @Override

@@ -6,6 +6,8 @@ import io.termflow.protocol.model.Role;
 import io.termflow.protocol.runtime.Connection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,12 +22,18 @@ final class WitnessReports {
   private final Map<String, EntryPosition> logServerEntries = new HashMap<>();
 
   private final Map<Connection, EntryPosition> connectedEntries = new HashMap<>();
+  private final Set<String> survivingLogServerIds = ConcurrentHashMap.newKeySet();
   private volatile @Nullable EntryPosition latestEntry;
   private volatile boolean canStartEmpty = true;
 
   /** Returns the latest entry that a log server has reported, or null without a report. */
   @Nullable EntryPosition getLatestEntry() {
     return latestEntry;
+  }
+
+  /** Returns whether a log server has reported that had a session with an earlier leader. */
+  boolean hasSurvivingLogServer() {
+    return !survivingLogServerIds.isEmpty();
   }
 
   /** Returns false while most connected log servers and workers have seen an entry. */
@@ -41,13 +49,19 @@ final class WitnessReports {
     if (!report.entry().equals(connectedEntries.put(connection, report.entry()))) {
       countEmptyNodes();
     }
-    if (report.role() != Role.LOG
-        || report.entry().equals(logServerEntries.put(report.nodeId(), report.entry()))) {
+    if (report.role() != Role.LOG) {
       return false;
     }
+    boolean hasChanged =
+        !report.entry().equals(logServerEntries.put(report.nodeId(), report.entry()));
     latestEntry =
         logServerEntries.values().stream().reduce(EntryPosition.NONE, EntryPosition::selectLater);
-    return true;
+    if (report.isNewProcess()) {
+      survivingLogServerIds.remove(report.nodeId());
+    } else {
+      survivingLogServerIds.add(report.nodeId());
+    }
+    return hasChanged;
   }
 
   void handleClose(Connection connection) {

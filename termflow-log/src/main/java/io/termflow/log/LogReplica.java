@@ -325,6 +325,12 @@ final class LogReplica implements ConsensusGroup.StateMachine, HistoryIdentity.W
     return assignment.isRecordIndependent();
   }
 
+  /** A coordinator that has kept running is an independent witness. */
+  @Override
+  public boolean hasSurvivingWitness() {
+    return false;
+  }
+
   /**
    * Returns true until the member has recovered and has also applied the entries that were
    * committed meanwhile, which its first read lease shows, and while it lacks older rows. May be

@@ -170,7 +170,10 @@ public final class NodeSession {
     return nodeInfo.role() == Role.LOG || nodeInfo.role() == Role.WORKER
         ? new GetLeader(
             new WitnessReport(
-                nodeInfo.nodeId(), nodeInfo.role(), witness.getPosition().toEntryPosition()),
+                nodeInfo.nodeId(),
+                nodeInfo.role(),
+                witness.getPosition().toEntryPosition(),
+                incarnation == 0),
             nodeInfo.nodeId(),
             nodeInfo.role() == Role.LOG ? witness.getPosition() : null)
         : new GetLeader(null, nodeInfo.nodeId(), null);

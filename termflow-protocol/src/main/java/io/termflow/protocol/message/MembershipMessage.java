@@ -47,8 +47,17 @@ public sealed interface MembershipMessage extends Message {
     }
   }
 
-  /** The latest {@code entry} of the coordinators that a node has seen. */
-  record WitnessReport(String nodeId, Role role, EntryPosition entry) {}
+  /**
+   * The latest {@code entry} of the coordinators that a node has seen.
+   *
+   * @param isNewProcess whether the process has never registered, so that the entry is from its
+   *     disk
+   */
+  record WitnessReport(
+      String nodeId,
+      Role role,
+      EntryPosition entry,
+      @Added @Since(value = 2, isOptional = true) boolean isNewProcess) {}
 
   record LeaderStatus(boolean isLeader, long leaderTerm, List<Address> coordinators)
       implements MembershipMessage {}

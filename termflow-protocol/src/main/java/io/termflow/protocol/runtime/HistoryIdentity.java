@@ -25,6 +25,11 @@ public interface HistoryIdentity {
     default @Nullable Long getWitnessedHistoryId() {
       return null;
     }
+
+    /** Returns false if all witnesses that have answered may have restarted with the group. */
+    default boolean hasSurvivingWitness() {
+      return true;
+    }
   }
 
   static HistoryIdentity fromGroup(@Nullable ConsensusGroup group) {
