@@ -47,3 +47,7 @@ No view is readable between a restart of the only coordinator and the return of 
 `log_copy_during_coordinator_outage.py` and `coordinator_copy_during_log_outage.py`.
 For the rule without exemptions: `coordinator_copy_restores_dropped_table.py`, `tests/durability/test_lost_log.py`, and in `OlderDiskTest`
 `olderCopyNeverAnswers`, `dropNeedsHalfOfTheLogServersUnlessTheLogIsAbandoned` and `fullLogDiskStillWitnessesADrop`.
+
+**Open.** A copy of the coordinator and the log servers from one time equals a stopped cluster, so no check of theirs can refuse it. No fix was attempted for the other two cases, and they have no test:
+a copy that lacks only the changes after `abandon-log`, and an empty coordinator that answers a restarted frontend until another node stops it. The second could refuse a cluster's
+first frontend until a majority of the log servers has registered.
