@@ -1,6 +1,6 @@
 # LOSS-960: a DELETE commits before a copy that passes through a scratch table
 
-**Found by** a tester.
+**Found by** a tester. Open.
 
 **Symptom.** A batch copies `inbox` to a scratch table, deletes its rows, copies the scratch table to a new `archive`, and drops the scratch table. An error after a `FLUSH`
 leaves the rows in no table. `4c728174` has it too.

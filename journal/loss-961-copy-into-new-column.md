@@ -1,6 +1,6 @@
 # LOSS-961: a DELETE commits without its copy in a new column of another table
 
-**Found by** a tester.
+**Found by** a tester. Open.
 
 **Symptom.** After `ALTER TABLE orders ADD amount int; INSERT INTO orders TABLE inbox; DELETE FROM inbox`, an early commit that keeps the definitions staged, and an error,
 `inbox` is empty and `orders` lacks the column. `4c728174` has it too.

@@ -1,6 +1,6 @@
 # LOSS-962: a retry repeats the definitions that precede its block
 
-**Found by** a tester.
+**Found by** a tester. Open.
 
 **Symptom.** The retry of `SET termflow.write_id ...; DROP TABLE prices; CREATE TABLE prices ...; BEGIN; INSERT INTO history ...; COMMIT` succeeds, and drops the rows that
 `prices` has received since. A rotation or swap before `BEGIN` runs twice too. `4c728174` has it too.

@@ -1,6 +1,6 @@
 # LOSS-963: a retry repeats an early write on the table that its original has created again
 
-**Found by** a tester.
+**Found by** a tester. Open.
 
 **Symptom.** The retry of `DELETE FROM prices; FLUSH; INSERT INTO history ...; DROP TABLE prices; CREATE TABLE prices ...` succeeds, and deletes the rows that `prices` has received since.
 An `INSERT` in place of the `DELETE` is stored again. `4c728174` has it too.

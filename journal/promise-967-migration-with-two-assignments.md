@@ -1,6 +1,6 @@
 # PROMISE-967: a migration that also updates an old column fails halfway beside writers
 
-**Found by** a tester.
+**Found by** a tester. Open.
 
 **Symptom.** `ADD wide; UPDATE t SET wide = n, version = version + 1; DROP n; RENAME wide TO n` in one query often reports `40003` beside single inserts, without a fault, and leaves
 the column `"n (dropped)"`. Its hint says to send one query. A copy of the table to a backup table before the `UPDATE` does the same. `4c728174` lost the concurrent values instead.

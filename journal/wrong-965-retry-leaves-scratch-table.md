@@ -1,6 +1,6 @@
 # WRONG-965: a retry leaves the scratch table that its original has dropped
 
-**Found by** a tester.
+**Found by** a tester. Open.
 
 **Symptom.** The retry of `CREATE TABLE scratch ...; INSERT INTO scratch ...; INSERT INTO history TABLE scratch; FLUSH; DROP TABLE scratch` succeeds, and `scratch` remains, so the next run
 of the script fails with `42P07`. In `4c728174`, this retry changes nothing.

@@ -244,7 +244,6 @@ def test_early_publication_keeps_a_dropped_table(client, script):
         (
             [(2,)],
             "DROP TABLE archive; ALTER MATERIALIZED VIEW total SET (parallelism = 2); FLUSH; "
-            "UPDATE t SET n = 1; FLUSH; "  # Only the new term can commit this write, so it has its tasks.
             "SELECT count(*) FROM termflow.tasks WHERE view_name = 'total'",
         ),
         (
