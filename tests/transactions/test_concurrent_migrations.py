@@ -1,4 +1,4 @@
-"""Overlapping batches that fence one table give the result of a serial order. Each test repeats a race until it shows."""
+"""Overlapping batches that fence one table give the result of a serial order. Each test repeats a race."""
 
 import random
 import time
@@ -8,6 +8,7 @@ import psycopg
 import pytest
 
 ROUND_COUNT = 50
+ATTEMPT_COUNT = 8
 SETUP = (
     "DROP TABLE IF EXISTS t; CREATE TABLE t (id int PRIMARY KEY, n int, version int); INSERT INTO t VALUES (1, 7, 0)"
 )
@@ -75,6 +76,6 @@ def test_overlapping_attempts_migrate_once(cluster, connection, assignments):
     script = f"SET termflow.write_id = 'migrator:1'; {MIGRATION.format(assignments)}"
     for _ in range(ROUND_COUNT):
         connection.execute(SETUP)
-        outcomes = run_concurrently(cluster, [script] * 3, generator)
+        outcomes = run_concurrently(cluster, [script] * ATTEMPT_COUNT, generator)
         if None in outcomes:
             assert connection.execute("SELECT n FROM t", prepare=False).fetchall() == [(8,)], outcomes
