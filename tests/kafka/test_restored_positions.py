@@ -7,7 +7,7 @@ import pytest
 
 from clients_support import wait_for_offset, wait_for_stop
 from harness import wait_until
-from kafka.tables import create_table, format_ids, list_errors, wait_for_ids
+from kafka.tables import create_table, format_ids, list_errors
 from kafka.test_broker_faults import copy_broker_files, restart_broker
 
 STOP_QUERY = "SELECT last_error FROM termflow.kafka_readers WHERE state = 'STOPPED'"
@@ -68,7 +68,7 @@ def test_transaction_at_lost_aborted_offsets(start_cluster, start_kafka, is_open
     "has_offset", [pytest.param(True, marks=pytest.mark.open_bug("LOSS-981", is_intermittent=True)), False]
 )
 def test_broker_is_restored_while_the_partition_is_stopped(start_cluster, start_kafka, has_offset):
-    """With has_offset, the test follows the remedy of the stop, which skips one record, before the reader reconnects."""
+    """With has_offset, the test skips one record as the stop proposes, before the reader reconnects."""
     broker, cluster = start_kafka(), start_cluster(workers=1)
     broker.run_command("create", "events", 1)
     create_table(cluster, broker, "events", options="readers = 1")
