@@ -12,16 +12,16 @@ the [known issues](../docs/known-issues.md) say what remains.
 | LOSS-3 | Fixed | [the write id of a failed block discarded a later INSERT](loss-3-write-id-of-failed-block.md) |
 | LOSS-4 | Fixed | [a repeated block dropped its table again](loss-4-repeated-block-drops-table.md) |
 | LOSS-5 | Fixed | [a block's DROP removed a table that had been renamed](loss-5-block-drops-renamed-table.md) |
-| LOSS-6 | Fixed | [a view created during ALTER TABLE made backups unrestorable](loss-6-view-bound-during-alter.md) |
+| LOSS-6 | **Open** | [a view created during ALTER TABLE made backups unrestorable](loss-6-view-bound-during-alter.md) |
 | LOSS-7 | Fixed | [large tables could not be backed up or restored](loss-7-backup-size.md) |
 | LOSS-8 | Fixed | [a first-release view with a literal left of `->>` made backups unrestorable](loss-8-stored-json-operator.md) |
 | LOSS-9 | Fixed | [writes went to another log group at a reused address](loss-9-reused-log-address.md) |
 | LOSS-10 | Fixed | [new log servers replaced the live group](loss-10-log-group-without-join.md) |
 | LOSS-11 | Fixed | [a corrupt length cut off acknowledged Raft entries](loss-11-corrupt-raft-length.md) |
-| LOSS-12 | Fixed | [a member with an older directory voted without its entries](loss-12-older-member-votes.md) |
+| LOSS-12 | **Open** | [a member with an older directory voted without its entries](loss-12-older-member-votes.md) |
 | LOSS-13 | Fixed | [a restored replica became ALIVE without some rows](loss-13-restored-member-lacks-rows.md) |
-| LOSS-14 | Fixed | [a single coordinator or log server accepted an older copy](loss-14-older-copy-of-single-node.md) |
-| LOSS-15 | Fixed | [a wrong clock let retention remove new rows](loss-15-wrong-clock.md) |
+| LOSS-14 | **Open** | [a single coordinator or log server accepted an older copy](loss-14-older-copy-of-single-node.md) |
+| LOSS-15 | **Open** | [a wrong clock let retention remove new rows](loss-15-wrong-clock.md) |
 | LOSS-16 | Fixed | [records were skipped after a broker lost its tail](loss-16-kafka-truncation.md) |
 | LOSS-17 | Fixed | [another topic of the same name went unreported](loss-17-kafka-topic-id.md) |
 | LOSS-18 | Fixed | [lost copies of a subscriber's history were not replaced](loss-18-history-repair.md) |
@@ -64,12 +64,47 @@ the [known issues](../docs/known-issues.md) say what remains.
 | LOSS-54 | Fixed | [compacted tombstones were not reported after a failure within a partition's first poll](loss-54-first-poll-misses-compaction-gap.md) |
 | LOSS-55 | Fixed | [a key change without headers loses its row at a reader's restart](loss-55-headerless-key-change-across-restart.md) |
 | LOSS-60 | Fixed | [a drop can precede the rest of its batch](loss-60-drop-before-fenced-read.md) |
+| LOSS-681 | Fixed | [a checkpoint's second copy went to its own worker](loss-681-copy-on-the-wrong-worker.md) |
+| LOSS-700 | Fixed | [a retry with a write id dropped or deleted rows](loss-700-retry-repeats-definitions.md) |
+| LOSS-701 | Fixed | [a column migration in one query lost concurrent writes](loss-701-migration-loses-writes.md) |
+| LOSS-702 | Fixed | [a DELETE committed before the copy of its rows](loss-702-delete-before-copy.md) |
+| LOSS-708 | **Open** | [an id without a digest accepts another write as its repeat (open in part)](loss-708-id-without-digest.md) |
+| LOSS-730 | Fixed | [a backup with a slow start lacked the input of its views](loss-730-backup-lease-starts-late.md) |
+| LOSS-731 | Fixed | [a backup omitted the rows of a partition that was newer than a saved epoch](loss-731-backup-omits-added-partition.md) |
+| LOSS-733 | Fixed | [DROP COLUMN ... CASCADE dropped a view that did not use the column](loss-733-alias-list-drops-view.md) |
+| LOSS-760 | Fixed | [a source lost rows while its key was rebuilt](loss-760-source-rebuilt-key.md) |
+| LOSS-761 | Fixed | [a source missed an unlogged bulk load](loss-761-source-unlogged-load.md) |
+| LOSS-762 | Fixed | [a source missed the changes of a detached subpartition](loss-762-source-detached-ancestor.md) |
+| LOSS-763 | Fixed | [a source skipped the transactions of a restored server](loss-763-source-restored-server.md) |
+| LOSS-790 | Fixed | [an unreachable leader hid a compacted tombstone](loss-790-unreachable-leader-hides-tombstone.md) |
+| LOSS-791 | Fixed | [a restored broker's new records were skipped](loss-791-restored-broker-skips-records.md) |
+| LOSS-792 | Fixed | [RESUME passed later gaps without a report](loss-792-resume-passes-later-gaps.md) |
+| LOSS-793 | Fixed | [an omitted value of Debezium became NULL](loss-793-omitted-value-becomes-null.md) |
+| LOSS-794 | Fixed | [a snapshot hid a key conflict](loss-794-snapshot-hides-key-conflict.md) |
+| LOSS-801 | Fixed | [an upgrade dropped the rows that a deferred constraint had displaced](loss-801-upgrade-drops-displaced-rows.md) |
+| LOSS-802 | Fixed | [an old Avro record was skipped without waiting for its schema](loss-802-old-record-skipped-without-wait.md) |
+| LOSS-806 | **Open** | [a position from before 9ed61b1f is trusted if its row has expired](loss-806-old-position-with-expired-row.md) |
+| LOSS-820 | Fixed | [a Kafka sink continued after its topic had lost committed records](loss-820-kafka-sink-misses-lost-records.md) |
+| LOSS-850 | Fixed | [a new view on views moves a correct input's time ahead](loss-850-dependent-moves-input-time-ahead.md) |
+| LOSS-862 | Fixed | [a Kafka table skips records after an unclean election](loss-862-unclean-election-with-longer-log.md) |
 | LOSS-880 | **Open** | [the directories of an abandoned log group replace its successor](loss-880-abandoned-log-group.md) |
-| LOSS-883 | **Open** | [a restore onto a short log disk loses the input of a restored view](loss-883-restore-on-short-disk.md) |
-| LOSS-885 | **Open** | [a member with an abandoned log of the same term diverges silently](loss-885-abandoned-log-of-same-term.md) |
-| LOSS-886 | **Open** | [a drain does not move the checkpoints of a running restore](loss-886-drain-during-restore.md) |
-| LOSS-887 | **Open** | [a backup of a lost view deletes the last copy of its state](loss-887-backup-of-lost-view.md) |
-| LOSS-862 | **Open** | [a Kafka table skips records after an unclean election](loss-862-unclean-election-with-longer-log.md) |
+| LOSS-883 | Fixed | [a restore onto a short log disk loses the input of a restored view](loss-883-restore-on-short-disk.md) |
+| LOSS-885 | Fixed | [a member with an abandoned log of the same term diverges silently](loss-885-abandoned-log-of-same-term.md) |
+| LOSS-886 | Fixed | [a drain does not move the checkpoints of a running restore](loss-886-drain-during-restore.md) |
+| LOSS-887 | Fixed | [a backup of a lost view deletes the last copy of its state](loss-887-backup-of-lost-view.md) |
+| LOSS-922 | Fixed | [an administrator's unchanged definition discards the state of another owner's view](loss-922-administrator-repeats-definition.md) |
+| LOSS-923 | Fixed | [an unchanged definition with an aliased join discards its state after ADD COLUMN](loss-923-aliased-join-after-add-column.md) |
+| LOSS-926 | Fixed | [a table alias in the select list discards a view's state](loss-926-qualified-group-key.md) |
+| LOSS-940 | Fixed | [an upgraded source kept the checks of feature version 1](loss-940-source-checks-after-finalization.md) |
+| LOSS-960 | Fixed | [a DELETE commits before a copy that passes through a scratch table](loss-960-copy-through-scratch-table.md) |
+| LOSS-961 | Fixed | [a DELETE commits without its copy in a new column of another table](loss-961-copy-into-new-column.md) |
+| LOSS-962 | Fixed | [a retry repeats the definitions that precede its block](loss-962-definitions-before-begin.md) |
+| LOSS-963 | Fixed | [a retry repeats an early write on the table that its original has created again](loss-963-write-to-recreated-table.md) |
+| LOSS-969 | **Open** | [a migration loses the update of a batch that shares its fence](loss-969-two-holders-of-a-fence.md) |
+| LOSS-980 | **Open** | [an open transaction hides a restored broker's loss](loss-980-open-transaction-hides-truncation.md) |
+| LOSS-981 | **Open** | [RESUME at an offset skips the check for a restored broker](loss-981-resume-skips-position-check.md) |
+| LOSS-984 | **Open** | [a tombstone that expires in an unread partition is not reported](loss-984-tombstone-in-unread-partition.md) |
+| LOSS-989 | **Open** | [an idle partition stays unprotected after finalize-upgrade](loss-989-idle-position-after-upgrade.md) |
 
 ## Wrong answers
 
@@ -92,13 +127,13 @@ the [known issues](../docs/known-issues.md) say what remains.
 | WRONG-15 | Fixed | [a Debezium truncate kept its rows, or was visible in part](wrong-15-debezium-truncate.md) |
 | WRONG-16 | Fixed | [a subscription resumed on another view that had taken the name](wrong-16-subscription-resumes-on-other-view.md) |
 | WRONG-17 | Fixed | [duplicate keys and cursors under savepoints](wrong-17-savepoints.md) |
-| WRONG-18 | Fixed | [a defective stored plan kept serving wrong rows](wrong-18-defective-plan-serves-rows.md) |
+| WRONG-18 | **Open** | [a defective stored plan kept serving wrong rows](wrong-18-defective-plan-serves-rows.md) |
 | WRONG-19, HANG-3 | Fixed | [patterns matched other text than in PostgreSQL, or never returned](wrong-19-regular-expressions.md) |
 | WRONG-20 | Fixed | [LIMIT and aggregates sorted the elements of an array](wrong-20-element-order.md) |
 | WRONG-21 | Fixed | [row counts near 2^63 wrapped](wrong-21-wrapped-row-counts.md) |
 | WRONG-22 | Fixed | [a producer's writes out of order, and one backup instant per group](wrong-22-producer-order.md) |
 | WRONG-23 | Fixed | [a lease served a superseded epoch after a hidden pause](wrong-23-leases-trust-clocks.md) |
-| WRONG-24 | Fixed | [the last bit of a power, and zones before 1970](wrong-24-last-bits-and-zones.md) |
+| WRONG-24 | **Open** | [the last bit of a power, and zones before 1970](wrong-24-last-bits-and-zones.md) |
 | WRONG-26 | Fixed | [an applied write reported 53200](wrong-26-applied-write-refused.md) |
 | WRONG-27 | Fixed | [a worker's directory from a previous cluster was accepted](wrong-27-directory-of-previous-cluster.md) |
 | WRONG-28 | Fixed | [a restore on top of a previous cluster's log duplicated every row](wrong-28-restore-over-old-log.md) |
@@ -149,7 +184,53 @@ the [known issues](../docs/known-issues.md) say what remains.
 | WRONG-91 | Fixed | [a Debezium column that no event has is NULL](wrong-91-column-that-no-event-has.md) |
 | WRONG-92 | Fixed | [a source column that is dropped and added again keeps its old values](wrong-92-source-column-added-again.md) |
 | WRONG-105 | Fixed | [an operand beside a `"char"`, `name` or `oid` keeps its own type](wrong-105-operand-beside-catalog-type.md) |
-| WRONG-860 | **Open** | [a former Kafka leader makes a table store records twice](wrong-860-stale-kafka-leader.md) |
+| WRONG-400 | Fixed | [an index omitted a row after the rollback of its overflow](wrong-400-index-after-rollback.md) |
+| WRONG-680 | Fixed | [after a reset, a view on a view committed two prefixes of one table](wrong-680-prefetch-for-second-barrier.md) |
+| WRONG-703 | Fixed | [retries stored rows twice, and older ids were accepted](wrong-703-derived-write-ids.md) |
+| WRONG-704 | Fixed | [the retry of a pgJDBC batch stored rows twice](wrong-704-jdbc-batch-retry.md) |
+| WRONG-705 | Fixed | [four statements reported another outcome than they had](wrong-705-statement-outcomes.md) |
+| WRONG-709 | **Open** | [a retry is stored again after its table was renamed, dropped and created again](wrong-709-retry-after-drop.md) |
+| WRONG-732 | Fixed | [a replacement that differed was discarded as unchanged](wrong-732-unchanged-replacement-differs.md) |
+| WRONG-741 | Fixed | [a regclass was output as its OID](wrong-741-regclass-output.md) |
+| WRONG-742 | Fixed | [columns that a release added to system tables changed stored views](wrong-742-columns-added-to-system-tables.md) |
+| WRONG-743 | **Open** | [a stored window plan ignores a later change of its zone's rules](wrong-743-zone-rule-changes.md) |
+| WRONG-744 | Fixed | [a resumed view lacked flushed writes, without a warning](wrong-744-resumed-view-lacks-flushed-writes.md) |
+| WRONG-764 | Fixed | [a view showed half of a migration under a synchronous standby](wrong-764-source-invisible-migration.md) |
+| WRONG-765 | Fixed | [a snapshot removed U+FEFF from a table's first value](wrong-765-source-byte-order-mark.md) |
+| WRONG-766 | Fixed | [a source kept the text of altered types](wrong-766-source-altered-types.md) |
+| WRONG-767 | Fixed | [RESUME switched a source's table to another table](wrong-767-source-renamed-table.md) |
+| WRONG-768 | Fixed | [a source stored the values of another column](wrong-768-source-exchanged-column-names.md) |
+| WRONG-769 | Fixed | [a view on a failing, stopped or resuming source looked fresh](wrong-769-source-stale-view.md) |
+| WRONG-795 | Fixed | [rows kept their values after the source narrowed a type](wrong-795-narrowed-type-keeps-values.md) |
+| WRONG-796 | Fixed | [a MySQL snapshot rounded a FLOAT](wrong-796-mysql-snapshot-rounds-float.md) |
+| WRONG-798 | Fixed | [with Debezium's defaults, NULLs and truncates were missed](wrong-798-debezium-defaults.md) |
+| WRONG-799 | Fixed | [a table that returned from a mirror repeated records](wrong-799-return-to-earlier-topic.md) |
+| WRONG-803 | **Open** | [timestamps that do not rise misorder an upsert key in two partitions](wrong-803-timestamps-against-partitions.md) |
+| WRONG-804 | **Open** | [a Debezium table shows parts of source transactions](wrong-804-partial-source-transactions.md) |
+| WRONG-805 | **Open** | [some changes of a Debezium source leave no trace in the topic](wrong-805-changes-without-a-trace.md) |
+| WRONG-821 | **Open** | [a PostgreSQL sink was RUNNING with a table that differed from the view](wrong-821-postgres-table-differs.md) |
+| WRONG-822 | Fixed | [a sink's keys were equal in the target, but not for the sink](wrong-822-sink-keys.md) |
+| WRONG-823 | Fixed | [different geometries had one Kafka key](wrong-822-sink-keys.md) |
+| WRONG-824 | Fixed | [a batch gave a sink other changes than its definition says](wrong-824-sink-definitions.md) |
+| WRONG-825 | Fixed | [a sink continued on swapped columns](wrong-824-sink-definitions.md) |
+| WRONG-826 | Fixed | [subscribers got the epochs of another query, or other numbers](wrong-826-subscription-epoch-numbers.md) |
+| WRONG-827 | Fixed | [subscribers shared each other's epoch numbers](wrong-826-subscription-epoch-numbers.md) |
+| WRONG-828 | Fixed | [a browser retried a failing query forever](wrong-826-subscription-epoch-numbers.md) |
+| WRONG-829 | Fixed | [a failure event cleared the last event id](wrong-826-subscription-epoch-numbers.md) |
+| WRONG-833 | **Open** | [an HTTP sink continued after a start from older directories](wrong-833-http-sink-after-older-copy.md) |
+| WRONG-852 | Fixed | [a change of leader understates the staleness of a view with a backlog](wrong-852-leader-change-hides-staleness.md) |
+| WRONG-853 | Fixed | [FLUSH misses a suspended view's missing write to an added partition](wrong-853-flush-misses-added-partition.md) |
+| WRONG-855 | Fixed | [a reused write id accepts a parameter of another type as a repeat](wrong-855-write-id-ignores-parameter-type.md) |
+| WRONG-860 | Fixed | [a former Kafka leader makes a table store records twice](wrong-860-stale-kafka-leader.md) |
+| WRONG-942 | Fixed | [a Kafka sink repeated records after a partition had lost an abort marker](wrong-942-kafka-sink-lost-abort-marker.md) |
+| WRONG-964 | **Open** | [a retry publishes its renames before it reads the write id](wrong-964-retry-swaps-tables-back.md) |
+| WRONG-965 | Fixed | [a retry leaves the scratch table that its original has dropped](wrong-965-retry-leaves-scratch-table.md) |
+| WRONG-966 | **Open** | [the retry of a pgJDBC batch with a definition stores rows twice](wrong-966-jdbc-batch-with-other-entries.md) |
+| WRONG-970 | **Open** | [overlapping attempts of a migration with a write id leave its column NULL](wrong-970-overlapping-attempts-of-late-write.md) |
+| WRONG-972 | **Open** | [a retry reports success for a migration whose drop is missing](wrong-972-retry-skips-deferred-drop.md) |
+| WRONG-982 | **Open** | [a deletion with a narrowed type does not stop its table](wrong-982-deletion-hides-narrowed-type.md) |
+| WRONG-983 | **Open** | [the first event after an upgrade can narrow a type unnoticed](wrong-983-narrowed-type-after-upgrade.md) |
+| WRONG-987 | Fixed | [three MySQL changes of type rewrite values without a stop](wrong-987-mysql-widening-rewrites-values.md) |
 
 ## Security
 
@@ -158,6 +239,16 @@ the [known issues](../docs/known-issues.md) say what remains.
 | SECURITY-1 | Fixed | [every local user could read the data files](security-1-data-directory-modes.md) |
 | SECURITY-2 | Fixed | [a dropped role still ran SET, SHOW and BEGIN](security-2-dropped-role-runs-settings.md) |
 | SECURITY-3 | Fixed | [a password in the schema registry's URL appeared in errors](security-3-registry-password-in-error.md) |
+| SECURITY-706 | Fixed | [a role read a row that its batch's view excludes](security-706-write-before-narrower-view.md) |
+| SECURITY-734 | Fixed | [a predicate on now() passed a security barrier](security-734-barrier-and-now.md) |
+| SECURITY-735 | Fixed | [the error of a view's own expression quoted a hidden row](security-735-errors-of-expanded-views.md) |
+| SECURITY-736 | Fixed | [COMMIT ignored most revocations](security-736-commit-after-revocation.md) |
+| SECURITY-737 | Fixed | [a block read a pinned epoch after another frontend's REVOKE](security-737-pinned-read-after-revocation.md) |
+| SECURITY-738 | Fixed | [an earlier role took the place of a predefined role](security-738-role-with-predefined-name.md) |
+| SECURITY-920 | Fixed | [a query's error quotes a row that a plain view hides](security-920-query-quotes-hidden-row.md) |
+| SECURITY-921 | Fixed | [an aggregate's error quotes a row that a plain view hides](security-921-aggregate-quotes-hidden-row.md) |
+| SECURITY-924 | Fixed | [COMMIT creates a materialized view after SELECT on its input was revoked](security-924-view-commits-after-revocation.md) |
+| SECURITY-925 | Fixed | [an administrator that becomes READONLY keeps a table that it creates meanwhile](security-925-demotion-misses-new-table.md) |
 
 ## Crashes
 
@@ -189,11 +280,16 @@ the [known issues](../docs/known-issues.md) say what remains.
 | CRASH-24 | Fixed | [the cached results of expensive calls exhausted a worker's heap](crash-24-cached-call-results.md) |
 | CRASH-25 | Fixed | [canceled dry runs ended the frontend](crash-25-canceled-dry-runs.md) |
 | CRASH-26 | **Open** | [one large `INSERT` ends small workers with many join views](crash-26-unreserved-channel-data.md) |
-| CRASH-27 | Fixed | [a log server of a previous cluster stops the only coordinator of a new one](crash-27-leftover-log-server.md) |
+| CRASH-27 | **Open** | [a log server of a previous cluster stops the only coordinator of a new one](crash-27-leftover-log-server.md) |
 | CRASH-50 | **Open** | [views that split one large text end a small worker](crash-50-expanded-arrays.md) |
-| CRASH-881 | **Open** | [one directory of an abandoned log group ends both healthy members](crash-881-abandoned-log-member.md) |
+| CRASH-640 | Fixed | [joins exhausted the heap of a small frontend that was full of connections](crash-640-joins-on-full-frontend.md) |
+| CRASH-682 | **Open** | [a backlog under many views ends workers of 1 GB](crash-682-backlog-of-many-views-ends-worker.md) |
+| CRASH-707 | Fixed | [one writer's stored outcomes failed the writes of all tables](crash-707-outcomes-fail-other-tables.md) |
+| CRASH-835 | Fixed | [the memory of change logs](crash-835-change-log-memory.md) |
+| CRASH-836 | Fixed | [subscribers that resumed from stored changes ended a frontend](crash-835-change-log-memory.md) |
 | CRASH-861 | **Open** | [concurrent COPY statements end a frontend](crash-861-concurrent-copies.md) |
 | CRASH-868 | **Open** | [concurrent queries on pg_stat_activity end a frontend](crash-868-session-queries.md) |
+| CRASH-881 | Fixed | [one directory of an abandoned log group ends both healthy members](crash-881-abandoned-log-member.md) |
 
 ## Hangs
 
@@ -214,7 +310,7 @@ the [known issues](../docs/known-issues.md) say what remains.
 | HANG-13 | Fixed | [statement_timeout and cancel ended neither planning nor an expensive expression](hang-13-cancel-planning-and-expressions.md) |
 | HANG-14 | **Open** | [a view that could not keep up committed nothing](hang-14-overloaded-view.md) |
 | HANG-15 | **Open** | [large rows and large sorted reads](hang-15-large-rows-and-sorted-reads.md) |
-| HANG-15 | **Open** | [UPDATE ... RETURNING starved under other writers](hang-15-returning-starves.md) |
+| HANG-15 | Fixed | [UPDATE ... RETURNING starved under other writers](hang-15-returning-starves.md) |
 | HANG-16 | Fixed | [a backlog of changes to large rows stopped a Kafka reader](hang-16-kafka-write-size.md) |
 | HANG-18 | Fixed | [a canceled move kept its partial copy](hang-18-canceled-move.md) |
 | HANG-19 | Fixed | [a corrupt spill block that was read at a reset suspended the view](hang-19-corrupt-spill-at-reset.md) |
@@ -258,9 +354,25 @@ the [known issues](../docs/known-issues.md) say what remains.
 | HANG-57 | Fixed | [a coordinator's copy from before `add-coordinators` hides the other coordinators](hang-57-copy-from-before-growth.md) |
 | HANG-58 | Fixed | [an Avro reader of two schemas never advanced while one of two registry instances was frozen](hang-58-two-schemas-behind-round-robin.md) |
 | HANG-59 | Fixed | [an Avro reader of two schemas never advanced while every second registry request failed](hang-59-registry-bad-gateway.md) |
-| HANG-865 | **Open** | [a source never creates its slot beside long transactions](hang-865-slot-creation-timeout.md) |
-| HANG-866 | **Open** | [a source's snapshot waits on a dropped connection](hang-866-snapshot-on-dropped-connection.md) |
-| HANG-869 | **Open** | [a source's snapshot deadlocks with PostgreSQL's commits](hang-869-snapshot-blocks-synchronous-commits.md) |
+| HANG-400 | Fixed | [a leader whose disk hung during a commit never resigned](hang-400-hung-commit-record.md) |
+| HANG-683 | **Open** | [a backlog on one keyed table blocks writes to the others](hang-683-keyed-backlog-blocks-other-tables.md) |
+| HANG-685 | **Open** | [a large window partition blocks one worker after another](hang-685-window-partition-blocks-worker.md) |
+| HANG-686 | **Open** | [a sliding minimum of a rising value blocks its worker](hang-686-sliding-minimum-blocks-worker.md) |
+| HANG-687 | **Open** | [key lookups during a large expiry block a worker](hang-687-key-lookups-during-expiry-block-worker.md) |
+| HANG-688 | **Open** | [one geography predicate blocks every worker in turn](hang-688-geography-predicate-blocks-worker.md) |
+| HANG-689 | **Open** | [a running sliding minimum cannot be restored](hang-689-sliding-minimum-cannot-be-restored.md) |
+| HANG-692 | **Open** | [a lost log group recovers only after intact tables are dropped](hang-692-lost-log-group-needs-drop-of-intact-tables.md) |
+| HANG-770 | Fixed | [an update of wide rows kept a source failing](hang-770-source-wide-rows.md) |
+| HANG-771 | Fixed | [a source retried permanent errors](hang-771-source-permanent-errors.md) |
+| HANG-772 | Fixed | [a row above the frontend's heap kept a source failing](hang-772-source-row-above-heap.md) |
+| HANG-773 | Fixed | [a stopped table filled the log disk](hang-773-stopped-source-table-fills-log.md) |
+| HANG-774 | Fixed | [FLUSH and reads waited for stopped tables and snapshots](hang-774-flush-on-source-tables.md) |
+| HANG-830 | Fixed | [a target's errors and notices blocked sinks](hang-830-sink-errors.md) |
+| HANG-831 | Fixed | [a trigger's notices blocked a sink](hang-830-sink-errors.md) |
+| HANG-834 | Fixed | [a sink beyond the undo log never caught up with a busy view](hang-834-sink-beyond-the-undo-log.md) |
+| HANG-865 | Fixed | [a source never creates its slot beside long transactions](hang-865-slot-creation-timeout.md) |
+| HANG-866 | Fixed | [a source's snapshot waits on a dropped connection](hang-866-snapshot-on-dropped-connection.md) |
+| HANG-869 | Fixed | [a source's snapshot deadlocks with PostgreSQL's commits](hang-869-snapshot-blocks-synchronous-commits.md) |
 
 ## Other promises
 
@@ -325,7 +437,35 @@ the [known issues](../docs/known-issues.md) say what remains.
 | PROMISE-61 | **Open** | [a flushed row fails an earlier replacement of its batch (open)](promise-61-flushed-row-fails-replacement.md) |
 | PROMISE-62 | **Open** | [an early publication reports 40003, and renames what it drops](loss-60-drop-before-fenced-read.md) |
 | PROMISE-250 | Fixed | [a view on a view misses a freshness of 1 s on three machines](promise-250-dependent-on-three-machines.md) |
-| PROMISE-882 | **Open** | [a table from `backup --skip-kafka-rows` stops instead of reading its topic](promise-882-skipped-kafka-rows.md) |
-| PROMISE-884 | **Open** | [a move that does not fit stops the writes of its target group](promise-884-oversized-move.md) |
-| PROMISE-863 | **Open** | [a former Kafka group coordinator stops sinks](promise-863-stale-group-coordinator.md) |
+| PROMISE-684 | **Open** | [bulk upserts delay writes to other tables](promise-684-bulk-upserts-delay-other-tables.md) |
+| PROMISE-690 | **Open** | [a long sliding window does not spill](promise-690-long-sliding-window-does-not-spill.md) |
+| PROMISE-691 | **Open** | [an outage of the quorum and the holders resets a healthy view](promise-691-outage-of-holders-resets-healthy-view.md) |
+| PROMISE-693 | **Open** | [generated index names are too long or collide](promise-693-generated-index-name-is-unusable.md) |
+| PROMISE-694 | **Open** | [SET SCHEMA duplicates an index name](promise-694-set-schema-duplicates-index-name.md) |
+| PROMISE-695 | **Open** | [an identical plain view cannot be repeated](promise-695-repeated-deployment-fails-on-plain-view.md) |
+| PROMISE-696 | **Open** | [geometry is not unified with geography](promise-696-geometry-and-geography.md) |
+| PROMISE-697 | Fixed | [a batch saw no tasks after it had set a view's parallelism](promise-697-parallelism-before-placement.md) |
+| PROMISE-710 | **Open** | [an error after an early commit is 40003 without a fault](promise-710-error-after-early-commit.md) |
+| PROMISE-739 | Fixed | [an administrator that became READONLY could still write and drop its tables](promise-739-demoted-administrator.md) |
+| PROMISE-740 | Fixed | [a restore kept the schema public that the saved cluster had dropped](promise-740-restore-recreates-public.md) |
+| PROMISE-775 | Fixed | [VACUUM FULL and failovers needed an operator](promise-775-source-routine-stops.md) |
+| PROMISE-797 | Fixed | [a deletion in a source without a key stopped the table](promise-797-keyless-deletion-stops-table.md) |
+| PROMISE-800 | Fixed | [views on a stopped or failing Kafka table looked fresh](promise-800-stopped-kafka-table-looks-fresh.md) |
+| PROMISE-832 | Fixed | [a stopped sink hid other producers' records](hang-830-sink-errors.md) |
+| PROMISE-837 | **Open** | [blocked sinks held the memory of others](crash-835-change-log-memory.md) |
+| PROMISE-838 | **Open** | [a sink loses its backlog on a short log disk (limit)](promise-838-backlog-on-a-short-disk.md) |
+| PROMISE-851 | **Open** | [a failed log group stalls a view on views that has no partition in it](promise-851-failed-log-group-stalls-dependent.md) |
+| PROMISE-854 | **Open** | [views that wait for a failed log group delay the views of a healthy group](promise-854-stalled-fetches-throttle-other-group.md) |
+| PROMISE-863 | Fixed | [a former Kafka group coordinator stopped sinks](promise-863-stale-group-coordinator.md) |
 | PROMISE-870 | **Open** | [reconnecting event streams block the health check](promise-870-streams-block-health-check.md) |
+| PROMISE-882 | Fixed | [a table from `backup --skip-kafka-rows` stops instead of reading its topic](promise-882-skipped-kafka-rows.md) |
+| PROMISE-884 | **Open** | [a move that does not fit stops the writes of its target group](promise-884-oversized-move.md) |
+| PROMISE-927 | Fixed | [a view whose time is ahead blocks the replacement of its dependent's other input](promise-927-input-ahead-blocks-replacement.md) |
+| PROMISE-928 | Fixed | [the advised replacement of a view whose time is ahead changes nothing](promise-928-view-ahead-counts-as-unchanged.md) |
+| PROMISE-941 | Fixed | [a PostgreSQL sink stopped after a change of type that keeps every value](promise-941-sink-stops-at-widened-column.md) |
+| PROMISE-967 | Fixed | [a migration that also updates an old column fails halfway beside writers](promise-967-migration-with-two-assignments.md) |
+| PROMISE-968 | **Open** | [a migration leaves a concurrent query on two tables applied in part](promise-968-migration-divides-writer.md) |
+| PROMISE-971 | **Open** | [identical retries that 4c728174 accepts fail after the upgrade](promise-971-retry-refused-after-upgrade.md) |
+| PROMISE-985 | **Open** | [an upsert table stops at correct timestamps after its topic has grown twice](promise-985-key-returns-to-lower-partition.md) |
+| PROMISE-986 | Fixed | [a new MySQL snapshot stops a table whose types have not changed](promise-986-unchanged-mysql-type-stops-table.md) |
+| PROMISE-988 | Fixed | [a widened column stops its table once the source's positions have restarted](promise-988-widening-after-new-binlog.md) |
