@@ -37,3 +37,15 @@ No test may lose an assertion, and no fault test may change its limits, timing, 
 | Scripts of the classes `replicated`, `small`, `shared` and `idle`, and `audit_under_faults` | Run without the optimizing compiler, so their races can differ |
 | `second_release_backup_restores_swapped_column`, the `RANGE` frame of `small_differences.sql` | They accept the remainders of LOSS-6 and WRONG-24 |
 | `KafkaInputTest`, `MissingRecordsTest`, `debezium_truncate_keeps_untimed_snapshot`, `PlannedMoveTest`, the seed of `CapacityTest`, the exemptions of `AuditTest` | Not reviewed again |
+
+## Changed with a fix
+
+Their authors changed these because the right result differs now. Nobody else has checked them.
+
+| Test | Change |
+|---|---|
+| `test_other_write_after_a_repeat_is_stored`, four cases of `TransactionTest`, `repeat_discards_next_write`, `test_repeated_query_increments_a_counter_once` | They accepted other writes under a used id, and now require `22023` and unchanged rows |
+| `RetainedMemoryTest` | Only the filling table's new batches may fail, not another table's |
+| `test_table_stops_alone`, `test_source_stops[timeline]` | A rewrite, an enum and a current standby now continue, with equal rows. The stop is tested with a lagging copy |
+| `DiskFormatTest` | A view on views of the first two releases must be refused until it is accepted |
+| `SourceHistory` | A connector's restart takes a second instead of a microsecond, in the schema without a key. Seeds and assertions are unchanged |
