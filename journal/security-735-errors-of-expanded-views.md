@@ -1,6 +1,6 @@
 # SECURITY-735: the error of a view's own expression quoted a hidden row
 
-**Found by** a review of the records (K17), and for staged views by a tester of the clients.
+**Found by** a review of the records, and for staged views by a tester of the clients.
 
 **Symptom.** A cast in a plain view failed on a row that the view omits, and the error quoted the value. So did another role's materialized view, which a query evaluates on the frontend after it has replaced one of its inputs.
 The role's own predicates also reached the rows behind a second such view.

@@ -1,6 +1,6 @@
 # SECURITY-737: a block read a pinned epoch after another frontend's REVOKE
 
-**Found by** a review of the records (K18).
+**Found by** a review of the records.
 
 **Cause.** A query on only pinned views did not ask the coordinator for the catalog's version.
 

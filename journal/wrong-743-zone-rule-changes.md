@@ -1,6 +1,6 @@
 # WRONG-743: a stored window plan ignores a later change of its zone's rules
 
-**Found by** a review of the records (K13). Open.
+**Found by** a review of the records. Open.
 
 **Symptom.** The planner solves a window on `now()` [for the zone's known transitions](windows-and-daylight-saving.md). If a new Java release adds a transition, or moves one to midnight, rows enter or leave the window up to an hour early or late around it.
 

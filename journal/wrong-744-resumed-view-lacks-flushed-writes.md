@@ -1,6 +1,6 @@
 # WRONG-744: a resumed view lacked flushed writes, without a warning
 
-**Found by** a review of the records (K43).
+**Found by** a review of the records.
 
 **Symptom.** After a `FLUSH` had skipped a suspended view, other connections read it without the flushed writes and without a warning, from its resumption until it had caught up.
 
